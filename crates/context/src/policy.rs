@@ -68,7 +68,8 @@ impl Context {
                 let others = internal::PURPOSES.map(|own| tenant.internal(own).seed());
                 others.into_iter().chain([tenant.seed()]).map(move |seed| (seed, version))
             });
-            let (fences, mut newest) = (seeds.collect(), newest.lock());
+            let fences = seeds.collect();
+            let mut newest = newest.lock();
             if newest.as_of(&map).is_none() {
                 *newest = Fetched { policy: Arc::new(policy), id, generation, fences };
             }

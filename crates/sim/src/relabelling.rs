@@ -211,3 +211,24 @@ fn a_gateway_that_cannot_get_the_map_stores_no_line_that_a_tenants_first_rule_dr
         });
     }
 }
+
+#[test]
+fn rules_start_after_a_sample_that_took_the_horizon_further_while_they_were_being_stored() {
+    simulate(async {
+        let config = Config { max_future: Some(seconds(600)), ..hurried(DAY) };
+        let cluster = Cluster::start(1, 3, config).await;
+        let world = &cluster.world;
+        let slow = cluster.other_than_coordinator();
+        let other = cluster.node(world.coordinator().unwrap().machine);
+        world.store.faults.lock().slow = [(slow.machine, (3900..4000, false))].into();
+        let change = tokio::spawn(slow.run(drop_label(cluster.node(slow.machine), "pod")));
+        sleep(Duration::from_millis(300)).await;
+        let samples = vec![Sample { number: 0, time: other.map().horizon.plus_nanos(1) }];
+        send(other.clone(), samples.clone()).await.unwrap();
+        assert_eq!(other.map().policy.id.version, 0, "the sample came too late");
+        world.store.faults.lock().slow.clear();
+        change.await.unwrap().unwrap().unwrap();
+        send(other.clone(), samples).await.unwrap();
+        assert_eq!(copies(other, Signal::Metrics).await, BTreeMap::from([(0, 1)]));
+    });
+}

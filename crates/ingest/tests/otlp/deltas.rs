@@ -114,20 +114,20 @@ fn request(
             let field = ["sum", "histogram", "exponentialHistogram"][metric];
             json!({"name": METRICS[metric], field: {"aggregationTemporality": 1, "dataPoints": points}})
         };
-        let (metrics, mut own) =
-            (messages.into_iter().map(message).collect(), senders[sender].resource.clone());
+        let metrics = messages.into_iter().map(message).collect();
+        let mut described = senders[sender].resource.clone();
         // A collector adds a pod's uid, and its labels as they are when the request passes.
-        let is_pod = own.get("k8s.pod.name").is_some();
-        if own.get("k8s.pod.uid").is_some() {
-            own["k8s.pod.label.role"] = random.random_range(0..2).into();
+        let is_pod = described.get("k8s.pod.name").is_some();
+        if described.get("k8s.pod.uid").is_some() {
+            described["k8s.pod.label.role"] = random.random_range(0..2).into();
         } else if is_pod && changing == Changing::AllPods {
             let role = random.random_range(0..2);
-            own["k8s.pod.label.role"] = role.into();
+            described["k8s.pod.label.role"] = role.into();
             for point in points {
                 roles.entry(point).or_default().insert(role);
             }
         }
-        resources.push(resource(&own, metrics));
+        resources.push(resource(&described, metrics));
     }
     resources.shuffle(random);
     resources

@@ -226,11 +226,11 @@ impl State {
             }
         }
         // A later row may have given the series its first other variant.
-        for own in Vec::from_iter(
+        for sample in Vec::from_iter(
             late.extract_if(.., |own| self.series.hot(own.slot).has(Hot::HAS_VARIANTS)),
         ) {
-            if !self.refuses_collision(part, own.row, generations, &mut out) {
-                self.admit_variant(part, own, findings, generations, &mut out);
+            if !self.refuses_collision(part, sample.row, generations, &mut out) {
+                self.admit_variant(part, sample, findings, generations, &mut out);
             }
         }
         late.sort_unstable();

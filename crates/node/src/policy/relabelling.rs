@@ -44,11 +44,11 @@ pub(super) fn starts_rules(policy: &Policy) -> bool {
 
 impl Node {
     /// Waits until no owner takes records by rules that have changed since the policy of version
-    /// `before`. New rules for labels then start as early as the stored samples allow.
+    /// `before`, or in it, as when a load that failed here is repeated. New rules for labels then start as early as the stored samples allow.
     pub(super) async fn start_rules(&self, before: u64) -> Result<()> {
         let policy = self.policy().await?;
         let is_provisional = |terms: &Terms| terms.relabel.provisional().is_some();
-        let is_changed = |terms: &Terms| terms.rules_changed_by > before;
+        let is_changed = |terms: &Terms| terms.rules_changed_by >= before.max(1);
         let mut is_drained = !policy.all_terms().any(is_changed);
         if policy.all_terms().any(is_provisional) {
             let search = async {
@@ -74,7 +74,9 @@ impl Node {
             return Ok(());
         }
         self.drain_writes(TimeRange::ALL).await.map_err(|error| {
-            Error::Unavailable(format!("the limits are stored, but may not hold yet: {error}"))
+            Error::Unavailable(format!(
+                "{error}. The limits are stored: load them again to go on waiting"
+            ))
         })
     }
 
