@@ -232,3 +232,27 @@ fn rules_start_after_a_sample_that_took_the_horizon_further_while_they_were_bein
         assert_eq!(copies(other, Signal::Metrics).await, BTreeMap::from([(0, 1)]));
     });
 }
+
+#[test]
+fn rules_start_after_a_sample_whose_slot_was_still_on_its_way() {
+    for seed in 0..SEEDS {
+        simulate(async {
+            let cluster = Cluster::start(seed, 3, hurried(DAY)).await;
+            let world = &cluster.world;
+            let samples = vec![Sample { number: 0, time: world.now() }];
+            let change = tokio::spawn(drop_label(cluster.node(0), "pod"));
+            while cluster.objects_with("policy/") == 0 {
+                sleep(Duration::from_millis(10)).await;
+            }
+            let slow = [1, 2].map(|machine| (machine, (4000..6000, false)));
+            world.store.faults.lock().slow = slow.into();
+            let first_attempt = tokio::spawn(send(cluster.node(1), samples.clone()));
+            change.await.unwrap().unwrap();
+            world.store.faults.lock().slow.clear();
+            _ = first_attempt.await.unwrap();
+            send_twice(world.clone(), samples).await;
+            let copies = copies(cluster.node(2), Signal::Metrics).await;
+            assert_eq!(copies, BTreeMap::from([(0, 1)]), "seed {seed}");
+        });
+    }
+}
