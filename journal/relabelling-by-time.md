@@ -40,3 +40,14 @@ needs `--relabel-older` before a backfill. That switch also serves a label that 
 
 `every_sample_counts_once_through_random_changes_of_rules_resends_and_stale_gateways` simulates four nodes under random faults, with gateways cut off from the map, slots that take seconds, fast senders, and every request sent at least twice.
 `totals_stay_exact_through_random_changes_of_rules_and_resends` does the same for OTLP deltas and gauges, on the real decoder and tables.
+
+Each safeguard was taken out in turn. The first seed of that simulation has 1,350 samples.
+
+| Without | Result |
+| --- | --- |
+| Any history, so that rules hold for all times as they used to | 520 samples did not count once |
+| The owners' fence | 93, and a stale gateway took lines that a rule drops |
+| The gateway's check that its rules are still those it decoded by | 95 |
+| The wait of affected samples | 21 |
+| The coordinator's check of the horizon | The 20 seeds missed it. `rules_start_after_a_sample_that_took_the_horizon_further_while_they_were_being_stored` fails |
+| The wait for owners' writes | They missed that too. `rules_start_after_a_sample_whose_slot_was_still_on_its_way` fails |

@@ -27,6 +27,9 @@ None but the last was built.
 **A series that no rule changed gives way at once.** The usual reason for `drop_labels` is a label that has just appeared, and five minutes of refusals would punish exactly that. It also carries every relabelled series across the upgrade,
 since earlier releases stored no source. Samples dated before the upgrade get none, so that their resends stay repeats. The price: if the unchanged series was in fact another one, the stored series switches once, and the refusals begin with its next sample.
 
+**A wrong turn.** That alone seemed enough for the upgrade, and the test of it passed. But in a bucket of the last release, upgraded on a real node, a late sample from before the upgrade was refused: it had no source, and lay just
+before its own series' first sample with one. The table now knows the upgrade's time, and judges no earlier sample.
+
 **The source hashes the difference, and not the sent labels,** so a label that all series lose gives one source, and a block of labels stores it once. It is 32 more bits beside the form. Folding both into the old 32 would have
 made every respelling of an OTLP name a collision.
 
@@ -38,6 +41,8 @@ made every respelling of an OTLP name a collision.
 - Gauges that were merged on purpose are refused too, and so is the second replica of a pair whose replica label is dropped.
 - The table knows a source's first time to four minutes, and nothing of its gaps. So a late sample near another source's samples can be refused although it would have fitted.
 - A new epoch's database has no samples, and one that is opened again may not know a source's last time. The first to come then keeps the series, so a series that is being refused already can switch once.
+- Each source that follows another takes an id, so a label whose value changes every few minutes still costs a writer memory for an hour.
 - 4 bytes for each unflushed series' labels, and 4 for each active series in a page that has a relabelled one. A refused series is asked for its labels each time, as one past the series limit is. Speed was not measured.
 
 **Tests.** `metrics/tests/storage/collisions.rs` meets the first source in memory, in a file, replayed, reopened, ended and compacted. `counters_that_a_dropped_label_makes_equal_are_refused_by_name_and_counted` runs on two real nodes.
+All six of the former failed with the table's check taken out, and three tests of OTLP did with no source.

@@ -56,6 +56,7 @@ struct Database {
     log: Mutex<Vec<Bytes>>,
     changes: Mutex<Changes>,
     sequence: AtomicU64,
+    version_5_from: Mutex<Timestamp>,
 }
 
 impl Log for Database {
@@ -71,6 +72,10 @@ impl Log for Database {
 
     fn database(&self) -> DatabaseId {
         self.id
+    }
+
+    fn version_5_from(&self) -> Timestamp {
+        *self.version_5_from.lock()
     }
 }
 
@@ -173,6 +178,7 @@ impl Local {
                 log: Mutex::default(),
                 changes: Mutex::default(),
                 sequence: AtomicU64::new(1),
+                version_5_from: Mutex::new(Timestamp::MIN),
             }));
         }
         self.epochs.write().push(Epoch { start, databases });
@@ -224,6 +230,13 @@ impl Local {
     /// Hides some records from readers, as a deletion does.
     pub fn hide(&self, erasure: Erasure) {
         self.hidden.lock().erasures.push(erasure);
+    }
+
+    /// Tells the databases that the bucket was upgraded to cluster version 5 at this record time.
+    pub fn note_upgrade(&self, start: Timestamp) {
+        for (database, _) in self.databases() {
+            *database.version_5_from.lock() = start;
+        }
     }
 
     /// Gives up the records of some times, as `accept-loss` does.

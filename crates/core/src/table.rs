@@ -375,6 +375,11 @@ pub trait Log: Send + Sync {
     fn lost_samples(&self) -> TimeRange {
         TimeRange::EMPTY
     }
+
+    /// See [`crate::Sink::version_5_from`].
+    fn version_5_from(&self) -> Timestamp {
+        Timestamp::MIN
+    }
 }
 
 /// What became of a part.

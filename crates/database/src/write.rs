@@ -68,6 +68,10 @@ impl Log for Appender<'_> {
     fn lost_samples(&self) -> TimeRange {
         self.database.manifest().lost_samples.unwrap_or(TimeRange::EMPTY)
     }
+
+    fn version_5_from(&self) -> Timestamp {
+        self.database.cx.view.map().start_of(treering_map::version::FENCED_UPGRADE)
+    }
 }
 
 /// A record's size as flushes count it. Never zero, so that a count of bytes shows any record.

@@ -247,8 +247,9 @@ fn rules_start_after_a_sample_whose_slot_was_still_on_its_way() {
             let slow = [1, 2].map(|machine| (machine, (4000..6000, false)));
             world.store.faults.lock().slow = slow.into();
             let first_attempt = tokio::spawn(send(cluster.node(1), samples.clone()));
-            change.await.unwrap().unwrap();
+            sleep(seconds(7)).await;
             world.store.faults.lock().slow.clear();
+            change.await.unwrap().unwrap();
             _ = first_attempt.await.unwrap();
             send_twice(world.clone(), samples).await;
             let copies = copies(cluster.node(2), Signal::Metrics).await;

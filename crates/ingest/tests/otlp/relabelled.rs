@@ -190,9 +190,11 @@ async fn a_delta_that_moves_to_before_the_start_of_the_rules_keeps_the_labels_of
 }
 
 #[tokio::test]
-async fn a_relabelled_series_goes_on_across_the_upgrade_and_its_resends_count_once() {
+async fn a_relabelled_series_goes_on_across_the_upgrade_and_its_late_samples_and_resends_count_once()
+ {
     let local = Gateway::new(Timestamp::MIN, 0.0, 0).await.local;
     let upgraded_at = |version_5_from| {
+        local.note_upgrade(version_5_from);
         let gateway = Gateway::of(Databases {
             local: local.clone(),
             switch: Timestamp::MIN,
@@ -209,11 +211,12 @@ async fn a_relabelled_series_goes_on_across_the_upgrade_and_its_resends_count_on
     upgraded_at(Timestamp::MAX).export(std::slice::from_ref(&before)).await.unwrap();
     let gateway = upgraded_at(START.plus_nanos(1));
     for _ in 0..2 {
-        assert_eq!(gateway.export(&[after(1), before.clone()]).await.unwrap().0, 0);
+        let late = export("cart", vec![gauge("basket", START.0 - SECOND, 1)]);
+        assert_eq!(gateway.export(&[after(1), before.clone(), late]).await.unwrap().0, 0);
         assert_eq!(gateway.export(&[after(2)]).await.unwrap().0, 1);
         local.flush().await.unwrap();
     }
-    assert_eq!(totals(&gateway, ["basket"]).await, [10.0]);
+    assert_eq!(totals(&gateway, ["basket"]).await, [15.0]);
 }
 
 /// Each user's clicks are deltas, which all count. A basket counts if its point was not refused.

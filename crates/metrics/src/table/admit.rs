@@ -1,7 +1,7 @@
 //! Adds a surveyed part's new series and rows, drops its repeats and refuses its conflicts.
 
 use foldhash::HashMap;
-use treering_core::{Error, Labels, Reason, Refusals};
+use treering_core::{Error, Labels, Reason, Refusals, Timestamp};
 
 use super::{
     Staged, State, WARM_AT_ONCE,
@@ -33,6 +33,8 @@ pub struct Admission {
     slots: Vec<Option<u32>>,
     /// See [`Survey::taken`].
     taken: Vec<u32>,
+    /// An earlier sample has no source even if it was relabelled, and so is never a collision.
+    sources_from: Timestamp,
     claims: Claims,
     /// The new series that were refused, by their numbers in the part.
     refused: HashMap<u32, Option<Room>>,
@@ -143,6 +145,7 @@ impl State {
         start_ms: i64,
         (survey, findings): (Survey, &Findings),
         generations: &Generations,
+        sources_from: Timestamp,
     ) -> Admission {
         let label_lengths = part.labelled.iter().map(|own| part.tenant.len() + own.packed.len());
         let mut out = Admission {
@@ -152,6 +155,7 @@ impl State {
             met_unflushed: !survey.repeats.is_empty(),
             slots: survey.slots,
             taken: survey.taken,
+            sources_from,
             claims: Claims::default(),
             refused: HashMap::default(),
             stored: String::new(),
@@ -263,7 +267,7 @@ impl State {
         let may_vary = out.slots[series as usize]
             .is_none_or(|slot| self.series.hot(slot).has(Hot::HAS_VARIANTS));
         let was_taken = out.taken.binary_search(&row).is_ok();
-        if !may_vary && !was_taken {
+        if !may_vary && !was_taken || Timestamp::from_millis(time_ms) < out.sources_from {
             return false;
         }
         let sender = self.sender(part, series, &out.slots);

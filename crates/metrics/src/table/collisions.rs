@@ -48,29 +48,30 @@ impl State {
     pub fn is_taken(&self, sender: Sender, time_ms: i64) -> bool {
         self.series.variants(sender.hash).any(|rival| {
             sender.source.collides_with(self.series.source(rival))
-                && self.excludes(rival, sender.slot, time_ms)
+                && self.excludes(rival, sender, time_ms)
         })
     }
 
-    fn excludes(&self, rival: u32, sender: Option<u32>, time_ms: i64) -> bool {
+    fn excludes(&self, rival: u32, sender: Sender, time_ms: i64) -> bool {
         let hot = self.series.hot(rival);
         let first = self.series.cold(rival).first;
-        if time_ms <= first.first_ms().saturating_sub(LOOKBACK_MS) {
+        // A series that no rule has changed may be the rival itself, before it gained a dropped label.
+        let shown_for_ms = if sender.source == Source::AS_SENT { 1 } else { LOOKBACK_MS };
+        if time_ms.saturating_add(shown_for_ms) <= first.first_ms() {
             return false;
         }
         if !hot.has(Hot::SAMPLED) {
             // The rival was only seeded, or its samples lie in older files, so its newest time is
             // only a bound. A sender that began after it has succeeded it.
-            let has_succeeded = sender.is_some_and(|slot| self.series.cold(slot).first >= first);
+            let has_succeeded =
+                sender.slot.is_some_and(|slot| self.series.cold(slot).first >= first);
             return !has_succeeded && (first.first_ms()..=hot.newest_ms()).contains(&time_ms);
         }
         if time_ms <= hot.newest_ms() {
             return true;
         }
-        let has_succeeded = sender
-            .map(|slot| self.series.hot(slot))
-            .is_some_and(|sender| sender.newest_ms() > hot.newest_ms());
-        // A sender whose series have just gained the dropped label must lose no sample.
+        let has_succeeded =
+            sender.slot.is_some_and(|slot| self.series.hot(slot).newest_ms() > hot.newest_ms());
         let gives_way = self.series.source(rival) == Source::AS_SENT;
         let has_ended = is_stale(hot.newest_float) || time_ms >= hot.newest_ms() + LOOKBACK_MS;
         !(has_succeeded || gives_way || has_ended)

@@ -214,7 +214,8 @@ impl SampleTable {
             findings.note_orphans(&survey, hidden);
         }
         state.gaps.iter().for_each(|gap| findings.note_gap(&part.rows, gap));
-        let admitted = state.admit(part, start_ms, (survey, findings), &generations);
+        let admitted =
+            state.admit(part, start_ms, (survey, findings), &generations, log.version_5_from());
         let outcome = Outcome { refusals: admitted.refusals, ..Outcome::default() };
         if !part.labelled.is_empty() {
             self.measure(&state);
