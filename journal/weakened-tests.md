@@ -154,7 +154,7 @@ Second readers judged these changed tests, by reading them.
 | --- | --- |
 | `a_switch_is_never_taken_for_a_reset` | **Looser.** Its bound on resets [was wrong](ha-order.md), and is now the true restarts, so one that no replica saw could hide a false reset. The comparison with one Prometheus covers only whole runs |
 | `each_line_has_the_identity_of_its_own_side_of_the_switch` | **Looser.** The hash of 0.4.0's rows leaves out those with keys or positions. Their new tests imitate old releases with new code |
-| The model of OTLP deltas | Adds relabelling, but **drops** resends from pods with no uid whose labels change |
+| The model of OTLP deltas | Adds relabelling, but **drops** resends from pods with no uid whose labels change. Restored as `a_delta_counts_once_if_it_is_resent_with_other_labels_of_a_pod_that_has_no_uid`: totals are exact, and only such resends may be called conflicts |
 | The outside check's reading of OTLP replies | It had stopped checking the count of rejected lines beside a repeat. Restored |
 | The simulation's `owed_from` | Slightly looser. It judges expiry by the true time, and so excuses only records that have expired |
 | `a_follower_that_lags_shows_no_deleted_record`, `lines/agents.rs`, `translation.rs`, `kept.rs` | As strict |
@@ -222,4 +222,4 @@ A reader who wrote none of these judged them, by reading.
 | --- | --- |
 | `many_lost_slots_are_given_up_in_one_command` | Another command: it gives `log/all`, and the bare folder must be refused. Otherwise stricter |
 | `and_no_later_owner_replays…` | The same bound, with eight seeds and a clean `fsck`. Nodes now restart before the faults end, so it **no longer covers** a flush that lands in flight. It still has no lower bound. **Since restored,** with [both](bugs/slot-in-lost-seals-place.md#if-the-backup-is-lost-too) |
-| `a_delta_moves_for_the_stale_marker_of_a_merged_series` | **Narrower** than the expected failure that it replaces. A marker with no pod that is sent after the rules has no test |
+| `a_delta_moves_for_the_stale_marker_of_a_merged_series` | **Narrower** than the expected failure that it replaces. A marker with no pod that is sent after the rules had no test. It has one again, `a_merged_delta_moves_for_a_stale_marker_that_lacks_the_dropped_label` |
