@@ -47,9 +47,12 @@ pub fn metadata(stream: &Labels, line: &str, shown: &Labels) -> Labels {
     let stream = set_of(stream, "");
     let (given, mut others) = (sent.get(level::LABEL), set_of(&sent, level::LABEL));
     let given = given.map(String::as_str);
-    if level::detect(level::of_labels(&stream), &others, line) == given {
-        // The line may be dated before the target's identity switch, where older rules apply.
-        level::format_2::add(&mut others, level::format_2::of_labels(&stream), line);
+    // The line may be dated before an upgrade of the target, where older rules apply.
+    let earlier = level::format_2::of_labels(&stream);
+    if level::detect(level::of_labels(&stream), &others, line) == given
+        && level::version_4::detect(earlier, &others, line) == given
+    {
+        level::format_2::add(&mut others, earlier, line);
         if others.get(level::LABEL) == given {
             sent.remove(level::LABEL);
         }

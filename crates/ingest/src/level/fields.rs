@@ -76,7 +76,7 @@ pub(super) fn in_logfmt<'a>(line: &'a str, names: &[&str]) -> Option<&'a str> {
         }
         let value = &line[mark + 1..];
         if let Some(rank) =
-            names.iter().chain([&DOTTED]).position(|own| own.eq_ignore_ascii_case(name))
+            names.iter().chain([&DOTTED]).position(|known| known.eq_ignore_ascii_case(name))
             && best.is_none_or(|(known, _)| rank < known)
         {
             best = Some((rank, value.trim_start_matches('"')));

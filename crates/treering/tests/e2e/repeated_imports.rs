@@ -271,6 +271,8 @@ fn a_level_is_left_out_only_if_an_upgraded_target_would_add_it_too() {
     let sent = |line| treering_ingest::as_sent::metadata(&[].into(), line, &shown);
     assert!(sent("level=error").is_empty());
     assert_eq!(sent(r#"{"player":{"level":"info"},"level":"error"}"#), shown);
+    // Only the rules of version 4 find no level here.
+    assert_eq!(sent(r#"{"level":50,"msg":"error"}"#), shown);
 }
 
 #[test]
