@@ -208,3 +208,21 @@ That is now a stated rule, and a limit: senders whose clocks differ by more stil
 The earlier argument used a second history in which one replica merely learned of the change early. That proved nothing, since one version ran at a time there too.
 
 For the same reason, a raw listing of a counter can step back at a switch under skew.
+
+## One ending, although the clocks differ
+
+The proof above stands, but the choice has been reversed. While a clock was wrong, every change of labels doubled sums and failed joins, with an answer that neither replica gives.
+The second history needs a partition that ends just so, and if it gets 1 for 2, that is what replica b itself answers. So is Mimir's answer, which has only the elected replica's samples.
+
+Markers up to 260 s apart are now one ending: 200 s for the clocks, and the minute that was allowed for the scrapes' phases. That fits in the five minutes that a selector already looks ahead.
+
+| Rule for markers over a minute apart | Verdict |
+| --- | --- |
+| They are always one ending | Rejected on paper. With right clocks, a flaky target that fails one scrape of each replica would get a hole where the other has samples |
+| **One ending, unless a replica has the series again within five minutes** | A failed scrape is followed by samples, and a change of labels is not. A change that is undone that soon still shows twice |
+| The new series begins with the last replica to have it | Rejected on paper. A replica that was just started looks the same |
+
+A first test also asked for one series at every moment of the live edge, and failed. When only the slow clock's replica has scraped the change, its marker is minutes old and the other has newer samples.
+That is just a target which one replica cannot reach, so both series show until the other's next scrape.
+
+The tests are in `pairs/endings.rs`, and its first two failed before. The second replaces `replicas_that_date_a_change_over_a_minute_apart_each_show_what_they_scraped`, which asked for the old choice.

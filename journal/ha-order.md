@@ -33,7 +33,7 @@ subquery, get one fixed series (`merge.rs`).
 ## What the model shows
 
 `no_growth_counts_twice_however_the_clocks_differ` compares each pair with one Prometheus that has all its scrapes, rightly dated. An early version with no filter on restarts failed for 2 of 4,000 seeds: an increase 15% high, and 7 resets for 6. Both had
-wrong clocks, failed scrapes, and a target that restarted again within 200 s. That stays open: `known_issue_nor_in_a_crash_loop_that_is_quicker_than_their_difference`.
+wrong clocks, failed scrapes, and a target that restarted again within 200 s. That has [a rule of its own](ha-crash-loops.md).
 
 `a_switch_is_never_taken_for_a_reset` had bounded resets by those that the replicas saw themselves. That bound was [the bug](bugs/ha-restart-in-handover-loses-increase.md), so it is now the target's true restarts.
 That test and the one of plain subqueries need a raw series that steps back, to show that they try something, and now take it from `hits`, which is not named like a counter.

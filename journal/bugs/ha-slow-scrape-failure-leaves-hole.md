@@ -12,4 +12,9 @@
 
 **Cost, and what did not work.** See [the order of readings](../ha-order.md).
 
-**Still open.** Until that sample arrives, a query of the present lacks the series: `known_issue_nor_before_the_other_replicas_next_sample_has_arrived`. The series' own samples [cannot tell](../ha-by-window.md#stale-markers) a failed scrape from an ending. The replica's `up` could, but it lies in another shard. That has not been tried.
+**What stays.** Until that sample arrives, a query of the present lacks the series, since its samples [cannot tell](../ha-by-window.md#stale-markers) a failed scrape from an ending.
+The replica's `up` could, but it lies in another shard, and that has not been tried.
+
+The same holds in Mimir, for longer. By its `pkg/distributor/ha_tracker.go` at 01bfb2ea, which was read and not run, `checkReplica` refuses every sample of the replica that is not elected, and
+another is elected only when the first has sent nothing for the failover timeout. A replica that fails a scrape goes on sending, so the hole is stored for good. Treering closes it when the other's sample arrives.
+`a_failed_scrape_hides_a_series_only_until_the_other_replicas_next_sample_arrives` asks both halves.

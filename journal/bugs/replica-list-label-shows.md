@@ -27,5 +27,7 @@ A reply leaves it out, unless the request names it. A rule still gets it.
 
 **Cost.** One look at the first labels of each series in a join or reply. Not measured.
 
-**Still open.** `without` puts listed and unlisted series in two groups, and the reply then shows the label on one: `known_issue_named_replicas_share_a_group_with_a_server_that_has_no_twin`. Alerts and `/api/v1/alerts` show it too.
-The fix that was undone is the only attempt at these.
+**Groups and alerts.** `without` still put listed and unlisted series in two groups, and alerts had the label. Now, if only a list parts an aggregation's groups, the querier reads its series and groups them again
+without the list. Merging the groups themselves would be cheaper, but a group does not show whether it holds twins from a change of `--replica-labels`, which would then count twice. With such twins the groups stay apart.
+That query runs twice and holds its series, which only a selector that names a replica label can cause. Alerts, and queries in templates, lose the list as replies do.
+`named_replicas_share_a_group_with_a_server_that_has_no_twin` and `an_alert_on_a_named_replica_has_only_the_labels_that_were_sent` failed before.

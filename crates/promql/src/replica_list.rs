@@ -37,6 +37,15 @@ pub fn ignoring_lists(grouping: &Grouping, sides: [&[Series]; 2]) -> Option<Grou
         .then(|| Grouping::Without([&ignored[..], &[REPLICA_LIST_LABEL.into()]].concat()))
 }
 
+/// Whether an aggregation's results lie in groups that only a list tells apart.
+pub fn splits_groups(grouping: &Grouping, results: &[Series]) -> bool {
+    if !results.iter().any(|series| listed(&series.labels).is_some()) {
+        return false;
+    }
+    let groups = results.iter().map(|series| grouping.apply(&series.labels)).unique();
+    !groups.map(|group| unlisted(&group)).all_unique()
+}
+
 /// An import asks for the lists, so that its copies are pairs too.
 pub fn is_asked_for<'a>(matchers: impl IntoIterator<Item = &'a Matcher>) -> bool {
     matchers.into_iter().any(|matcher| matcher.name() == REPLICA_LIST_LABEL)

@@ -228,9 +228,13 @@ impl Rule {
         &self,
         config: &Config,
         query: &Query,
-        series: Vec<(Labels, Value)>,
+        mut series: Vec<(Labels, Value)>,
         millis: i64,
     ) -> Result<Found> {
+        // What is recorded from both replicas needs the list, to be a pair in its turn.
+        if self.alerting.is_some() {
+            treering_promql::hide_replica_lists(&mut series, |(labels, _)| labels);
+        }
         let (kind, name_label) = match self.alerting {
             Some(_) => ("alerts", NAME_LABEL),
             None => ("series", METRIC_NAME),
@@ -276,11 +280,11 @@ impl Rule {
         text: &str,
         millis: i64,
     ) -> Result<Vec<(Labels, Value)>> {
-        Ok(self
-            .ask_steps(&*config.backend, query, text, Grid::instant(millis))
-            .await?
-            .pop()
-            .unwrap_or_default())
+        let mut steps =
+            self.ask_steps(&*config.backend, query, text, Grid::instant(millis)).await?;
+        let mut series = steps.pop().unwrap_or_default();
+        treering_promql::hide_replica_lists(&mut series, |(labels, _)| labels);
+        Ok(series)
     }
 
     async fn ask_steps(

@@ -8,6 +8,7 @@ use treering_eval::{Column, Grouping, Groups, Pacer, text};
 use super::{Engine, Flow, Frame, label_name};
 use crate::{
     notes::Note,
+    replica_list,
     scan::{Fold, Keep, Reduce, Top},
     syntax::{Expr, Reduction},
     values::{Series, drop_names, metric_name, settle},
@@ -45,6 +46,14 @@ impl Engine<'_> {
             drop_names_that_take_turns(all, grouping).await;
         }
         let all = group(flow).await?;
+        if replica_list::splits_groups(grouping, &all) {
+            let members = self.vector(input, own).await?;
+            if let Some(wider) = replica_list::ignoring_lists(grouping, [&members, &members]) {
+                return self
+                    .group(reduction, &wider, arguments, Flow::Vector(members), frame)
+                    .await;
+            }
+        }
         if frame.reads_names || !is_split_by_dropped_names(&all, grouping) {
             return Ok(all);
         }

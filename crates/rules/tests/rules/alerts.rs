@@ -499,3 +499,21 @@ async fn an_alert_goes_on_without_an_input_that_is_owed_for_five_minutes() {
     cluster.wait(70).await;
     assert!(cluster.alertmanager.is_firing("Late"));
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_alert_on_a_named_replica_has_only_the_labels_that_were_sent() {
+    let cluster = Cluster::start(1).await;
+    let list = (treering_metrics::REPLICA_LIST_LABEL, "prometheus_replica");
+    cluster
+        .write(&[("__name__", "up"), list, ("prometheus_replica", "a")], &[(START_MS, 0.0)])
+        .await;
+    let expr = "up{prometheus_replica='a'}";
+    let queried = format!("{{{{ query `{expr}` | first | printf `%v` }}}}");
+    let rules = json!([{"alert": "Down", "expr": expr, "annotations": {"queried": queried}}]);
+    cluster.store("ns", &group("g", "5s", rules).to_string()).await;
+    cluster.wait(30).await;
+    let alerts = cluster.alerts().await;
+    assert_eq!(alerts[0]["labels"], json!({"alertname": "Down", "prometheus_replica": "a"}));
+    let queried = alerts[0]["annotations"]["queried"].as_str().unwrap();
+    assert!(queried.contains("prometheus_replica") && !queried.contains(list.0), "{queried}");
+}

@@ -9,6 +9,8 @@ use itertools::Itertools;
 use treering_eval::Grid;
 use treering_metrics::{Series, is_stale};
 
+use super::order::MAX_SKEW_MS;
+
 /// The longest that one replica is waited for while another has samples.
 pub const MAX_HOLE_MS: i64 = 60_000;
 /// How far ahead a replica's next scrape is looked for. A slower one has left PromQL's lookback by then.
@@ -214,23 +216,38 @@ impl<'a> Timelines<'a> {
             let marker_ms = around(&own.markers, start, end).0?;
             (around(&own.values, start, end).0 < Some(marker_ms)).then_some(marker_ms)
         };
-        let carries_on = |own: &Timeline<'_>, ended_ms: i64| {
-            let (latest_ms, next_ms) = around(&own.values, start, end);
-            // Endings within a minute of each other are one ending, seen by two clocks.
-            let own_end_ms = around(&own.markers, end, end).1;
+        let carries_on = |replica: &Timeline<'_>, ended_ms: i64| {
+            let (latest_ms, next_ms) = around(&replica.values, start, end);
+            let next_marker_ms = around(&replica.markers, end, end).1;
             let is_next_scrape = |latest: i64, next: i64| {
                 next <= end + LOOKAHEAD_MS
                     && (self.interval_ms(start, end + LOOKAHEAD_MS))
                         .is_some_and(|interval_ms| next - latest <= with_jitter(interval_ms))
             };
             let comes = |latest, next| {
-                own_end_ms.is_none_or(|own| next < own)
+                next_marker_ms.is_none_or(|marker_ms| next < marker_ms)
                     && (next <= end + MAX_HOLE_MS || is_next_scrape(latest, next))
             };
-            ending(own).is_none()
-                && own_end_ms.is_none_or(|own| own > ended_ms + MAX_HOLE_MS)
-                && latest_ms.is_some_and(|own| {
-                    own >= ended_ms || next_ms.is_some_and(|next| comes(own, next))
+            // Two endings are one if only the scrapes' phases part them, or if the clocks could and
+            // no replica has the series again, as it would after a failed scrape.
+            let is_same_ending = |marker_ms: i64| {
+                let is_gone = |other: &Timeline<'_>| {
+                    let since_ms = ending(other).unwrap_or(marker_ms);
+                    between(&other.values, since_ms, ended_ms + LOOKAHEAD_MS).is_empty()
+                };
+                marker_ms <= ended_ms + MAX_HOLE_MS
+                    || marker_ms <= ended_ms + MAX_HOLE_MS + MAX_SKEW_MS
+                        && self
+                            .all
+                            .iter()
+                            .filter(|other| ending(other).is_some())
+                            .chain([replica])
+                            .all(is_gone)
+            };
+            ending(replica).is_none()
+                && !next_marker_ms.is_some_and(is_same_ending)
+                && latest_ms.is_some_and(|latest| {
+                    latest >= ended_ms || next_ms.is_some_and(|next| comes(latest, next))
                 })
         };
         if let Some(ended_ms) = self.all.iter().filter_map(ending).max()

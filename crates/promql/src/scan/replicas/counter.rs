@@ -5,7 +5,11 @@ use std::collections::HashMap;
 use super::{
     choose::{Pick, Run, Timelines},
     order::{CONTEXT_MS, MAX_SKEW_MS, Readings, falls, size},
+    skew,
 };
+
+/// Bounds the work for a series whose replicas take turns at every scrape.
+const MAX_SWITCHES_TRACED: usize = 8;
 
 /// What [`catch_up`] gave, by its arguments. Most windows that have a switch see all that decides it.
 #[derive(Default)]
@@ -52,10 +56,12 @@ pub fn in_order(readings: Readings<'_>, runs: &[Run], switches: &mut Switches) -
 
 /// From when a replica's readings are no older than another's, and by how much its clock is seen to be behind.
 fn catch_up(readings: Readings<'_>, replica: usize, other @ (_, other_ms): Pick) -> (i64, i64) {
+    let doubt_ends_ms = skew::most_ahead_ms(readings, replica, other).map(|ms| other_ms + ms);
+    let may_be_older =
+        |time: i64| Some(time) <= doubt_ends_ms || readings.is_older((replica, time), other);
     let near = readings.between(other_ms - MAX_SKEW_MS, other_ms + MAX_SKEW_MS);
     let near = Vec::from_iter(near.of(replica).iter());
-    let (older, newer) =
-        near.split_at(near.partition_point(|own| readings.is_older((replica, own.0), other)));
+    let (older, newer) = near.split_at(near.partition_point(|(time, _)| may_be_older(*time)));
     let [before, after] = [older.last(), newer.first()];
     let mut own_ms =
         other_ms.clamp(before.map_or(i64::MIN, |own| own.0), after.map_or(i64::MAX, |own| own.0));
@@ -71,19 +77,66 @@ fn catch_up(readings: Readings<'_>, replica: usize, other @ (_, other_ms): Pick)
     (before.map_or(i64::MIN, |own| own.0 + 1), other_ms - own_ms)
 }
 
-/// What an instant selector shows in place of the sample that it has chosen: the newest reading that
-/// it has lately shown, until the chosen replica has caught up.
-pub fn hold(
-    timelines: &Timelines<'_>,
-    readings: Readings<'_>,
-    (chosen, lookback_ms): (Pick, i64),
-    is_counter: impl FnOnce() -> bool,
-) -> Pick {
-    let shown = timelines.shown_before(chosen, MAX_SKEW_MS, (readings.start, lookback_ms));
-    if shown.is_empty() || !is_counter() {
-        return chosen;
+/// Decides what the steps of an instant selector show in place of the samples that they have chosen.
+pub struct Holder<'a> {
+    timelines: &'a Timelines<'a>,
+    lookback_ms: i64,
+    /// What [`skew::most_ahead_ms`] gave, by its arguments. All steps after a switch ask the same.
+    skews: HashMap<(usize, Pick, i64), Option<i64>>,
+}
+
+impl<'a> Holder<'a> {
+    pub fn new(timelines: &'a Timelines<'a>, lookback_ms: i64) -> Self {
+        Self { timelines, lookback_ms, skews: HashMap::new() }
     }
-    shown
-        .into_iter()
-        .fold(chosen, |own, other| if readings.is_older(own, other) { other } else { own })
+
+    /// The newest reading that was lately shown, until the chosen replica has caught up.
+    pub fn show(
+        &mut self,
+        readings: Readings<'_>,
+        chosen: Pick,
+        is_counter: impl FnOnce() -> bool,
+    ) -> Pick {
+        let shown = self.shown_before(readings, chosen);
+        if shown.is_empty() || !is_counter() {
+            return chosen;
+        }
+        self.newest(readings, chosen, shown, MAX_SWITCHES_TRACED)
+    }
+
+    fn shown_before(&self, readings: Readings<'_>, chosen: Pick) -> Vec<Pick> {
+        self.timelines.shown_before(chosen, MAX_SKEW_MS, (readings.start, self.lookback_ms))
+    }
+
+    fn newest(
+        &mut self,
+        readings: Readings<'_>,
+        chosen: Pick,
+        shown: Vec<Pick>,
+        switches: usize,
+    ) -> Pick {
+        if let Some(&last) = shown.iter().max_by_key(|(_, time)| *time)
+            && switches > 0
+            && self.most_ahead_ms(readings, chosen.0, last).is_some()
+        {
+            // The replica that was left may itself have been waiting to catch up.
+            let held = self.newest(readings, last, self.shown_before(readings, last), switches - 1);
+            let ahead_ms = self.most_ahead_ms(readings, chosen.0, held);
+            let may_be_older = ahead_ms.is_some_and(|ahead_ms| chosen.1 <= held.1 + ahead_ms)
+                || readings.is_older(chosen, held);
+            return if may_be_older { held } else { chosen };
+        }
+        let newer = |newest, other| if readings.is_older(newest, other) { other } else { newest };
+        shown.into_iter().fold(chosen, newer)
+    }
+
+    fn most_ahead_ms(
+        &mut self,
+        readings: Readings<'_>,
+        replica: usize,
+        other: Pick,
+    ) -> Option<i64> {
+        let known = self.skews.entry((replica, other, skew::evidence(readings, other.1).start));
+        *known.or_insert_with(|| skew::most_ahead_ms(readings, replica, other))
+    }
 }

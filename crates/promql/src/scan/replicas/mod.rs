@@ -8,6 +8,7 @@ mod choose;
 mod counter;
 mod merge;
 mod order;
+mod skew;
 
 use std::sync::Arc;
 
@@ -197,6 +198,7 @@ impl<'a> Pair<'a> {
     ) -> Result<()> {
         let mut picks = Vec::with_capacity(ends.len);
         let is_counter = matches!(source.read, Read::Counter(_));
+        let mut holder = counter::Holder::new(&self.timelines, width);
         for end in ends.times() {
             let readings = self.readings(
                 end - width - if is_counter { HISTORY_MS } else { 0 },
@@ -204,7 +206,7 @@ impl<'a> Pair<'a> {
             );
             picks.push(self.timelines.instant(end - width, end).map(|chosen| {
                 let is_counter = || is_counter || self.looks_like_a_counter(readings);
-                (chosen, counter::hold(&self.timelines, readings, (chosen, width), is_counter))
+                (chosen, holder.show(readings, chosen, is_counter))
             }));
             context.budget.pace(CHOICE_POINTS * self.samples.len()).await?;
         }

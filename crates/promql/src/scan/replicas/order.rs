@@ -59,15 +59,13 @@ impl<'a> Readings<'a> {
     pub fn look_like_a_counter(self, is_named_so: bool) -> bool {
         let all =
             (0..self.replicas.len()).map(|replica| self.of(replica)).filter(|own| !own.is_empty());
-        let steps = |own: Samples<'_>, test: fn(&Value, &Value) -> bool| {
-            own.iter().tuple_windows().filter(|(before, now)| test(&before.1, &now.1)).count()
-        };
         let may_be_one = |own: Samples<'_>| {
             (is_named_so || own.floats.is_empty())
                 && own.histograms.iter().all(|histogram| histogram.hint != Hint::Gauge)
-                && steps(own, falls) < 2
+                && count_steps(own, falls) < 2
         };
-        let is_busy = |own| 2 * steps(own, |before, now| size(now) > size(before)) + 1 >= own.len();
+        let is_busy =
+            |own| 2 * count_steps(own, |before, now| size(now) > size(before)) + 1 >= own.len();
         all.clone().all(may_be_one)
             && (all.clone().all(is_busy)
                 || all.tuple_combinations().any(|(a, b)| deny_a_fall([a, b])))
@@ -92,6 +90,11 @@ impl<'a> Readings<'a> {
     }
 }
 
+/// How many steps from one sample to the next pass a test.
+pub fn count_steps(samples: Samples<'_>, test: fn(&Value, &Value) -> bool) -> usize {
+    samples.iter().tuple_windows().filter(|(before, now)| test(&before.1, &now.1)).count()
+}
+
 /// Two replicas' samples in the order of their dates, each with whose it is.
 fn dated(replicas: [Samples<'_>; 2]) -> impl Iterator<Item = (i64, Value, usize)> {
     let [one, other] =
@@ -100,7 +103,7 @@ fn dated(replicas: [Samples<'_>; 2]) -> impl Iterator<Item = (i64, Value, usize)
 }
 
 /// Whether their dates show a fall where one of them, by its own readings, saw none.
-fn deny_a_fall(replicas: [Samples<'_>; 2]) -> bool {
+pub fn deny_a_fall(replicas: [Samples<'_>; 2]) -> bool {
     dated(replicas).tuple_windows().any(|(before, now)| {
         let earlier = || replicas[now.2].between(i64::MIN, now.0 - 1).last();
         let later = || replicas[before.2].between(before.0, i64::MAX).first();

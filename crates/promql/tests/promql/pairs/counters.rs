@@ -11,6 +11,13 @@ fn as_one(data: &Data) -> Data {
     vec![(Labels::from_pairs([("__name__", "hits")]), samples.collect())]
 }
 
+/// The same, with every scrape dated by a right clock.
+pub(super) async fn one_prometheus(world: &World) -> Local {
+    let mut true_clocks = world.clone();
+    true_clocks.replicas.iter_mut().for_each(|replica| replica.skew_ms = 0);
+    store(&as_one(&true_clocks.data()), Layout::Head).await
+}
+
 /// The first replica is away from minute 10 to 20, and the second comes `late_ms` after that begins.
 fn handover(late_ms: i64, skew_ms: i64, restarts: Vec<Range<i64>>) -> World {
     let replica = |phase_ms, skew_ms, outage| Replica {
@@ -64,33 +71,56 @@ async fn a_steady_rate_stays_steady_through_a_handover_between_clocks() {
     }
 }
 
-async fn check_that_no_growth_counts_twice(world: &World) {
-    let mut true_clocks = world.clone();
-    true_clocks.replicas.iter_mut().for_each(|own| own.skew_ms = 0);
+/// Returns the pair's increase as a share of the true one.
+async fn check_that_no_growth_counts_twice(world: &World) -> f64 {
     let pair = store(&world.data(), Layout::Head).await;
-    let one = store(&as_one(&true_clocks.data()), Layout::Head).await;
+    let one = one_prometheus(world).await;
     let window = -4 * MINUTE..world.end_ms + 4 * MINUTE;
+    let mut share = 0.0;
     // Each end is extrapolated by half the mean step, which gaps lengthen.
     for (text, slack) in [("resets(hits$)", 0), ("increase(hits$)", 3 * world.interval_ms)] {
-        let (own, truth) = (number(&pair, text, &window).await, number(&one, text, &window).await);
-        assert!(own <= truth + slack as f64, "{text} is too high, {own} for {truth}: {world:?}");
+        let answer = number(&pair, text, &window).await;
+        let truth = number(&one, text, &window).await;
+        assert!(answer <= truth + slack as f64, "{text} is {answer} for {truth}: {world:?}");
+        share = answer / truth;
     }
+    share
+}
+
+/// A target that restarts up to 30 times, after lives of 20 s to 6 minutes.
+fn in_a_crash_loop(seed: u64, world: World) -> World {
+    let random = &mut StdRng::seed_from_u64(seed ^ 77);
+    let life_ms = *[40_000, 100_000, 250_000].choose(random).unwrap();
+    let mut time = random.random_range(0..world.end_ms / 2);
+    let mut restarts = Vec::new();
+    while time < world.end_ms && restarts.len() < 30 {
+        let down_ms = random.random_range(1..20_000);
+        restarts.push(time..time + down_ms);
+        time += down_ms + random.random_range(life_ms / 2..life_ms * 3 / 2);
+    }
+    World { restarts, ..world }
+}
+
+#[tokio::test]
+async fn a_crash_loop_counts_no_growth_twice_and_loses_little() {
+    let mut shares = Vec::new();
+    for (seed, world) in worlds(800) {
+        shares.push(check_that_no_growth_counts_twice(&in_a_crash_loop(seed, world)).await);
+    }
+    shares.retain(|share| share.is_finite());
+    let mean = shares.iter().map(|share| share.min(1.0)).sum::<f64>() / shares.len() as f64;
+    assert!(mean > 0.96, "{mean}");
 }
 
 #[tokio::test]
 async fn no_growth_counts_twice_however_the_clocks_differ() {
     for (_, world) in worlds(400) {
-        // The next test has a target that restarts again within what the skew leaves in doubt.
-        let is_skewed = world.replicas.iter().any(|own| own.skew_ms != 0);
-        let restarts = world.restarts.iter().cloned().sorted_by_key(|own| own.end);
-        let restarts = restarts.dedup_by(|a, b| is_skewed && b.end - a.end < 200_000).collect();
-        check_that_no_growth_counts_twice(&World { restarts, ..world }).await;
+        check_that_no_growth_counts_twice(&world).await;
     }
 }
 
 #[tokio::test]
-#[should_panic = "is too high"]
-async fn known_issue_nor_in_a_crash_loop_that_is_quicker_than_their_difference() {
+async fn no_growth_counts_twice_in_a_crash_loop_that_is_quicker_than_the_skew() {
     let seconds =
         |all: &[(i64, i64)]| Vec::from_iter(all.iter().map(|own| own.0 * 1000..own.1 * 1000));
     let replicas = vec![
@@ -116,7 +146,11 @@ async fn known_issue_nor_in_a_crash_loop_that_is_quicker_than_their_difference()
     ];
     let world =
         World { interval_ms: 5000, end_ms: 10 * MINUTE, restarts, replicas, deploys: Vec::new() };
-    check_that_no_growth_counts_twice(&world).await;
+    assert!(check_that_no_growth_counts_twice(&world).await > 0.9);
+
+    let pair = store(&world.data(), Layout::Head).await;
+    let resets = ask(&pair, "resets(sum(hits)[18m:5s])", Timing::instant(14 * MINUTE)).await;
+    assert_eq!(resets, [(14 * MINUTE, 5.0)]);
 }
 
 #[tokio::test]
@@ -181,17 +215,4 @@ async fn one_replicas_failed_scrape_leaves_no_hole_however_slow_the_scrapes() {
         let shown = ask(&store(&world.data(), Layout::Head).await, "source", steps).await;
         assert_eq!(shown.len(), 501, "{world:?}");
     }
-}
-
-#[tokio::test]
-#[should_panic = "the series is absent"]
-async fn known_issue_nor_before_the_other_replicas_next_sample_has_arrived() {
-    let mut world = World { end_ms: 5 * MINUTE + 1000, ..skewed(Vec::new(), Vec::new()) };
-    world.replicas[0].failures.push(5 * MINUTE..6 * MINUTE);
-    world.replicas[1].skew_ms = 0;
-    let local = store(&world.data(), Layout::Head).await;
-    assert!(
-        !ask(&local, "source", Timing::instant(world.end_ms)).await.is_empty(),
-        "the series is absent"
-    );
 }

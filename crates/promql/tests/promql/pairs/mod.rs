@@ -1,6 +1,7 @@
 //! HA pairs against a model of their target, under generated skews, outages, restarts and label changes.
 
 mod counters;
+mod endings;
 mod named;
 mod raw;
 
@@ -268,6 +269,7 @@ async fn a_switch_is_never_taken_for_a_reset() {
     for (seed, world) in worlds(400) {
         let local = store(&world.data(), Layout::Head).await;
         let skews = world.replicas.iter().map(|own| own.skew_ms).minmax().into_option().unwrap();
+        let one_prometheus = counters::one_prometheus(&world).await;
         // Some windows end just after a switch.
         let all = over(&local, "source$", &(0..world.end_ms)).await;
         let switched = all.array_windows().filter(|[a, b]| a.1 != b.1).map(|[_, b]| 0..b.0);
@@ -283,9 +285,11 @@ async fn a_switch_is_never_taken_for_a_reset() {
                 number(&local, "increase(hits_total$)", &window).await,
                 number(&local, "resets(hits_total$)", &window).await,
             );
-            let by_any_clock = window.start - skews.1..=window.end - skews.0;
-            let restarts = world.restarts.iter().filter(|own| by_any_clock.contains(&own.end));
-            assert!(resets <= restarts.count() as f64, "{resets} resets: {case}");
+            // A scrape's jitter of under 7 ms depends on its replica's skew.
+            let jitter_ms = if skews == (0, 0) { 0 } else { 7 };
+            let by_any_clock = window.start - skews.1 - jitter_ms..window.end - skews.0 + jitter_ms;
+            let seen = number(&one_prometheus, "resets(hits$)", &by_any_clock).await;
+            assert!(resets <= seen, "{resets} resets for {seen}: {case}");
             // Where the replicas do not overlap and show no reset, a jump may be true.
             let is_bounded = |[(old_ms, old), (new_ms, new)]: &[(i64, f64); 2]| {
                 let dates = |own: f64| world.dates(&world.replicas[own as usize], &window);
@@ -616,45 +620,5 @@ async fn with_right_clocks_an_instant_selector_never_goes_back_to_an_older_sampl
             ask(&store(&world.data(), Layout::Head).await, "timestamp(source)", steps).await;
         let back = shown.array_windows().find(|[before, now]| now.1 < before.1);
         assert_eq!(back, None, "{world:?}");
-    }
-}
-
-/// The series of two versions, from when each replica could scrape each and from its clock.
-fn versions_scraped(replicas: [([Range<i64>; 2], i64); 2]) -> Data {
-    let mut all = Data::new();
-    for (name, (versions, skew_ms)) in ["a", "b"].into_iter().zip(replicas) {
-        for (version, scraped) in ["old", "new"].into_iter().zip(versions) {
-            let sample = |date: i64| match date - skew_ms {
-                time if scraped.contains(&time) => Some((date, Sample::Float(1.0))),
-                time if time == scraped.end => Some((date, Sample::Float(STALE_NAN))),
-                _ => None,
-            };
-            let labels = [("__name__", "build"), ("version", version), ("__replica__", name)];
-            let samples = (0..15 * MINUTE).step_by(15_000).filter_map(sample);
-            all.push((Labels::from_pairs(labels), samples.collect()));
-        }
-    }
-    all
-}
-
-/// Two histories send the same samples, though one version ran at a time in the first and both did
-/// in the second. The answer is that of the one whose clocks are right (`journal/ha-by-window.md`).
-#[tokio::test]
-async fn replicas_that_date_a_change_over_a_minute_apart_each_show_what_they_scraped() {
-    for apart_ms in [75_000, 90_000, 180_000] {
-        let (early, late, end) = (10 * MINUTE - apart_ms, 10 * MINUTE, 30 * MINUTE);
-        let changed_once = [0..late, late..end];
-        let wrong_clock = versions_scraped([(changed_once.clone(), 0), (changed_once, -apart_ms)]);
-        // While both versions run, each replica can reach only one of them.
-        let running = [0..late, early..end];
-        let right_clocks =
-            versions_scraped([([0..late, late..end], 0), ([0..early, early..end], 0)]);
-        assert_eq!(format!("{wrong_clock:?}"), format!("{right_clocks:?}"));
-
-        let local = store(&right_clocks, Layout::Head).await;
-        let count = |time| (time, running.iter().filter(|own| own.contains(&time)).count() as f64);
-        let truth = Vec::from_iter((MINUTE..15 * MINUTE).step_by(1000).map(count));
-        let steps = Timing::range(MINUTE, 15 * MINUTE - 1, 1000);
-        assert_eq!(ask(&local, "count(build)", steps).await, truth);
     }
 }

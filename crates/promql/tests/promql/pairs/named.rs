@@ -85,11 +85,21 @@ async fn or_where_nothing_else_tells_two_series_apart() {
 }
 
 #[tokio::test]
-#[should_panic = "there are two groups"]
-async fn known_issue_named_replicas_share_a_group_with_a_server_that_has_no_twin() {
-    let local = store(&servers(), Layout::Head).await;
-    let text = "count(sum without (prometheus_replica, cluster) (up{prometheus_replica=~'.*'}))";
-    assert_eq!(ask(&local, text, Timing::instant(0)).await, [(0, 1.0)], "there are two groups");
+async fn named_replicas_share_a_group_with_a_server_that_has_no_twin() {
+    for layout in LAYOUTS {
+        let local = store(&servers(), layout).await;
+        for (text, expected) in [
+            ("sum WITHOUT (EACH)", 3.0),
+            ("sum WITHOUT (count_over_time(EACH[1m]))", 3.0),
+            ("count(quantile WITHOUT (0.5, EACH))", 1.0),
+            ("count_values WITHOUT ('value', EACH)", 3.0),
+            ("count(topk WITHOUT (1, EACH))", 1.0),
+        ] {
+            let text = text.replace("WITHOUT", "without (prometheus_replica, cluster)");
+            let text = text.replace("EACH", "up{prometheus_replica=~'.*'}");
+            assert_eq!(ask(&local, &text, Timing::instant(0)).await, [(0, expected)], "{text}");
+        }
+    }
 }
 
 #[tokio::test]

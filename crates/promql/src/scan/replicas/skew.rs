@@ -1,0 +1,77 @@
+//! Bounds the skew between two replicas whose target keeps restarting.
+//!
+//! Its lives look alike, so the least growth that [`super::order`] seeks can pair one replica's life
+//! with a different one of the other's. But a skew stays the same for minutes, and under a wrong
+//! one, some reading falls outside what the other replica read just before and after it.
+
+use super::{
+    choose::{LOOKAHEAD_MS, Pick},
+    order::{CONTEXT_MS, MAX_SKEW_MS, Readings, count_steps, deny_a_fall, falls, size},
+};
+use crate::{functions::Samples, values::Value};
+
+/// How long after its date a scrape may read the target. Skews are tried this far apart.
+const TOLERANCE_MS: i64 = 5000;
+
+/// The readings that [`most_ahead_ms`] rests on.
+pub fn evidence(readings: Readings<'_>, time: i64) -> Readings<'_> {
+    readings.between(time - CONTEXT_MS, time + LOOKAHEAD_MS)
+}
+
+/// The most that a replica's clock can be ahead of the one that dated another's reading. There is
+/// none unless the target restarts more than once near that reading, and the dates are seen to be wrong.
+pub fn most_ahead_ms(readings: Readings<'_>, replica: usize, (other, time): Pick) -> Option<i64> {
+    let both = [replica, other].map(|each| evidence(readings, time).of(each));
+    let is_crash_loop = both.iter().any(|&samples| count_steps(samples, falls) > 1);
+    if replica == other || !is_crash_loop || !deny_a_fall(both) {
+        return None;
+    }
+    let [replica, other] = both.map(Lives::of);
+    let mut skews = (-MAX_SKEW_MS..=MAX_SKEW_MS).rev().step_by(TOLERANCE_MS as usize);
+    let largest = skews.find(|&skew| replica.admit(&other, skew) && other.admit(&replica, -skew));
+    Some(largest.map_or(MAX_SKEW_MS, |skew| MAX_SKEW_MS.min(skew + TOLERANCE_MS)))
+}
+
+/// One replica's readings, in the order of their dates.
+struct Lives(Vec<Reading>);
+
+struct Reading {
+    time: i64,
+    value: Value,
+    /// Readings with the same number have no restart between them.
+    life: usize,
+}
+
+impl Lives {
+    fn of(samples: Samples<'_>) -> Self {
+        let mut all =
+            Vec::from_iter(samples.iter().map(|(time, value)| Reading { time, value, life: 0 }));
+        let paces = all.array_windows().map(|[before, now]| {
+            let from = if falls(&before.value, &now.value) { 0.0 } else { size(&before.value) };
+            (size(&now.value) - from) / (now.time - before.time) as f64
+        });
+        let fastest = paces.fold(0.0, f64::max);
+        for at in 1..all.len() {
+            let [before, now] = [&all[at - 1], &all[at]];
+            // A restart shows no fall if the counter has grown back by the next scrape.
+            let may_be_regrown =
+                size(&now.value) <= 2.0 * fastest * (now.time - before.time) as f64;
+            all[at].life =
+                before.life + usize::from(may_be_regrown || falls(&before.value, &now.value));
+        }
+        Self(all)
+    }
+
+    /// Whether all of another replica's readings fit among these, once they are dated `later_ms` later.
+    fn admit(&self, other: &Self, later_ms: i64) -> bool {
+        other.0.iter().all(|reading| {
+            let time = reading.time + later_ms;
+            let earlier = self.0.partition_point(|known| known.time <= time - TOLERANCE_MS);
+            let later = self.0.partition_point(|known| known.time < time + TOLERANCE_MS);
+            self.0[..earlier].last().zip(self.0.get(later)).is_none_or(|(before, after)| {
+                before.life != after.life
+                    || !falls(&before.value, &reading.value) && !falls(&reading.value, &after.value)
+            })
+        })
+    }
+}
