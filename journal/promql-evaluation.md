@@ -26,7 +26,7 @@ removal, which its own test scripts assume, needs no such check. It is adopted w
 - A join drops pending names first. Otherwise `rate(a[5m]) > rate(b[5m])` would come out named `a`.
 - Series that take turns and differ only in a dropped name are joined before a subquery, so that a renamed metric's
   `max_over_time((rate(old[5m]) or rate(new[5m]))[1h:])` still works.
-- An aggregation `by (__name__)` whose groups have several dropped names is run again on the querier, without the names,
+- An aggregation `by (__name__)` whose groups have several dropped names is run again without the names,
   unless a label function above it reads them. The test scripts expect a failure there, but on series that share their labels,
   which fail by default too.
 

@@ -1,4 +1,4 @@
-# An aggregation of relabelled series held them all (fixed for a new label)
+# An aggregation of relabelled series held them all (fixed for one call under `by`)
 
 **Found by** an outside test of [the fix for `quantile`](quantile-holds-all-points.md).
 
@@ -15,8 +15,11 @@ If no group has the target, it relabels the groups and merges them. Shards get a
 The next found the same for two scalar arguments, as of `clamp`. Those are now always read in turn.
 `no_operand_is_read_beside_one_that_finds_out_what_fits` failed before.
 
-**Still open.** It serves `sum`, `avg` and their like, with `by`, directly around one call on a selector or its per-series functions, and not `__name__`. The source's values must be few enough to fit as groups.
-Where a label is overwritten, shards would have to send a hash and the steps of each series for the check, which was not built. Without the check, a query that must fail would be answered.
+**An overwritten label.** Series cannot become equal if their groups stay distinct, which replaces the test of the target. If groups do merge, as when a port is cut from `instance`,
+a third reading compares [fingerprints](aggregations-of-several-names-hold-series.md), so that a query which must fail still does, and with the same message.
 
-**Tests.** In `choosing`, `an_aggregation_of_relabelled_series_needs_no_memory_for_them` failed before. It also asks that series which become equal are still refused.
-`known_issue_an_aggregation_needs_no_memory_for_series_whose_label_is_overwritten` is expected to fail.
+**Still open.** It serves `sum`, `avg` and their like, with `by`, directly around one call on a selector or its per-series functions, and not `__name__`. The source's values must be few enough to fit as groups.
+Relabelling on the shards would serve every case. It was not built, since a scan knows a series' group by labels that no stage may change.
+
+**Tests.** In `choosing`, `an_aggregation_of_relabelled_series_needs_no_memory_for_them` failed before. Its query with an overwritten label was an expected failure.
+`relabelled_series_that_do_not_fit_are_refused_only_if_they_become_equal` compares random near twins with the answer in ample memory.

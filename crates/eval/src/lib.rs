@@ -34,4 +34,4 @@ pub use over_time::OverTime;
 pub use pacer::Pacer;
 pub use rank::{Order, sort_by_value, top_k, top_k_paced};
 pub use relabel::LabelReplace;
-pub use series::{ABSENT, Column, Series, is_absent, merge_duplicates};
+pub use series::{ABSENT, Column, SAME_LABELS, Series, is_absent, merge_duplicates};

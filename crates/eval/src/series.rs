@@ -78,6 +78,9 @@ impl Column for Vec<f64> {
     }
 }
 
+/// Why a query fails if two series with equal labels share a step.
+pub const SAME_LABELS: &str = "vector cannot contain metrics with the same labelset";
+
 /// Drops empty series and joins those with equal labels, which must not share a step.
 pub fn merge_duplicates<C: Column>(series: Vec<Series<C>>) -> Result<Vec<Series<C>>> {
     let mut merged = Groups::<[Option<C>; 2]>::default();
@@ -86,8 +89,7 @@ pub fn merge_duplicates<C: Column>(series: Vec<Series<C>>) -> Result<Vec<Series<
             Some(kept) => {
                 for step in (0..values.steps()).filter(|&step| values.has(step)) {
                     if kept.has(step) {
-                        let cause = "vector cannot contain metrics with the same labelset";
-                        return Err(Error::Execution(cause.into()));
+                        return Err(Error::Execution(SAME_LABELS.into()));
                     }
                     kept.set(step, values.get(step));
                 }

@@ -3,13 +3,13 @@
 use futures::{FutureExt, future::BoxFuture};
 use itertools::Itertools;
 use treering_core::{Error, METRIC_NAME, Result};
-use treering_eval::{Column, Grouping, Groups, Pacer, text};
+use treering_eval::{Column, Grouping, Groups, Pacer, describes_metric, text};
 
 use super::{Engine, Flow, Frame, label_name};
 use crate::{
     notes::Note,
     replica_list,
-    scan::{Fold, Keep, Reduce, Top},
+    scan::{Fold, Keep, Reduce, Top, Twins},
     syntax::{Expr, Reduction},
     values::{Series, drop_names, metric_name, settle},
 };
@@ -39,6 +39,12 @@ impl Engine<'_> {
             if matches!(reduction, Reduction::CountValues) { frame.with_buckets() } else { frame };
         let group = |flow| self.group(reduction, grouping, arguments, flow, frame);
         let mut flow = self.flow(input, own).await?;
+        let scan = match (&flow, reduction) {
+            (Flow::Pending(scan), Reduction::Fold(_)) if grouping.keeps(METRIC_NAME) => {
+                Some(scan.clone())
+            }
+            _ => None,
+        };
         if let Flow::Vector(all) = &mut flow
             && grouping.keeps(METRIC_NAME)
             && !frame.reads_names
@@ -59,6 +65,14 @@ impl Engine<'_> {
         }
         // By default Prometheus has dropped the names by now, so they make one group. Where that
         // leaves two series equal it fails, and the groups stay as delayed removal makes them.
+        if let Some(scan) = scan {
+            if self.nameless_twins(&scan).await? == Twins::Overlap {
+                return Ok(all);
+            }
+            let names = grouping.names().iter().filter(|name| !describes_metric(name));
+            let nameless = Grouping::By(names.cloned().collect());
+            return self.group(reduction, &nameless, arguments, Flow::Pending(scan), frame).await;
+        }
         match settle(self.vector(input, own).await?) {
             Ok(nameless) => group(Flow::Vector(nameless)).await,
             Err(_) => Ok(all),

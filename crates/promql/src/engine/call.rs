@@ -3,14 +3,14 @@
 use futures::FutureExt;
 use treering_core::{Error, Labels, METRIC_NAME, MatchOp, Matcher, Result};
 use treering_eval::{
-    ABSENT, Aggregation, Column, Grouping, Pacer, describes_metric, sort_by_value,
+    ABSENT, Aggregation, Column, Grouping, Pacer, describes_metric, merge_duplicates, sort_by_value,
 };
 
 use super::{Engine, Flow, Frame, pending, relabel, unlabelled};
 use crate::{
     functions::{Evaluation, Function, Quadrature, arguments_at, date_field, seconds},
     notes::Note,
-    scan::{Extent, Fold, Read, Reduce, Step, Windows},
+    scan::{Extent, Fold, Read, Reduce, Step, Twins, Windows},
     syntax::{Edges, Expr, Kind, Position, Type},
     values::{Series, settle},
 };
@@ -109,8 +109,9 @@ impl Engine<'_> {
                 all
             }
             Evaluation::SortByLabel(order) => relabel::sort(all, &arguments[1..], order)?,
-            Evaluation::LabelJoin => relabel::join(self.query, all, &arguments[1..]).await?,
-            Evaluation::LabelReplace => relabel::replace(self.query, all, &arguments[1..]).await?,
+            Evaluation::LabelJoin | Evaluation::LabelReplace => {
+                merge_duplicates(relabel::apply(self.query, function, all, arguments).await?)?
+            }
             Evaluation::Info => self.info(all, arguments, frame).await?,
             _ => self.of_buckets(function, arguments, &scalars, all, input.position).await?,
         }))
@@ -208,7 +209,11 @@ impl Engine<'_> {
     /// `rate(a[5m]) or rate(b[5m])`, are one series to a range function.
     async fn join_alternating(&self, flow: Flow) -> Result<Flow> {
         let names_metric = |own: &Matcher| own.name() == METRIC_NAME && own.op() == MatchOp::Equal;
-        if matches!(&flow, Flow::Pending(scan) if scan.source.matchers.iter().any(names_metric)) {
+        if let Flow::Pending(scan) = &flow
+            && (!scan.drops_names()
+                || scan.source.matchers.iter().any(names_metric)
+                || self.nameless_twins(scan).await? != Twins::TakeTurns)
+        {
             return Ok(flow);
         }
         let all = self.reduce(flow, Reduce::default()).await?;

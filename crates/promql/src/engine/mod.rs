@@ -17,7 +17,7 @@ use futures::{FutureExt, TryFutureExt, future::BoxFuture};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use treering_core::{Backend, Error, Labels, Query, Result};
-use treering_eval::{BinaryOp, Column, Grid, Pacer};
+use treering_eval::{BinaryOp, Column, Grid, Grouping, Pacer};
 
 pub use self::info::TARGET_INFO;
 use crate::{
@@ -25,7 +25,10 @@ use crate::{
     functions::Evaluation,
     notes::{Notes, WARNING},
     operator::Operation,
-    scan::{Context, Extent, Read, Reduce, Scan, Source, Stage, Step, Task, Windows},
+    scan::{
+        Context, Extent, Fingerprints, Keep, Read, Reduce, Scan, Source, Stage, Step, Task, Twins,
+        Windows,
+    },
     syntax::{self, Edges, Expr, Kind, Operator, Position, Reduction, Selector, Subquery, Type},
     values::{Series, Value, label_bytes, settle},
 };
@@ -321,6 +324,21 @@ impl Engine<'_> {
             self.notes.lock().merge(notes.placed(&positions));
         }
         Ok(reduce)
+    }
+
+    /// How close a scan's series come to each other without their names.
+    ///
+    /// Its future is large, and must stay out of the stack frames that each level of a query takes.
+    #[inline(never)]
+    fn nameless_twins<'a>(&'a self, scan: &'a Scan) -> BoxFuture<'a, Result<Twins>> {
+        Box::pin(async move {
+            let prints = Fingerprints::new(Grouping::Without(Vec::new()), Grouping::default());
+            let reduce = Reduce::keep(Position::default(), Keep::Fingerprints(prints));
+            let mut reduce = self.gather(scan.clone().into(), reduce).await?;
+            let twins = Twins::among(reduce.take_stretches()).await;
+            reduce.release(self.query);
+            Ok(twins)
+        })
     }
 
     /// Does something to each series of a vector: later if it is pending, and otherwise now.

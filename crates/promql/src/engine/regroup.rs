@@ -1,18 +1,20 @@
 //! Aggregates relabelled series that do not fit in memory, by relabelling groups instead.
 //!
-//! Shards group by the labels that are read and written too. If no group has the label that is
-//! written, no two series become equal, so none needs to be merged with another or refused.
+//! Shards group by the labels that are read and written too. If those groups stay distinct, so do
+//! their series. Otherwise the series' fingerprints tell whether the query must fail.
 
-use treering_core::{Labels, METRIC_NAME, Query, Result};
-use treering_eval::{Aggregation, Grouping};
+use futures::future::BoxFuture;
+use itertools::Itertools;
+use treering_core::{Error, Labels, METRIC_NAME, Query, Result};
+use treering_eval::{Aggregation, Grouping, Groups, SAME_LABELS};
 
 use super::{Engine, Flow, Frame, relabel, text};
 use crate::{
-    functions::{Evaluation, Function},
+    functions::Function,
     notes::Notes,
-    scan::{Fold, Reduce, series_bytes},
-    syntax::{Expr, Kind, Reduction},
-    values::Series,
+    scan::{Fingerprints, Fold, Keep, Reduce, Scan, Twins, series_bytes},
+    syntax::{Expr, Kind, Position, Reduction},
+    values::{Series, Values},
 };
 
 /// A call of `label_replace` or `label_join` under an aggregation.
@@ -68,22 +70,60 @@ impl Engine<'_> {
         let Flow::Pending(scan) = self.flow(&call.arguments[0], frame.with_buckets()).await? else {
             return Err(error);
         };
-        let finer = Reduce::fold(input.position, Fold { aggregation, grouping: call.finer });
-        let mut groups = self.gather(scan, finer).await?;
-        if groups.group_labels().any(|labels| labels.get(call.target).is_some()) {
-            return Err(error);
+        let fold = Fold { aggregation, grouping: call.finer.clone() };
+        self.regroup(call, scan, Reduce::fold(input.position, fold), grouping).await
+    }
+
+    /// Its future is large, and must stay out of the stack frames that each level of a query takes.
+    #[inline(never)]
+    fn regroup<'a>(
+        &'a self,
+        call: Relabelling<'a>,
+        scan: Box<Scan>,
+        finer: Reduce,
+        grouping: &'a Grouping,
+    ) -> BoxFuture<'a, Result<Vec<Series>>> {
+        Box::pin(async move {
+            let mut groups = self.gather(scan.clone(), finer).await?;
+            let relabelled = self.relabel_groups(&call, groups.group_labels()).await?;
+            if !relabelled.iter().all_unique()
+                && self.relabelled_twins(&call, scan).await? == Twins::Overlap
+            {
+                return Err(Error::Execution(SAME_LABELS.into()));
+            }
+            groups.regroup(relabelled.iter().map(|labels| grouping.apply(labels))).await;
+            let mut notes = Notes::default();
+            let all = groups.finish(self.query, &mut notes).await?;
+            self.notes.lock().merge(notes);
+            Ok(all)
+        })
+    }
+
+    async fn relabel_groups<'a>(
+        &self,
+        call: &Relabelling<'_>,
+        groups: impl Iterator<Item = &'a Labels>,
+    ) -> Result<Vec<Labels>> {
+        let stand_ins =
+            groups.map(|labels| Series { labels: labels.clone(), values: Values::default() });
+        let all =
+            relabel::apply(self.query, call.function, stand_ins.collect(), call.arguments).await?;
+        Ok(all.into_iter().map(|series| series.labels).collect())
+    }
+
+    /// How close a scan's series come to each other once they are relabelled.
+    async fn relabelled_twins(&self, call: &Relabelling<'_>, scan: Box<Scan>) -> Result<Twins> {
+        let compared = Grouping::Except(vec![call.target.into()]);
+        let prints = Keep::Fingerprints(Fingerprints::new(compared, call.finer.clone()));
+        let mut reduce = self.gather(scan, Reduce::keep(Position::default(), prints)).await?;
+        let before = reduce.take_stretches();
+        let relabelled = self.relabel_groups(call, before.iter().map(|(labels, _)| labels)).await?;
+        let mut after = Groups::<Vec<_>>::default();
+        for (labels, (_, stretches)) in relabelled.iter().zip(before) {
+            after.insert(labels, stretches, |kept, more| kept.extend(more));
         }
-        let stand_in = |own: &Labels| Series { labels: own.clone(), values: vec![0.0].into() };
-        let (all, rest) =
-            (Vec::from_iter(groups.group_labels().map(stand_in)), &call.arguments[1..]);
-        let all = match call.function.evaluation {
-            Evaluation::LabelJoin => relabel::join(self.query, all, rest).await?,
-            _ => relabel::replace(self.query, all, rest).await?,
-        };
-        groups.regroup(all.iter().map(|own| grouping.apply(&own.labels))).await;
-        let mut notes = Notes::default();
-        let all = groups.finish(self.query, &mut notes).await?;
-        self.notes.lock().merge(notes);
-        Ok(all)
+        let twins = Twins::among(after).await;
+        reduce.release(self.query);
+        Ok(twins)
     }
 }

@@ -4,7 +4,7 @@ use std::cmp::Ordering;
 
 use itertools::Itertools;
 use treering_core::{Labels, METRIC_NAME, Query, Result};
-use treering_eval::{LabelReplace, Order, Pacer, merge_duplicates};
+use treering_eval::{LabelReplace, Order, Pacer};
 
 use super::{label_name, text};
 use crate::{
@@ -28,7 +28,20 @@ pub fn reads_name(function: Function, arguments: &[Expr]) -> bool {
     sources.iter().any(|source| text(source).is_ok_and(|name| name == METRIC_NAME))
 }
 
-pub async fn replace(query: &Query, all: Vec<Series>, arguments: &[Expr]) -> Result<Vec<Series>> {
+/// Gives each series the labels that a call of `label_replace` or `label_join` does. Some may become equal.
+pub async fn apply(
+    query: &Query,
+    function: Function,
+    all: Vec<Series>,
+    arguments: &[Expr],
+) -> Result<Vec<Series>> {
+    match function.evaluation {
+        Evaluation::LabelJoin => join(query, all, &arguments[1..]).await,
+        _ => replace(query, all, &arguments[1..]).await,
+    }
+}
+
+async fn replace(query: &Query, all: Vec<Series>, arguments: &[Expr]) -> Result<Vec<Series>> {
     let target = label_name(&arguments[0], "destination label name in label_replace():")?;
     let replacement = text(&arguments[1])?;
     let replace =
@@ -37,7 +50,7 @@ pub async fn replace(query: &Query, all: Vec<Series>, arguments: &[Expr]) -> Res
         .await
 }
 
-pub async fn join(query: &Query, all: Vec<Series>, arguments: &[Expr]) -> Result<Vec<Series>> {
+async fn join(query: &Query, all: Vec<Series>, arguments: &[Expr]) -> Result<Vec<Series>> {
     let target = label_name(&arguments[0], "destination label name in label_join():")?;
     let separator = text(&arguments[1])?;
     let sources =
@@ -74,7 +87,7 @@ async fn relabel(
             values.drops_name &= target != METRIC_NAME;
         }
     }
-    merge_duplicates(all)
+    Ok(all)
 }
 
 pub fn sort(mut all: Vec<Series>, names: &[Expr], order: Order) -> Result<Vec<Series>> {

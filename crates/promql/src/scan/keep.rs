@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use treering_eval::{Column, Grouping, Groups, Order, Pacer};
 use xxhash_rust::xxh64::xxh64;
 
-use super::Ranked;
+use super::{Fingerprints, Ranked};
 use crate::values::Series;
 
 /// Which of its series a scan keeps.
@@ -21,6 +21,8 @@ pub enum Keep {
     Uncounted(String),
     /// `quantile`, where its series do not fit.
     Ranked(Ranked),
+    /// No series, but what tells whether any would become equal.
+    Fingerprints(Fingerprints),
 }
 
 #[derive(Clone, Serialize, Deserialize)]

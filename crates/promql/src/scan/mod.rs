@@ -4,6 +4,7 @@ mod budget;
 mod cardinality;
 mod copy;
 mod edges;
+mod fingerprints;
 mod job;
 pub mod keep;
 mod ranked;
@@ -21,6 +22,7 @@ use bytes::Bytes;
 pub use cardinality::Cardinality;
 pub use copy::Dependence;
 pub use edges::edges_of;
+pub use fingerprints::{Fingerprints, Twins};
 use futures::{FutureExt, TryStreamExt, future::BoxFuture, future::try_join_all};
 use itertools::Itertools;
 pub use keep::{Keep, Top};
@@ -65,6 +67,16 @@ pub struct Scan {
 }
 
 impl Scan {
+    /// Whether its series lose their names when the query ends.
+    pub fn drops_names(&self) -> bool {
+        let by_source = match &self.source.read {
+            Read::Latest(_) | Read::Counter(_) | Read::InfoTime(_) => false,
+            Read::LatestTime(_) => true,
+            Read::Windows(windows) => windows.drops_name(),
+        };
+        by_source || self.stages.iter().any(|Stage(_, step)| step.drops_name())
+    }
+
     /// The length of its longest column.
     fn most_steps(&self) -> usize {
         let subqueries = self.stages.iter().map(|stage| match &stage.1 {

@@ -11,6 +11,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::{
     Counted, Ranked,
+    fingerprints::{Fingerprints, Stretch},
     keep::{self, Keep, Top},
 };
 use crate::{
@@ -90,6 +91,18 @@ impl Reduce {
         }
     }
 
+    pub fn fingerprints(&self) -> Option<&Fingerprints> {
+        if let Keep::Fingerprints(prints) = &self.keep { Some(prints) } else { None }
+    }
+
+    /// They stay charged until this is released.
+    pub fn take_stretches(&mut self) -> Groups<Vec<Stretch>> {
+        match &mut self.keep {
+            Keep::Fingerprints(prints) => std::mem::take(&mut prints.groups),
+            _ => Groups::default(),
+        }
+    }
+
     /// The labels that it looks at, unless that is all of them.
     pub fn labels(&self) -> Option<&[String]> {
         let folded = self.plain_fold().map(|own| &own.grouping);
@@ -162,6 +175,8 @@ impl Reduce {
                 group
             });
             bytes += self.groups.at(*position.insert(own)).add(*aggregation, values, notes);
+        } else if let Keep::Fingerprints(prints) = &mut self.keep {
+            bytes = prints.add(labels, values);
         } else if let Keep::Ranked(ranked) = &mut self.keep {
             if values.has_histograms() {
                 notes.add(Note::IgnoredInAggregation("quantile"));
@@ -198,6 +213,7 @@ impl Reduce {
         self.charged_bytes = groups
             .chain(self.series.iter().map(series_bytes))
             .chain(self.ranked().map(Ranked::memory_bytes))
+            .chain(self.fingerprints().map(Fingerprints::memory_bytes))
             .sum();
         self.charged_bytes
     }
@@ -205,8 +221,10 @@ impl Reduce {
     pub fn merge(&mut self, mut other: Self) {
         self.groups.merge(other.groups, Group::merge);
         self.series.append(&mut other.series);
-        if let (Keep::Ranked(own), Keep::Ranked(other)) = (&mut self.keep, other.keep) {
-            own.merge(other);
+        match (&mut self.keep, other.keep) {
+            (Keep::Ranked(ranked), Keep::Ranked(more)) => ranked.merge(more),
+            (Keep::Fingerprints(prints), Keep::Fingerprints(more)) => prints.merge(more),
+            _ => {}
         }
         self.charged_bytes += other.charged_bytes;
     }
@@ -229,7 +247,7 @@ impl Reduce {
         match &mut self.keep {
             Keep::Top(top) => Some(&mut top.counts),
             Keep::First(_, column) | Keep::Share(column) => Some(column),
-            Keep::All | Keep::Uncounted(_) | Keep::Ranked(_) => None,
+            Keep::All | Keep::Uncounted(_) | Keep::Ranked(_) | Keep::Fingerprints(_) => None,
         }
     }
 
@@ -284,7 +302,7 @@ impl Reduce {
         let held_bytes: usize = self.series.iter().map(series_bytes).sum();
         let all = std::mem::take(&mut self.series);
         self.series = match &self.keep {
-            Keep::All | Keep::Ranked(_) => all,
+            Keep::All | Keep::Ranked(_) | Keep::Fingerprints(_) => all,
             Keep::Top(Top { order, grouping, counts }) => {
                 top_k_paced(all, grouping, *order, |step| counts[step] as usize).await
             }

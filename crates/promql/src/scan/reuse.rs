@@ -102,19 +102,19 @@ impl Columns {
     }
 
     /// Whether every step does the same, a step later. An `@`, a subquery or a scalar that varies
-    /// makes them differ, and so do a quantile's brackets.
+    /// makes them differ, and so do a quantile's brackets. Fingerprints cannot be cut into steps.
     fn steps_are_alike(&mut self) -> bool {
         let ends = self.ends();
         let has_subquery =
             self.scan.stages.iter().any(|stage| matches!(stage.1, Step::Subquery(..)));
-        let is_ranked = self.reduce.ranked().is_some();
+        let is_whole = self.reduce.ranked().is_some() || self.reduce.fingerprints().is_some();
         let (grids, scalars) = self.by_step();
         let is_constant = |column: &&mut Vec<f64>| {
             column.len() == ends.len
                 && column.iter().all(|value| value.to_bits() == column[0].to_bits())
         };
         !has_subquery
-            && !is_ranked
+            && !is_whole
             && ends.is_numbered(NANOS_PER_MILLI)
             && grids.iter().all(|grid| (grid.step, grid.len) == (ends.step, ends.len))
             && scalars.iter().all(is_constant)

@@ -51,6 +51,16 @@ pub enum Step {
     Subquery(Grid, Windows),
 }
 
+impl Step {
+    pub fn drops_name(&self) -> bool {
+        match self {
+            Self::Map(..) | Self::Time(_) => true,
+            Self::Scalar { operation, .. } => operation.drops_name(),
+            Self::Subquery(_, windows) => windows.drops_name(),
+        }
+    }
+}
+
 impl Stage {
     pub async fn apply(
         &self,
@@ -59,13 +69,13 @@ impl Stage {
         context: &mut Context,
     ) -> Result<()> {
         let notes = context.notes.at(self.0);
+        values.drops_name |= self.1.drops_name();
         match &self.1 {
             Step::Map(function, arguments) => map(*function, arguments, values),
             Step::Scalar { operation, scalar, scalar_first } => {
                 with_scalar(*operation, scalar, *scalar_first, values, notes);
             }
             Step::Time(grid) => {
-                values.drops_name = true;
                 for (step, time) in grid.times().enumerate() {
                     values.set(step, values.has(step).then(|| seconds(time).into()));
                 }
@@ -89,7 +99,6 @@ impl Stage {
 }
 
 fn map(function: Function, arguments: &[Vec<f64>], values: &mut Values) {
-    values.drops_name = true;
     let histograms = std::mem::take(&mut values.histograms);
     for (step, value) in values.floats.iter_mut().enumerate() {
         *value = match function.evaluation {
@@ -112,7 +121,6 @@ fn with_scalar(
     values: &mut Values,
     notes: &mut Notes,
 ) {
-    values.drops_name |= operation.drops_name();
     for (step, &scalar) in scalar.iter().enumerate() {
         if let (Some(own), Operator::Value(op)) = (values.float(step), operation.operator) {
             let (left, right) = if first { (scalar, own) } else { (own, scalar) };

@@ -118,6 +118,11 @@ impl Windows {
         true
     }
 
+    pub fn drops_name(&self) -> bool {
+        self.function
+            .is_some_and(|function| !matches!(function.name, "first_over_time" | "last_over_time"))
+    }
+
     pub fn reads_last_two(&self) -> bool {
         self.function.is_some_and(|own| matches!(own.name, "irate" | "idelta"))
     }
@@ -151,9 +156,7 @@ impl Windows {
         let (metric, notes) = (metric_name(labels), notes.at(self.position));
         let evaluation = self.function.as_ref().map(|function| &function.evaluation);
         let rate = if let Some(&Evaluation::Rate(kind)) = evaluation { Some(kind) } else { None };
-        let keeps_name =
-            |function: Function| matches!(function.name, "first_over_time" | "last_over_time");
-        out.drops_name |= rate.is_some() || !self.function.is_none_or(keeps_name);
+        out.drops_name |= self.drops_name();
         out.reset(ends.len);
         if let Some(kind) = rate
             && edges == Edges::Plain

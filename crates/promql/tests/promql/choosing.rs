@@ -3,6 +3,7 @@
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 
 use bytes::Bytes;
+use rand::prelude::*;
 use treering_core::{Backend, Labels, Query, QueryLimits, Result, Scope, Tenant, local::Local};
 use treering_promql::{Timing, evaluate};
 
@@ -62,25 +63,59 @@ async fn they_gather_few_series_at_a_time_if_each_has_many_steps() {
     }
 }
 
-async fn check_two_metrics_fit(text: &str) {
+#[tokio::test]
+async fn an_aggregation_of_several_metrics_holds_none_of_their_series() {
     let mut data = pods(6000, |pod, _| pod);
-    data.iter_mut().step_by(2).for_each(|own| own.0 = own.0.with("__name__", "n"));
-    let (local, timing) = (store(&data, Layout::Flushed).await, Timing::range(0, 3_000_000, 5000));
-    let ask = |text| ask(&local, text, timing, 8 << 20);
-    assert!(ask("sum(count_over_time({zone!=''}[5m]))").await.starts_with("Matrix([Points"));
-    assert!(!ask(text).await.contains("--query-memory"), "known issue");
+    data.iter_mut().step_by(2).for_each(|(labels, _)| *labels = labels.with("__name__", "n"));
+    let local = store(&data, Layout::Flushed).await;
+    let timing = Timing::range(0, 3_000_000, 5000);
+    for text in [
+        "sum by (__name__) (count_over_time({zone!=''}[5m]))",
+        "sum(max_over_time({zone!=''}[5m:5s]))",
+        "sum(max_over_time(abs({zone!=''})[5m:5s]))",
+    ] {
+        let answer = ask(&local, text, timing, 8 << 20).await;
+        let one_group = text.replace(" by (__name__) ", "");
+        let expected = ask(&local, &one_group, timing, 1 << 30).await;
+        assert!(
+            answer.starts_with("Matrix([Points") && answer == expected,
+            "{text}: {answer:.200}"
+        );
+    }
+}
+
+/// Few labels and short lives, so that series become equal at no step, at other steps or at the same.
+fn near_twins(seed: u64) -> Data {
+    let random = &mut StdRng::seed_from_u64(seed);
+    let mut all = Data::new();
+    for (name, zone, pod) in itertools::iproduct!(["m", "n"], ["a1", "a2", "b1"], ["x", "y"]) {
+        let labels = Labels::from_pairs([("__name__", name), ("zone", zone), ("pod", pod)]);
+        let times = (0..6).filter(|_| random.random_ratio(1, 6)).map(|at| at * 600_000);
+        all.push((labels, times.map(|time| (time, Sample::Float(time as f64 + 1.0))).collect()));
+    }
+    all
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue")]
-async fn known_issue_a_sum_by_dropped_names_needs_no_memory_for_its_series() {
-    check_two_metrics_fit("sum by (__name__) (count_over_time({zone!=''}[5m]))").await;
-}
-
-#[tokio::test]
-#[should_panic(expected = "known issue")]
-async fn known_issue_a_sum_of_a_subquery_of_two_metrics_needs_no_memory_for_its_series() {
-    check_two_metrics_fit("sum(max_over_time({zone!=''}[5m:5s]))").await;
+async fn fingerprints_find_the_twins_that_held_series_show() {
+    let timing = Timing::range(0, 3_000_000, 600_000);
+    let mut failures = 0;
+    for seed in 0..120 {
+        let local = store(&near_twins(seed), LAYOUTS[seed as usize % LAYOUTS.len()]).await;
+        for text in [
+            "sum by (__name__, pod) ($)",
+            "count by (__name__) ($)",
+            "sum(count_over_time($[30m:10m]))",
+            "max(rate($[30m:10m]))",
+        ] {
+            let on_shards = text.replace('$', "abs({zone!=''})");
+            let held = text.replace('$', "label_replace(abs({zone!=''}), 'none', '', '', '')");
+            let answer = ask(&local, &on_shards, timing, 1 << 30).await;
+            assert_eq!(answer, ask(&local, &held, timing, 1 << 30).await, "{text} {seed}");
+            failures += usize::from(answer.starts_with("failed"));
+        }
+    }
+    assert!((20..220).contains(&failures), "{failures}");
 }
 
 #[tokio::test]
@@ -134,6 +169,7 @@ async fn an_aggregation_of_relabelled_series_needs_no_memory_for_them() {
             r#"avg by (y) (label_replace(m, "y", "$1", "zone", "(.*)"))"#,
             r#"avg by (y) (label_replace(m * 2, "y", "low", "zone", "0|1"))"#,
             r#"count by (y, zone) (label_replace(m, "y", "", "zone", "1"))"#,
+            r#"avg by (zone) (label_replace(m, "zone", "z$1", "zone", "(.*)"))"#,
             r#"max(label_replace(max_over_time(m[10m]), "y", "x", "", ""))"#,
             r#"sum by (y) ((label_join(m, "y", "-", "zone", "none", "zone")))"#,
         ] {
@@ -158,13 +194,19 @@ fn renamed() -> Data {
 }
 
 #[tokio::test]
-#[should_panic = "known issue"]
-async fn known_issue_an_aggregation_needs_no_memory_for_series_whose_label_is_overwritten() {
-    let local = store(&pods(100_000, |pod, _| pod), Layout::Flushed).await;
-    let at = async |text| ask(&local, text, Timing::instant(2_400_000), 8 << 20).await;
-    assert!(at("avg by (zone) (m)").await.starts_with("Vector([("));
-    let relabelled = at(r#"avg by (zone) (label_replace(m, "zone", "z$1", "zone", "(.*)"))"#).await;
-    assert!(!relabelled.contains("--query-memory"), "known issue");
+async fn relabelled_series_that_do_not_fit_are_refused_only_if_they_become_equal() {
+    let timing = Timing::range(0, 3_000_000, 5000);
+    let text = r#"count by (zone) (label_replace(m, "zone", "$1", "zone", "(.)[12]"))"#;
+    let mut failures = 0;
+    for seed in 0..12 {
+        let local =
+            store(&[pods(3000, |pod, _| pod), near_twins(seed)].concat(), Layout::Flushed).await;
+        assert!(ask(&local, "m", timing, 8 << 20).await.contains("--query-memory"));
+        let answer = ask(&local, text, timing, 8 << 20).await;
+        assert!(answer == ask(&local, text, timing, 1 << 30).await, "{seed}: {answer:.200}");
+        failures += usize::from(answer.contains("same labelset"));
+    }
+    assert!((1..11).contains(&failures), "{failures}");
 }
 
 #[tokio::test]
