@@ -14,7 +14,7 @@ use serde_json::{Value, json};
 use crate::{
     harness::{
         Cluster, HTTP, Process, Running, TREERING, await_ready, counter, eventually, free_ports,
-        now_millis, only_value, treering,
+        now_millis, only_value, promql, treering,
     },
     senders::{deliver, loki_push, nanos, otlp_spans, remote_write, series, span},
 };
@@ -407,4 +407,24 @@ fn so_does_a_check_of_a_long_log() {
     HTTP.delete(&faults).send().unwrap();
     let peak = Process { pid: small.0.id(), ..cluster.nodes[0].clone() }.peak_kib();
     assert!(peak < 256 << 10, "it peaked at {peak} KiB");
+}
+
+/// A series' first sample after a flush takes far more memory than log.
+#[test]
+fn one_sample_each_of_many_series_does_not_wait_for_the_timed_flush() {
+    const SERIES: u32 = 450_000;
+    let cluster = Cluster::start(1, &[("TREERING_MEMORY", "256MiB")]);
+    let url = cluster.url(0);
+    let start_ms = now_millis();
+    for millis in [start_ms, start_ms + 1000] {
+        for first in (0..SERIES).step_by(5000) {
+            let one = |pod: u32| {
+                let name = format!("m{}", pod % 50);
+                series(&[("__name__", &name), ("pod", &pod.to_string())], &[(millis, 1.0)])
+            };
+            assert_eq!(deliver(remote_write(url, (first..first + 5000).map(one).collect())).0, 204);
+        }
+    }
+    let samples = promql(url, "sum(count_over_time(m7[1m]))", start_ms + 1000);
+    assert_eq!(only_value(&samples), f64::from(2 * SERIES / 50));
 }
