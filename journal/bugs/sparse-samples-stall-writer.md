@@ -19,6 +19,6 @@ filled while every table still looked small.
 `one_sample_each_of_many_series_does_not_wait_for_the_timed_flush` has a real node of 256 MiB and 450,000 series. With flushes for memory taken out of `relieve_memory`, its second round of samples
 got 503 for 90 s, until the test gave up. With them, that round took as long as the first.
 
-At 500,000 series, just under that node's default limit, the fix still helps, but two stretches of 100,000 samples took 22 and 41 s where 5 is usual, with up to 13 small flushes. That was seen in one run of a development build, and not traced.
+At 500,000 series, just under that node's default limit, the fix still helps, but two stretches of 100,000 samples took 22 and 41 s where 5 is usual, with up to 13 small flushes. At 450,000 the third and fourth rounds were as slow, on busy cores. Each was seen in one run of a development build, and not traced.
 
 **Cost.** More and smaller files while a tight writer takes new series. It was not measured.
