@@ -40,7 +40,7 @@ async fn a_series_that_one_replica_loses_minutes_before_it_ends_gets_that_replic
     let mut world = healthy_pair(15_000, 7000, 0);
     world.replicas[0].failures.push(13 * MINUTE..i64::MAX);
     for (lost_ms, is_one_ending) in [(10 * MINUTE, true), (8 * MINUTE, false)] {
-        world.replicas[1].failures = vec![lost_ms..i64::MAX];
+        world.replicas[1].failures = Vec::from([lost_ms..i64::MAX; 1]);
         let local = store(&world.data(), Layout::Head).await;
         let steps = Timing::range(MINUTE, 20 * MINUTE, 1000);
         let replica = if is_one_ending { "b" } else { "a" };
