@@ -24,4 +24,9 @@ The 1.64 s came with [the mark that a sealer overwrites](lost-seal-loses-acknowl
 
 **Cost.** One GET for each 429. No hedge can win at such a store, so a slow PUT still delays its own writes.
 
-**What is left.** A claim that comes within a second of the dead owner's last commit waits out that second.
+On real nodes behind the relay, both scripts that showed the faults now pass, in one run each.
+
+## What is left
+
+A claim that comes within a second of the dead owner's last commit waits out that second. With five nodes and a kill timed to a commit, the longest write took 1.6 s at the median of 20 seeds, and 1.93 s at worst. `sim::rate_limits::known_issue_no_write_waits_over_1_5_s_when_an_owner_dies_as_it_commits` is expected to fail.
+Quicker retries were not tried, since they cannot close it: the commit's landing, the store's second and the takeover's two round trips come to 1.6 s when each takes 200 ms. A cure needs a claim that is not a write of the manifest.

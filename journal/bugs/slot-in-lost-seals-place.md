@@ -25,7 +25,7 @@ An opening that finds there a place which its manifest lacks goes by it, and sta
 | The same, without waiting for it | It leaves a window of that second |
 | Seal first, and put the place in the claim | One more round trip in every failover |
 | Infer the place from the slots that no footer vouches for | An acknowledged last slot and a fenced one look alike |
-| The successor's footers | Chosen. No request, and about 15 bytes for each database and slot until its first flush |
+| The successor's footers | Chosen. No request, and a few bytes for each database and slot until its first flush |
 
 A successor that has logged nothing leaves no footer. Nothing then builds on the log's end, so a later owner that replays the fenced slot only adds records that were never acknowledged. The model allows just that.
 

@@ -2,12 +2,12 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use tokio::time::sleep;
+use tokio::{sync::oneshot, time::sleep};
 use treering_context::Config;
 use treering_map::Scaling;
 
 use super::{
-    cluster::{Cluster, seconds},
+    cluster::{Cluster, SEEDS, seconds},
     simulate,
 };
 
@@ -92,6 +92,30 @@ fn a_stalled_slot_whose_hedges_get_429_delays_no_write_after_it_has_landed() {
             assert!(cluster.longest_wait(stall).await > STALL, "no slot has stalled");
             let wait = cluster.longest_wait(sleep(seconds(5))).await;
             assert!(wait < Duration::from_millis(500), "seed {seed}: {wait:?}");
+        });
+    }
+}
+
+/// The standby's claim is the manifest's second write within a second.
+#[test]
+#[should_panic = "a write waited"]
+fn known_issue_no_write_waits_over_1_5_s_when_an_owner_dies_as_it_commits() {
+    for seed in 0..SEEDS {
+        simulate(async {
+            let config = Config { flush_interval: seconds(20), ..Config::new("") };
+            let cluster = Cluster::start(seed, 3, config).await;
+            sleep(seconds(200)).await;
+            cluster.pace_writes(true);
+            let kill_at_a_commit = async {
+                let (trap, sprung) = oneshot::channel();
+                cluster.world.store.faults.lock().trap = Some(("manifest", trap));
+                let owner = sprung.await.unwrap();
+                cluster.clients.avoided.lock().insert(owner.machine);
+                owner.kill();
+                sleep(seconds(7)).await;
+            };
+            let wait = cluster.longest_wait(kill_at_a_commit).await;
+            assert!(wait <= Duration::from_millis(1500), "a write waited {wait:?}");
         });
     }
 }
