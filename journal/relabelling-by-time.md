@@ -40,7 +40,7 @@ needs `--relabel-older` before a backfill. That switch also serves a label that 
 
 ## Tests
 
-`every_sample_counts_once_through_random_changes_of_rules_resends_and_stale_gateways` simulates four nodes under random faults, with gateways cut off from the map, slots that take seconds, fast senders, and every request sent at least twice.
+`every_sample_counts_once_through_random_changes_of_rules_resends_and_stale_gateways` simulates four nodes under random faults, with gateways cut off from the map, slots that take seconds, fast senders, and every request sent at least twice. It runs 20 seeds, and 300 more passed once.
 `totals_stay_exact_through_random_changes_of_rules_and_resends` does the same for OTLP deltas and gauges, on the real decoder and tables.
 
 Each safeguard was taken out in turn. The first seed of that simulation has 1,350 samples.

@@ -39,6 +39,7 @@ made every respelling of an OTLP name a collision.
 
 - A series that follows another with no stale marker, as after a restart of an OTLP sender whose `instance` is dropped, is refused for up to five minutes. It was accepted before.
 - Gauges that were merged on purpose are refused too, and so is the second replica of a pair whose replica label is dropped.
+- Sources that follow each other are not refused, so two that are each sampled less often than every ten minutes can still take turns.
 - The table knows a source's first time to four minutes, and nothing of its gaps. So a late sample near another source's samples can be refused although it would have fitted.
 - A new epoch's database has no samples, and one that is opened again may not know a source's last time. The first to come then keeps the series, so a series that is being refused already can switch once.
 - Each source that follows another takes an id, so a label whose value changes every few minutes still costs a writer memory for an hour.
