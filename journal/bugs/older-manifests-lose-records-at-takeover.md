@@ -32,6 +32,9 @@ The model `older_manifests` loses the record if any one of five safeguards is re
 | Have the map hold replay positions in place of versions | A claim does not move those, so no record of jumps is needed. It would be a second mechanism beside the versions of dormant databases, in the map and its archive |
 | Record the skipped slots as a gap | The owner would then flush and delete the newer manifest's files as litter, so restoring that would no longer help |
 
+**A wrong assumption.** The fix takes the map's version to be one that was really written. But when a lease ended unreported, the coordinator noted that lease's first version if the backup was at least that high, even if the lease had never claimed.
+A later claim had rightly skipped that version, so a sound database was refused. Seeds 0 to 99 of the random faults passed, and seed 115 showed it. The coordinator now notes the backup's own version, and `the_map_notes_no_version_for_a_lease_that_never_claimed` failed before.
+
 **Cost.** About 12 bytes in a manifest until the first flush after a takeover. An opening that has skipped, as an idle database's may, takes one more round trip before it logs.
 A refused claim may have replaced the older manifests, so the copy to restore is the last from before the damage.
 

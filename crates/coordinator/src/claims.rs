@@ -6,7 +6,7 @@ use futures::{FutureExt, StreamExt, stream};
 use treering_context::Lane;
 use treering_core::DatabaseId;
 use treering_database::{manifest::read_backup, restore_lost_claims};
-use treering_map::{Lease, Map, message::BackedUp};
+use treering_map::{Lease, Map};
 
 use super::Coordinator;
 
@@ -56,15 +56,15 @@ impl Coordinator {
             return;
         }
         let map = self.cx.view.map();
-        let version = lease.token.first_version();
-        let claim = BackedUp { version, ..backup.backed_up(map.least_version(id)) };
+        // Not the lease's own first version, which a later claim may have skipped as never written.
+        let backup = backup.backed_up(map.least_version(id));
         let _ = self.with_roster(|roster, _| {
             let found = &mut roster.found_backups;
             found.retain(|&id, earlier| {
                 map.holding(id).is_some() && earlier.follows(map.least_version(id))
             });
-            if found.get(&id).is_none_or(|earlier| earlier.version < version) {
-                found.insert(id, claim);
+            if found.get(&id).is_none_or(|earlier| earlier.version < backup.version) {
+                found.insert(id, backup);
             }
         });
     }

@@ -397,7 +397,8 @@ impl Map {
         self.database(id).map(|database| database.holding)
     }
 
-    /// A version that a database's manifest is known to have reached.
+    /// A version that a database's manifest is known to have had. It is never a mere bound, since a manifest
+    /// whose claim has skipped it is refused.
     pub fn least_version(&self, id: DatabaseId) -> u64 {
         match (self.epoch(id.epoch), self.holding(id)) {
             (_, Some(Holding::Dormant(dormant))) => dormant.manifest_version,

@@ -438,6 +438,39 @@ async fn with_split_roles(seed: u64) -> (Cluster, Vec<(Path, Bytes)>) {
     (cluster, older)
 }
 
+/// The coordinator reads the backup for a lease that was never used, and finds a later owner's claim.
+#[test]
+fn the_map_notes_no_version_for_a_lease_that_never_claimed() {
+    for seed in 0..4 {
+        simulate(async {
+            let (cluster, _) = with_split_roles(seed).await;
+            let world = &cluster.world;
+            let faults = &world.store.faults;
+            let roles = Roles { coordinator: false, ..Roles::ALL };
+            let boot_writer = || world.boot_with(1, Config { roles, ..world.config.clone() });
+            faults.lock().unwritable = Some("manifest");
+            boot_writer();
+            sleep(seconds(10)).await;
+            faults.lock().cut_off.insert((0, false));
+            cluster.kill(1).await;
+            let (trap, claims) = tokio::sync::oneshot::channel();
+            faults.lock().unwritable = None;
+            faults.lock().trap = Some(("0-0/manifest", trap));
+            boot_writer();
+            claims.await.unwrap();
+            // The later owner writes its backup, but cannot read the map, and so reports nothing.
+            faults.lock().cut_off.insert((1, true));
+            sleep(seconds(1)).await;
+            faults.lock().cut_off.remove(&(0, false));
+            sleep(seconds(15)).await;
+            faults.lock().cut_off.clear();
+            sleep(seconds(15)).await;
+            assert_eq!(cluster.problems().await, "");
+            assert_eq!(cluster.audit(0).await, 5);
+        });
+    }
+}
+
 #[test]
 fn no_slot_is_trimmed_that_the_map_has_not_let_go_however_long_it_is_not_written() {
     for seed in 0..4 {
