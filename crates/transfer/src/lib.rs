@@ -125,7 +125,7 @@ impl Batch {
     fn count(&self) -> usize {
         match self {
             Self::Series(all) | Self::Deltas(all) | Self::Claims(all) => all.len(),
-            Self::Lines { streams, .. } => streams.iter().map(|own| own.values.len()).sum(),
+            Self::Lines { streams, .. } => streams.iter().map(|it| it.values.len()).sum(),
             Self::Spans(all) => {
                 let scopes = all.resource_spans.iter().flat_map(|own| &own.scope_spans);
                 scopes.map(|own| own.spans.len()).sum()

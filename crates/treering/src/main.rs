@@ -63,7 +63,7 @@ enum Command {
     Rules(client::rules::Args),
     /// Copy the history of a Prometheus, Mimir, Loki, Tempo or another Treering.
     Import(treering_transfer::import::Args),
-    /// List the times that imports have closed to a tenant's senders.
+    /// List the times that imports have closed to each tenant's senders.
     Imports(client::imports::Args),
     /// Write a tenant's samples, lines or spans as Parquet files.
     Export(treering_transfer::export::Args),

@@ -417,7 +417,7 @@ pub(crate) async fn settle<F: Future<Output = Result<Refusals>>>(
         let lost = BTreeSet::from_iter(lost.map(|((number, _), _)| number));
         // A marker needs its claim only to be in no delta's way.
         let failed =
-            refused().filter(|((number, own), _)| !lost.contains(number) && !own.is_marker);
+            refused().filter(|((number, claim), _)| !lost.contains(number) && !claim.is_marker);
         for ((_, claim), reason) in failed {
             let cause = if reason == Reason::Conflict {
                 "relabelling merges deltas of one millisecond, of which only one counts if they are \

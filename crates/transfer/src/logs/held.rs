@@ -134,12 +134,12 @@ async fn make_up(
             }
         }
         tally.retain(|_, lines| {
-            lines.retain(|(.., metadata), own| {
-                own.held.clear();
+            lines.retain(|(.., metadata), copies| {
+                copies.held.clear();
                 let is_sure = metadata.is_empty() && !has_parted_twins
-                    || own.in_source == 1 && !own.has_lookalike;
+                    || copies.in_source == 1 && !copies.has_lookalike;
                 let least = usize::from(is_sure);
-                (least..own.in_source).contains(&std::mem::take(&mut own.in_target))
+                (least..copies.in_source).contains(&std::mem::take(&mut copies.in_target))
             });
             !lines.is_empty()
         });

@@ -1,18 +1,17 @@
 //! `treering imports`.
 
+use std::collections::BTreeMap;
+
 use anyhow::Result;
 use reqwest::Method;
 use serde::Deserialize;
 use treering_client::show_time;
-use treering_core::{Tenant, Timestamp};
+use treering_core::Timestamp;
 
 use super::{Target, print};
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// Whose times [default: the credentials' one tenant, or else anonymous].
-    #[arg(long, env = "TREERING_TENANT", value_parser = Tenant::new)]
-    tenant: Option<Tenant>,
     #[command(flatten)]
     target: Target,
 }
@@ -24,16 +23,18 @@ struct Fence {
     last_ms: i64,
 }
 
-pub async fn run(Args { tenant, target }: Args) -> Result<()> {
-    let request = target.request(Method::GET, "/api/v1/imports")?;
-    let request = tenant.iter().fold(request, |it, name| it.header("x-scope-orgid", name.as_str()));
-    let fences: Vec<Fence> = target.send(request).await?.json().await?;
-    if fences.is_empty() {
+pub async fn run(Args { target }: Args) -> Result<()> {
+    let reply = target.send(target.request(Method::GET, "/admin/imports")?).await?;
+    let tenants: BTreeMap<String, Vec<Fence>> = reply.json().await?;
+    if tenants.is_empty() {
         return print("no import has closed any time to senders");
     }
-    fences.into_iter().try_for_each(|Fence { signal, first_ms, last_ms }| {
-        let records = if signal == "logs" { "lines" } else { "OTLP deltas" };
-        let [first, last] = [first_ms, last_ms].map(|ms| show_time(Timestamp::from_millis(ms)));
-        print(format!("senders' {records} are refused from {first} to {last}"))
-    })
+    for (tenant, fences) in tenants {
+        for Fence { signal, first_ms, last_ms } in fences {
+            let records = if signal == "logs" { "lines" } else { "OTLP deltas" };
+            let [first, last] = [first_ms, last_ms].map(|ms| show_time(Timestamp::from_millis(ms)));
+            print(format!("{tenant}: senders' {records} are refused from {first} to {last}"))?;
+        }
+    }
+    Ok(())
 }

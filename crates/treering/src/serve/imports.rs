@@ -13,10 +13,11 @@ use treering_core::{
     Error, Signal, Sink, Tenant, TimeRange, Timestamp,
     imports::{Fenced, LIVE_FOR, Run},
     nanos,
+    policy::Terms,
 };
 use treering_node::Node;
 
-use super::admin::Failure;
+use super::{access::Caller, admin::Failure};
 
 const PATH: &str = "/api/v1/imports";
 
@@ -31,6 +32,11 @@ pub fn fencing_routes(node: Node) -> Router {
     Router::new().route(PATH, post(begin)).with_state(node)
 }
 
+/// Each request must carry its [`Caller`] as an extension, and gets only the tenants that it administers.
+pub fn admin_routes(node: Node) -> Router {
+    Router::new().route("/admin/imports", get(list_fences_by_tenant)).with_state(node)
+}
+
 /// From when this cluster's claims of deltas can be compared with another's, and where it stores a series.
 async fn show_claims(
     State(node): State<Node>,
@@ -43,16 +49,30 @@ async fn show_claims(
     })))
 }
 
-async fn list_fences(
-    State(node): State<Node>,
-    Extension(tenant): Extension<Tenant>,
-) -> Result<Json<Vec<Value>>, Failure> {
-    let (policy, _) = node.current_policy().await?;
+fn describe(terms: &Terms) -> Value {
     let describe = |Fenced { signal, time }: &Fenced| {
         let last = time.end.plus_nanos(-1);
         json!({"signal": signal.as_str(), "first_ms": time.start.millis(), "last_ms": last.millis()})
     };
-    Ok(Json(policy.terms(&tenant).imports.fences().iter().map(describe).collect()))
+    terms.imports.fences().iter().map(describe).collect()
+}
+
+async fn list_fences(
+    State(node): State<Node>,
+    Extension(tenant): Extension<Tenant>,
+) -> Result<Json<Value>, Failure> {
+    let (policy, _) = node.current_policy().await?;
+    Ok(Json(describe(policy.terms(&tenant))))
+}
+
+async fn list_fences_by_tenant(
+    State(node): State<Node>,
+    Extension(caller): Extension<Caller>,
+) -> Result<Json<Value>, Failure> {
+    let (policy, _) = node.current_policy().await?;
+    let fenced = policy.tenants.iter().filter(|(_, terms)| !terms.imports.fences().is_empty());
+    let shown = fenced.filter(|(tenant, _)| caller.administers(tenant));
+    Ok(Json(shown.map(|(tenant, terms)| (tenant.as_str(), describe(terms))).collect()))
 }
 
 #[derive(Deserialize)]

@@ -170,6 +170,7 @@ async fn run_node(args: &Args, shares: &Shares, threads: &Threads, port: Port) -
     let own = own.merge(imports::reading_routes(node.clone()));
     routes = routes.merge(access.require(&[Right::Read], own));
     let tenants = usage.admin_routes().merge(queries::routes(members, registry.clone()));
+    let tenants = tenants.merge(imports::admin_routes(node.clone()));
     routes = routes.merge(access.require_admin_of_any(tenants)).merge(page::files());
     // A fence has the tenant's senders refused for good, as a deletion does.
     let fencing = imports::fencing_routes(node.clone());

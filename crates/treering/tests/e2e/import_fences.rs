@@ -52,7 +52,10 @@ fn a_fence_refuses_only_its_tenants_lines_and_deltas_of_its_times_and_is_shown()
         {"signal": "logs", "first_ms": start, "last_ms": start + 10_000},
     ]);
     assert_eq!(fences(&new), expected);
-    assert!(treering(&["imports", "--url", url]).contains("senders' lines are refused from 20"));
+    assert!(
+        treering(&["imports", "--url", url])
+            .contains("anonymous: senders' lines are refused from 20")
+    );
 
     let (status, reply) = deliver(line_at(url, start + 10_000));
     assert!(status == 400 && reply.contains("1 imported: "), "{status} {reply}");
@@ -106,6 +109,8 @@ fn an_import_of_lines_or_deltas_needs_the_right_to_delete_and_one_of_other_sampl
         ("editor", "shop", "'read', 'write'"),
         ("stranger", "bank", "'read', 'write', 'delete'"),
         ("owner", "shop", "'read', 'write', 'delete'"),
+        ("admin", "shop", "'admin'"),
+        ("other-admin", "bank", "'admin'"),
     ];
     let entries = tokens.map(|(token, tenant, rights)| {
         format!("[[credential]]\ntoken = '{token}'\ntenants = ['{tenant}']\nrights = [{rights}]\n")
@@ -136,6 +141,10 @@ fn an_import_of_lines_or_deltas_needs_the_right_to_delete_and_one_of_other_sampl
     }
     send(line_at(new.url(0), start).bearer_auth("writer"));
     assert_eq!(["logs", "metrics"].map(|signal| import_as("owner", signal)), [Ok(()), Ok(())]);
+
+    let listed_for = |token| treering(&["imports", "--url", new.url(0), "--token", token]);
+    assert_eq!(listed_for("admin").matches("shop: ").count(), 2);
+    assert!(listed_for("other-admin").starts_with("no import"));
 
     // These messages skip the tenant's relabelling.
     for message in

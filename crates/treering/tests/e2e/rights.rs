@@ -92,6 +92,7 @@ fn need_of(method: &Method, path: &str) -> Need {
         _ if begins(&["/page/"]) => Need::Nothing,
         _ if begins(&["/internal/"]) => Need::NodesSecret,
         _ if begins(&["/admin/queries", "/admin/tenants", "/usage_metrics"]) => Need::AnyAdmin,
+        "/admin/imports" => Need::AnyAdmin,
         "/admin/accept-loss" => Need::Cluster(&["admin", "delete"]),
         _ if begins(&["/admin/"]) => Need::Cluster(&["admin"]),
         "/api/v1/imports" if method != Method::GET => Need::Tenant(&["read", "write", "delete"]),

@@ -269,3 +269,47 @@ async fn status(node: &Source) -> Result<Status> {
     );
     serde_json::from_slice(&body(reply).await?).context(NOT_PROMETHEUS)
 }
+
+#[cfg(test)]
+mod tests {
+    use stored::Value;
+
+    use super::*;
+
+    fn series() -> Labels {
+        Labels::from_sorted([(METRIC_NAME, "d")])
+    }
+
+    /// Has claims with these milliseconds and ids, and a sample of 1 at some of them.
+    fn cluster(claims: &[(i64, u32)], samples: &[i64]) -> Stored {
+        let claims = claims.iter().map(|&(millis, id)| (millis, vec![id])).collect();
+        let samples = samples.iter().map(|&millis| (millis, Value::Float(1f64.to_bits())));
+        Stored {
+            series: [(series(), samples.collect())].into(),
+            claims: [(claims_for(&series()).remove(0), claims)].into(),
+        }
+    }
+
+    /// Up to cluster version 4, an import also copied the claims near its deltas, so a delta can have
+    /// two claims, and one that was not copied can have one.
+    #[test]
+    fn a_claim_that_has_no_sample_stands_for_no_delta_and_is_taken_up_only_by_its_own() {
+        let source = cluster(&[(100, 1), (95, 2), (90, 3)], &[100, 95, 90]);
+        let target = cluster(&[(100, 1), (80, 1), (95, 2), (90, 4)], &[80]);
+        let relabelling = Relabelling::default();
+        let terms = Terms {
+            relabelling: &relabelling,
+            comparable_from: 0,
+            copies_lookalikes: false,
+            renamed: &HashSet::new(),
+        };
+        let sent = compare::relabel(&source, &relabelling);
+        let mut left_out = LeftOut::default();
+        let lacking = compare::lacking(&sent, &target, &terms, 0..=1000, &mut left_out);
+        assert!(left_out.0.is_empty());
+        let sums = place::add_up(lacking.into_iter());
+        let placing = place::place(&sums, &target.series, &target.claims);
+        assert_eq!(Vec::from_iter(placing.ready[&series()].keys()), [&95]);
+        assert_eq!(placing.new_claims, cluster(&[(89, 3)], &[]).claims);
+    }
+}
