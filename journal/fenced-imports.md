@@ -61,16 +61,16 @@ That is off by default, because a wrong total is worse than a named gap. Senders
 
 | Check | Result |
 | --- | --- |
-| `random_imports`: two clusters with three choices of rules each, senders before, during and after, and imports that overlap and are killed | With the release before, all nine seeds had a wrong total in silence. None has now. |
+| `random_imports`: two clusters with three choices of rules each, senders before, during and after, and imports that overlap and are killed | With the release before, all nine seeds had a wrong total in silence. None of 81 has now. |
 | `sim::imports`, 60 seeds of faults and slow slots | Without asking the owners, the fenced times changed in seed 17. |
 | A frozen standby that takes over after the fence | Without the manifest's note, its line is stored. |
-| By hand: a bucket that the release before had imported into, with copied claims and 75 of 1,100 merged deltas refused | Nothing counted twice, in two more imports from a source of that release and one from an upgraded one. |
+| By hand: a bucket that the release before had imported into, with copied claims and 78 of 1,100 merged deltas refused | Every total was exact after each of two more imports from a source of that release and one from an upgraded one. |
 
 **What they found.**
 
 - The random check doubled deltas where each cluster dropped another label, since I had required one series' labels to include the other's. They need only not contradict each other.
   `--distinct-deltas` also no longer copies a delta whose very id the target has under other labels.
-- The earlier release's import had filled the whole second before its 1,100 deltas, so the last 75 had no room. A sum may now also move ahead.
+- The earlier release's import had filled the whole second before its 1,100 deltas, so those that it had left had no room. A sum may now also move ahead.
 - My test of the standby first passed without the note, twice. Its idle owner never met the seal, so nothing replayed the standby's log.
 
 **Limits.** An id has 32 bits. If each cluster has a thousand equal deltas of one merged series and moment that the other lacks, two share an id about once in 4,000 such moments, and count as one.
