@@ -126,8 +126,7 @@ pub trait Sink: Send + Sync + 'static {
         Timestamp::MIN
     }
 
-    /// The time from which records take the identity of cluster version 4. It is [`Timestamp::MAX`]
-    /// until this node knows of that version, which it does before it routes a record of such a time.
+    /// The time from which records take the identity of cluster version 4.
     fn finer_identity_from(&self) -> Timestamp {
         Timestamp::MIN
     }

@@ -5,9 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use treering_core::{
-    Batch, DecodingTimes, Error, Fence, Key, Result, Signal, Sink, Tenant, Timestamp,
-};
+use treering_core::{Batch, DecodingTimes, Error, Fence, Key, Result, Signal, Tenant, Timestamp};
 
 use crate::admission::Permit;
 
@@ -30,8 +28,6 @@ struct Charged {
     batch: Arc<dyn Batch>,
     memory: Arc<PartsMemory>,
     times: DecodingTimes,
-    /// Its sink, if that did not know when finer identities start as the batch was decoded.
-    upgrading: Option<Arc<dyn Sink>>,
     relabelled_by: Option<u64>,
 }
 
@@ -44,11 +40,10 @@ impl PartsMemory {
     pub fn charging(
         self: &Arc<Self>,
         batch: Arc<dyn Batch>,
-        upgrading: Option<Arc<dyn Sink>>,
         relabelled_by: Option<u64>,
     ) -> Arc<dyn Batch> {
         let times = self.0.lock().permit.times();
-        Arc::new(Charged { batch, memory: self.clone(), times, upgrading, relabelled_by })
+        Arc::new(Charged { batch, memory: self.clone(), times, relabelled_by })
     }
 
     /// The reply to a request whose write has failed.
@@ -109,11 +104,6 @@ impl Batch for Charged {
     }
 
     fn hold(&self, bytes: usize) -> Result<()> {
-        // Parts are made once a map can route all rows, and only such a map settles their identity.
-        let start = self.upgrading.as_ref().map_or(Timestamp::MAX, |own| own.finer_identity_from());
-        if start < Timestamp::MAX && self.places().iter().any(|place| place.1 >= start) {
-            return Err(Error::Unavailable("the cluster's version has just been raised".into()));
-        }
         let Account { permit, spare_bytes, refusal, .. } = &mut *self.memory.0.lock();
         if bytes > *spare_bytes {
             let grown = permit.grow_for_parts(bytes - *spare_bytes);

@@ -197,8 +197,6 @@ impl Ingest {
         turn: &Mutex<Option<Turn>>,
     ) -> Result<Stored> {
         let started = Instant::now();
-        let upgrading =
-            (self.sink.finer_identity_from() == Timestamp::MAX).then(|| self.sink.clone());
         let known = self.config.overrides.policy();
         let without_map = || WritePolicy { policy: known.clone(), map_time: Timestamp::MAX };
         let by = self.sink.policy_for_write().await?.unwrap_or_else(without_map);
@@ -229,7 +227,7 @@ impl Ingest {
         let (metadata, described) = metadata.unzip();
         let relabelled_by =
             (signal == Signal::Metrics).then(|| policy.terms(&tenant).rules_changed_by);
-        let charging = |batch| parts.charging(batch, upgrading.clone(), relabelled_by);
+        let charging = |batch| parts.charging(batch, relabelled_by);
         let write = |batch: Option<_>| self.write(batch.map(charging));
         let (mut of_records, of_exemplars, of_metadata) =
             tokio::try_join!(write(Some(records.clone())), write(exemplars), write(metadata))

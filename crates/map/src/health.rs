@@ -30,7 +30,6 @@ pub struct Delays {
     /// The store is refusing its writes, so it has slowed them down.
     pub is_throttled: bool,
     /// A PUT of its log has just failed, as can happen to any.
-    #[serde(default)]
     pub has_retried: bool,
     /// Whether its last ping of each of a few other members was answered.
     pub pings: Vec<(MemberId, bool)>,
@@ -52,7 +51,6 @@ pub struct WriteDelay {
     /// The part of that which the writer waited for the store.
     pub store: Duration,
     /// The part that was spent in the writer's queues and tables.
-    #[serde(default)]
     pub work: Duration,
 }
 

@@ -29,7 +29,6 @@ pub struct Heartbeat {
     /// It holds nothing any more, and wants to be taken off the map.
     pub gone: bool,
     /// It is leaving, but first flushes what its successors would have to replay.
-    #[serde(default)]
     pub is_flushing: bool,
     /// It is starting, and has yet to hear that the current epoch is open.
     pub awaits_open_epoch: bool,
@@ -41,14 +40,12 @@ pub struct Heartbeat {
     /// The share of those that it has used in about the last second.
     pub busy: f32,
     /// The share that its hypervisor has lately given to others.
-    #[serde(default)]
     pub stolen: f32,
     /// The share of its memory for tables that they hold.
     pub memory: f32,
     /// The databases that it has loaded as a replica.
     pub warm_replicas: Vec<DatabaseId>,
     /// The part of `query_cores` for tasks that met a lasting queue.
-    #[serde(default)]
     pub spilled_cores: Vec<(DatabaseId, f32)>,
     /// The cores that each database's queries have lately used on this node.
     pub query_cores: Vec<(DatabaseId, f32)>,

@@ -295,19 +295,14 @@ pub struct LeaseReport {
     /// Only a new epoch can free much of the memory that it holds.
     pub is_bloated: bool,
     pub backup: BackedUp,
-    #[serde(default)]
     pub is_loading: bool,
     /// What no flush would free, as a share of its writer's memory for tables.
-    #[serde(default)]
     pub resident_share: f32,
     /// It would stay open even with no more writes, as for a gap.
-    #[serde(default)]
     pub cannot_sleep: bool,
     /// It will become dormant once it has no standby.
-    #[serde(default)]
     pub is_idle: bool,
     /// The last dismissed standby that the owner has shown never to have served.
-    #[serde(default)]
     pub fenced: Option<Token>,
 }
 

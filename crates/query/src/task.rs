@@ -16,7 +16,6 @@ const MEMBERSHIP_CHECK: Duration = Duration::from_millis(100);
 pub struct Assignment {
     pub tenant: Tenant,
     /// See [`Query::reading`].
-    #[serde(default)]
     pub is_member: bool,
     pub limits: QueryLimits,
     pub signal: Signal,
@@ -27,16 +26,12 @@ pub struct Assignment {
     pub helpers: Vec<MemberId>,
     pub basis: Basis,
     /// The worker declines if more queries than this wait for each of its cores.
-    #[serde(default)]
     pub most_backlog: Option<u32>,
     /// Its usual worker has passed it on.
-    #[serde(default)]
     pub was_declined: bool,
     /// The selector of a task that [is gathered](super::gathering). The worker hands it back if that is hot.
-    #[serde(default)]
     pub unless_hot: Option<u64>,
     /// The node at its address may by now be another, even one on a copy of the bucket.
-    #[serde(default)]
     pub addressee: Option<MemberId>,
 }
 

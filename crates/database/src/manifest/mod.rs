@@ -84,7 +84,7 @@ impl TableEntry {
 }
 
 /// A table's files as readers must take them. 0.3.0 could drop or spoil an index without a trace, and no
-/// bucket shows whether it did. So no index is trusted for records from before the upgrade to 0.5.0 or later.
+/// bucket shows whether it did. So no index is trusted for records from before an upgrade from 0.4.0 or earlier.
 pub fn distrusting_old_indexes(list: FileList, engine: &dyn Engine, map: &Map) -> FileList {
     match engine.tombstone_of_any(&list, map.identity_switch()) {
         Some(tombstone) => list.iter().cloned().chain([tombstone]).collect(),

@@ -129,12 +129,7 @@ async fn a_resend_counts_once_on_either_side_of_the_start_of_finer_identities() 
     *cluster.finer.lock() = [Timestamp::MAX; 2];
     post(&gateway, LOKI, &early, None).await;
 
-    // The gateway learns of the start only as it routes a line that it has already decoded.
-    cluster.finer.lock()[1] = SWITCH;
-    let request = Request::post(LOKI).header("content-type", "application/json");
-    let request = request.extension(Tenant::default()).body(Body::from(late.clone())).unwrap();
-    assert_eq!(gateway.clone().oneshot(request).await.unwrap().status(), 503);
-
+    *cluster.finer.lock() = [SWITCH; 2];
     for body in [&early, &late, &late] {
         post(&gateway, LOKI, body, None).await;
     }

@@ -140,8 +140,7 @@ pub enum Expr {
         operand: Box<Expr>,
         wanted: bool,
     },
-    /// True for a value, or an array with an element, that is shown as this text. It has no syntax,
-    /// and release 0.3.0 cannot decode it.
+    /// True for a value, or an array with an element, that is shown as this text. It has no syntax.
     Shown {
         operand: Box<Expr>,
         text: String,

@@ -17,7 +17,7 @@ spec:
   minReadySeconds: 5
   strategy:
     # With a surge, the number of writers would rise, which may open an epoch.
-    # CHANGELOG.md says when an upgrade cannot roll. Scale to 0 first for those.
+    # In an upgrade the first new pod takes all the load: see docs/upgrading.md.
     rollingUpdate: {maxSurge: 0, maxUnavailable: 1}
   template:
     metadata:
