@@ -16,6 +16,7 @@
 | Replace an epoch that is still empty | Routing below the horizon would not be final, and the load may come first |
 | Hold the horizon in the past until the first write, and open a wider epoch then | A node is ready only while the horizon is ahead, and the first write would wait for a map and its backup |
 | Keep new nodes from being ready | The first is ready anyway, and would then be the only gateway too |
+| Keep a lone founder's horizon only seconds ahead until its first load, and keep joiners unready until the wider epoch begins | Every new single node would stop taking writes within seconds of a failure to write the map, where it now goes on for 30 s |
 | Wait longer for other nodes | Any wait is too short for some start |
 
 The first would do for this case. On a bucket that `treering init --history` had given four ranges, the outside script had no failed request, against 115 with one range, in one run each.
