@@ -2,7 +2,7 @@
 
 Usage: python3 tests/upgrades.py NEW OLD...
 
-The bucket of each OLD, killed under load, must open whole, and so must its backup if it makes any.
+The bucket of each OLD must open whole, whether it was killed or stopped, and so must any backup.
 An upgrade from each under load must be exact, and shut its nodes out. Each takes a few minutes.
 """
 
@@ -175,6 +175,20 @@ def killed_under_load(lab: Lab, new: str) -> str:
     return load.resend_and_check(lab)
 
 
+def stopped_in_turn(lab: Lab, new: str) -> str:
+    """The last old node closes the databases that the others have handed to it."""
+    load = Load(lab.start_nodes(3, *FLAGS), kinds_of(lab.binary))
+    with load.running():
+        time.sleep(10)
+    for port in load.ports:
+        lab.processes[port].terminate()
+        lab.processes[port].wait(120)
+    lab.binary = new
+    load.ports = lab.start_nodes(2)
+    load.check(load.acknowledged)
+    return load.resend_and_check(lab)
+
+
 def restored(lab: Lab, new: str) -> str:
     """The old release makes a backup, which each release restores for the new one."""
     old = lab.binary
@@ -283,7 +297,7 @@ def replaced_under_load(lab: Lab, new: str) -> str:
 def main(new: str, *olds: str) -> None:
     for old in olds:
         backups = [restored] if makes_backups(old) else []
-        for trial in [killed_under_load, *backups, replaced_under_load]:
+        for trial in [killed_under_load, stopped_in_turn, *backups, replaced_under_load]:
             with new_lab(old) as lab:
                 print(f"{Path(old).name}, {trial.__name__}: {trial(lab, new)}", flush=True)
 
