@@ -35,10 +35,10 @@ impl Engine<'_> {
         frame: Frame,
     ) -> Result<Vec<Series>> {
         let input = &arguments[arguments.len() - 1];
-        let own =
+        let input_frame =
             if matches!(reduction, Reduction::CountValues) { frame.with_buckets() } else { frame };
         let group = |flow| self.group(reduction, grouping, arguments, flow, frame);
-        let mut flow = self.flow(input, own).await?;
+        let mut flow = self.flow(input, input_frame).await?;
         let scan = match (&flow, reduction) {
             (Flow::Pending(scan), Reduction::Fold(_)) if grouping.keeps(METRIC_NAME) => {
                 Some(scan.clone())
@@ -53,7 +53,7 @@ impl Engine<'_> {
         }
         let all = group(flow).await?;
         if replica_list::splits_groups(grouping, &all) {
-            let members = self.vector(input, own).await?;
+            let members = self.vector(input, input_frame).await?;
             if let Some(wider) = replica_list::ignoring_lists(grouping, [&members, &members]) {
                 return self
                     .group(reduction, &wider, arguments, Flow::Vector(members), frame)
@@ -73,7 +73,7 @@ impl Engine<'_> {
             let nameless = Grouping::By(names.cloned().collect());
             return self.group(reduction, &nameless, arguments, Flow::Pending(scan), frame).await;
         }
-        match settle(self.vector(input, own).await?) {
+        match settle(self.vector(input, input_frame).await?) {
             Ok(nameless) => group(Flow::Vector(nameless)).await,
             Err(_) => Ok(all),
         }

@@ -121,9 +121,10 @@ impl<'a> Holder<'a> {
         {
             // The replica that was left may itself have been waiting to catch up.
             let held = self.newest(readings, last, self.shown_before(readings, last), switches - 1);
-            let ahead_ms = self.most_ahead_ms(readings, chosen.0, held);
-            let may_be_older = ahead_ms.is_some_and(|ahead_ms| chosen.1 <= held.1 + ahead_ms)
-                || readings.is_older(chosen, held);
+            let may_be_older = match self.most_ahead_ms(readings, chosen.0, held) {
+                Some(ahead_ms) => chosen.1 <= held.1 + ahead_ms,
+                None => readings.is_older(chosen, held),
+            };
             return if may_be_older { held } else { chosen };
         }
         let newer = |newest, other| if readings.is_older(newest, other) { other } else { newest };

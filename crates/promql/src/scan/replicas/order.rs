@@ -59,13 +59,14 @@ impl<'a> Readings<'a> {
     pub fn look_like_a_counter(self, is_named_so: bool) -> bool {
         let all =
             (0..self.replicas.len()).map(|replica| self.of(replica)).filter(|own| !own.is_empty());
-        let may_be_one = |own: Samples<'_>| {
-            (is_named_so || own.floats.is_empty())
-                && own.histograms.iter().all(|histogram| histogram.hint != Hint::Gauge)
-                && count_steps(own, falls) < 2
+        let may_be_one = |samples: Samples<'_>| {
+            (is_named_so || samples.floats.is_empty())
+                && samples.histograms.iter().all(|histogram| histogram.hint != Hint::Gauge)
+                && count_steps(samples, falls) < 2
         };
-        let is_busy =
-            |own| 2 * count_steps(own, |before, now| size(now) > size(before)) + 1 >= own.len();
+        let is_busy = |samples| {
+            2 * count_steps(samples, |before, now| size(now) > size(before)) + 1 >= samples.len()
+        };
         all.clone().all(may_be_one)
             && (all.clone().all(is_busy)
                 || all.tuple_combinations().any(|(a, b)| deny_a_fall([a, b])))

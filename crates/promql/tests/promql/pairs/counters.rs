@@ -112,6 +112,39 @@ async fn a_crash_loop_counts_no_growth_twice_and_loses_little() {
     assert!(mean > 0.96, "{mean}");
 }
 
+async fn check_the_resets_of_a_subquery(world: &World) {
+    let window = -4 * MINUTE..world.end_ms + 4 * MINUTE;
+    let text =
+        format!("resets(sum(hits)[{}ms:{}ms])", window.end - window.start, world.interval_ms);
+    let resets = number(&store(&world.data(), Layout::Head).await, &text, &window).await;
+    let truth = number(&one_prometheus(world).await, "resets(hits$)", &window).await;
+    assert!(resets <= truth, "a restart counts twice, {resets} for {truth}: {world:?}");
+}
+
+#[tokio::test]
+async fn a_subquery_of_a_crash_loop_counts_each_restart_once_under_wrong_clocks() {
+    let is_skewed = |world: &World| world.replicas.iter().any(|replica| replica.skew_ms != 0);
+    for (seed, world) in
+        worlds(800).filter(|(_, world)| is_skewed(world) && world.interval_ms <= MINUTE)
+    {
+        check_the_resets_of_a_subquery(&in_a_crash_loop(seed, world)).await;
+    }
+}
+
+#[tokio::test]
+#[should_panic = "a restart counts twice"]
+async fn known_issue_a_subquery_counts_each_restart_once_where_three_clocks_differ() {
+    let seed = 3265;
+    check_the_resets_of_a_subquery(&in_a_crash_loop(seed, World::generate(seed, 90_000))).await;
+}
+
+#[tokio::test]
+#[should_panic = "a restart counts twice"]
+async fn known_issue_a_subquery_counts_each_restart_once_where_three_replicas_miss_some() {
+    let seed = 558;
+    check_the_resets_of_a_subquery(&in_a_crash_loop(seed, World::generate(seed, 0))).await;
+}
+
 #[tokio::test]
 async fn no_growth_counts_twice_however_the_clocks_differ() {
     for (_, world) in worlds(400) {
