@@ -39,11 +39,10 @@ pub struct Unsupported {
 const MODE: Unsupported =
     Unsupported { name: "mode", neutral: &["all"], instead: "all spans are read" };
 
-pub const OF_TRACE_BY_ID: &[Unsupported] = &[
-    MODE,
-    Unsupported { name: "q", neutral: &[], instead: "a trace comes whole" },
-    Unsupported { name: "span_pruning", neutral: FALSE, instead: "a trace comes whole" },
-];
+/// `span_pruning` is not among them. It only allows Tempo to abridge repeated spans, so the whole
+/// trace meets it, and Grafana sends it by default.
+pub const OF_TRACE_BY_ID: &[Unsupported] =
+    &[MODE, Unsupported { name: "q", neutral: &[], instead: "a trace comes whole" }];
 
 pub const OF_METRICS: &[Unsupported] = &[
     MODE,

@@ -269,7 +269,6 @@ async fn an_option_that_would_change_the_answer_is_refused_by_name() {
         }
     }
     for (requests, name, changing, neutral) in [
-        (by_id, "span_pruning", "true", "false"),
         (by_id, "mode", "ingesters", "all"),
         (metrics, "mode", "recent", ""),
         (metrics, "extrapolate", "1", "False"),
@@ -286,5 +285,18 @@ async fn an_option_that_would_change_the_answer_is_refused_by_name() {
         let (status, text) = ask(path, "{status = error}", ("", "")).await;
         assert!(status == 400 && text.contains("parameter q"), "{path}: {status} {text}");
         assert_eq!(ask(path, " ", ("keep_hierarchy", "true")).await.0, 200, "{path}");
+    }
+}
+
+#[tokio::test]
+async fn a_trace_comes_whole_although_grafana_allows_pruning_by_default() {
+    let server = Server::new().await;
+    let queries = (2..20).map(|id| span(1, id, 1, "db", "select"));
+    server.write(&Vec::from_iter(queries.chain([span(1, 1, 0, "web", "get")]))).await;
+
+    for path in ["/api/traces/1", "/api/v2/traces/1"] {
+        let (status, text) = server.text(path, &[("span_pruning", "true")]).await;
+        assert_eq!(status, 200, "{path}: {text}");
+        assert_eq!(text.matches(r#""name":"select""#).count(), 18, "{path}: {text}");
     }
 }
