@@ -12,6 +12,9 @@ const KEEP_RESOLVED_MS: i64 = 15 * 60_000;
 /// The resolved alerts of one name may take this much. Those that do not fit are sent once.
 const MAX_RESOLVED_BYTES: usize = 4 << 20;
 
+/// When an end is due that has been taken from a checkpoint.
+const RESTORED: i64 = i64::MAX;
+
 pub type Resolved = BTreeMap<Labels, Notice>;
 
 /// Whether a firing alert is renewed, and on what grounds.
@@ -62,15 +65,23 @@ impl Announcer {
         self.alerts.remove(labels);
     }
 
-    pub fn knows(&self, labels: &Labels) -> bool {
-        self.alerts.contains_key(labels)
+    /// Whether it has an alert as firing, or has an end that is not from before `fired_ms`.
+    pub fn knows(&self, labels: &Labels, fired_ms: i64) -> bool {
+        let is_known = |known: &Announced| known.notice.resolved_at.is_none_or(|at| fired_ms <= at);
+        self.alerts.get(labels).is_some_and(is_known)
     }
 
-    /// Takes the ends that a checkpoint holds.
+    /// Takes the ends that a checkpoint holds. They wait for [`Self::resend_restored`], since the former
+    /// evaluator may have fired one of those alerts again.
     pub fn restore(&mut self, resolved: Resolved, source: &Arc<Source>) {
         let announced =
-            |notice| Announced { notice, rule: 0, source: source.clone(), due_ms: Some(0) };
+            |notice| Announced { notice, rule: 0, source: source.clone(), due_ms: Some(RESTORED) };
         self.alerts.extend(resolved.into_iter().map(|(labels, own)| (labels, announced(own))));
+    }
+
+    pub fn resend_restored(&mut self) {
+        let restored = self.alerts.values_mut().filter(|alert| alert.due_ms == Some(RESTORED));
+        restored.for_each(|alert| alert.due_ms = Some(0));
         self.next_ms = i64::MIN;
     }
 

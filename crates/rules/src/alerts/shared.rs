@@ -55,6 +55,8 @@ struct Inner {
     /// The rules that this node has seen in a group.
     sources: HashMap<u64, Arc<Source>>,
     announcer: Announcer,
+    /// When the announcer took ends from a checkpoint, until every rule has been evaluated since.
+    restored_ms: Option<i64>,
     /// Rules that share an alert, or hand it on, cannot tell which of them gave its last samples. So
     /// once a name has had several, its series are also ended in one place.
     has_had_several: bool,
@@ -88,6 +90,7 @@ impl Shared {
         let current = family.borrow().clone();
         let this = Self { ruler, name, changed: Notify::new(), family, inner: Mutex::default() };
         let (mut inner, now) = (this.inner.lock(), this.ruler.now_millis());
+        inner.restored_ms = (!checkpoint.resolved.is_empty()).then_some(now);
         inner.announcer.restore(checkpoint.resolved, &this.bare_source(0));
         inner.sources.extend(current.members.iter().map(|own| (own.id, this.source(own))));
         for (id, state) in checkpoint.rules {
@@ -290,8 +293,15 @@ impl Shared {
         inner.announcer.next_ms
     }
 
-    fn send(&self, Inner { rules, announcer, .. }: &mut Inner) {
+    fn send(&self, Inner { rules, announcer, restored_ms, .. }: &mut Inner) {
         let now = self.ruler.now_millis();
+        let are_evaluated = |since_ms: &mut i64| {
+            let last_ms = |state: &RuleState| state.evaluated_ms.max(state.failed_ms);
+            rules.values().all(|state| state.is_silent || last_ms(state) >= Some(*since_ms))
+        };
+        if restored_ms.take_if(are_evaluated).is_some() {
+            announcer.resend_restored();
+        }
         let trust = |id, labels: &Labels| {
             let Some(state) = rules.get(&id) else { return Trust::Withheld };
             let oldest_ms = now - state.interval_ms - OUTAGE_TOLERANCE_MS;
@@ -387,7 +397,7 @@ impl Shared {
     /// Takes the firing alerts that Alertmanagers have heard of. Those that no rule finds will be resolved.
     pub fn add_strays(&self, mut heard: Alerts) {
         let inner = &mut *self.inner.lock();
-        heard.retain(|labels, _| !inner.announcer.knows(labels));
+        heard.retain(|labels, alert| !inner.announcer.knows(labels, alert.active_at));
         let Some(last_ms) = heard.values().map(|own| own.active_at).max() else { return };
         // A rule that finds one goes on firing it.
         let hold_ms = inner.family.members.iter().map(|own| millis(&own.definition().hold)).max();

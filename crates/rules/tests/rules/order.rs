@@ -181,6 +181,44 @@ async fn an_alert_that_was_sent_in_an_outage_and_has_ended_stays_so_after_a_rest
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_successor_repeats_no_old_end_of_an_alert_that_fired_again_with_no_checkpoint() {
+    for (hold, refuses_lists) in [("0s", false), ("0s", true), ("20s", false)] {
+        let mut cluster = Cluster::start(1).await;
+        // The selector lets the first evaluation after the restart be slow.
+        let expr = format!("{} or {} or up", between(0, 40), between(70, 200));
+        let rules = json!([{"alert": "A", "expr": expr, "for": hold}]);
+        cluster.store("ns", &group("g", "10s", rules).to_string()).await;
+        cluster.wait(60).await;
+        assert_eq!(cluster.alertmanager.ended().len(), 1);
+        cluster.alertmanager.state.lock().refuses_lists = refuses_lists;
+        cluster.faults.skipped_lines.store(true, Relaxed);
+        cluster.wait_until(105).await;
+        // The mock has noted again that the alert had ended when it came back.
+        let ended = cluster.alertmanager.ended();
+        cluster.faults.cold_samples.store(true, Relaxed);
+        cluster.restart("a", 0).await;
+        cluster.faults.skipped_lines.store(false, Relaxed);
+        cluster.wait_until(190).await;
+        assert_eq!(cluster.alertmanager.ended(), ended, "{hold} {refuses_lists}");
+        assert!(cluster.alertmanager.is_firing("A"));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_successor_sends_an_end_that_never_arrived_once_it_has_evaluated_the_rule() {
+    let mut cluster = Cluster::start(1).await;
+    cluster.store("ns", &group("g", "10s", json!([alert("A", &between(0, 40))])).to_string()).await;
+    cluster.wait(35).await;
+    cluster.alertmanager.state.lock().is_down = true;
+    cluster.wait(25).await;
+    cluster.restart("a", 0).await;
+    cluster.alertmanager.state.lock().is_down = false;
+    assert!(cluster.alertmanager.is_firing("A"));
+    cluster.wait(12).await;
+    assert_eq!(cluster.alertmanager.firing(), NONE);
+}
+
 pub async fn fail_writes(cluster: &Cluster, seconds: std::ops::Range<i64>) {
     for (second, fails) in [(seconds.start, true), (seconds.end, false)] {
         cluster.wait_until(second).await;

@@ -1,0 +1,20 @@
+# A new evaluator resolved a firing alert with an old end
+
+**Found by** running the random test of alerts on recorded series past its usual seeds. Seeds 42 and 63 of the first 190 failed.
+
+**How it showed,** in seed 63. An alert ended, and fired again a minute later. Its node died before the next checkpoint. The successor resolved it at once, and fired it again a second later.
+
+**Cause.** A checkpoint keeps ends for 15 minutes, to send them again. A successor sent those before it evaluated anything. It did ask Alertmanager for alerts that were sent and never stored, but left out any whose labels it knew, even as ended.
+The gap is not small: while writes fail, no firing alert reaches a checkpoint.
+
+**Fix.** Restored ends wait until each rule of the name has been evaluated at a time after the takeover. And an alert that Alertmanager lists counts if it began after the known end, which keeps its `for`.
+
+Waiting only for the rule's last due time was dropped on paper. In seed 63 the rule had just moved to a group whose last time was before the alert fired.
+
+**Cost.** An end that never arrived is sent up to one interval later after a takeover.
+
+**Test.** `a_successor_repeats_no_old_end_of_an_alert_that_fired_again_with_no_checkpoint` failed before, and seed 63 now passes.
+
+**Seed 42 still fails,** for another reason. An edit moved a recording rule from 2 s to 10 s, five seconds before its condition ended. The old evaluator had yet to learn of it, and recorded the end, on which the alert resolved.
+Those samples were then withdrawn, and the new rule's last sample was from before the end. So the alert fired once more, until that rule's next time. Each answer is right for the definition that the node knew, and the manual now says so.
+To avoid it, an alert would have to read the catalog and wait for every former rule before each change. That was not tried.
