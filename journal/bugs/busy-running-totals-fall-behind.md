@@ -13,4 +13,4 @@ But the plain rules took every turn, and the total had recorded 2 times instead 
 
 **Fix.** A total is [evaluated for many times before one write](../unstored-samples.md), and takes turns with the plain rules.
 
-**Tests.** `running_totals_whose_passes_fill_their_interval_keep_up_with_a_late_sender` and `random_lateness_and_failing_writes_leave_every_time_of_a_ring_right` failed before. The second has passed on 36 seeds.
+**Tests.** `running_totals_whose_passes_fill_their_interval_keep_up_with_a_late_sender` and `random_lateness_and_failing_writes_leave_every_time_of_a_ring_right` failed before. The second has passed on 136 seeds.

@@ -49,7 +49,13 @@ impl Source {
         let active_at = starts_at.parse::<jiff::Timestamp>().ok()?.as_millisecond();
         Some((
             labels,
-            Alert { annotations, active_at, fired_at: Some(active_at), ..Alert::default() },
+            Alert {
+                annotations,
+                active_at,
+                found_at: active_at,
+                fired_at: Some(active_at),
+                ..Alert::default()
+            },
         ))
     }
 }

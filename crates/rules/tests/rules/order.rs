@@ -219,6 +219,27 @@ async fn a_successor_sends_an_end_that_never_arrived_once_it_has_evaluated_the_r
     assert_eq!(cluster.alertmanager.firing(), NONE);
 }
 
+#[tokio::test(start_paused = true)]
+async fn an_alert_that_fired_with_no_checkpoint_outlasts_the_settling_of_earlier_times() {
+    let cluster = Cluster::start(2).await;
+    cluster.set_members(&["a"]);
+    // Pinned to `end()`, the rule settles one time with each query.
+    let expr = format!("{} or up @ end()", between(0, 50));
+    let rules = json!([{"alert": "A", "expr": expr, "for": "40s", "keep_firing_for": "5m"}]);
+    cluster.store("ns", &group("g", "2s", rules).to_string()).await;
+    cluster.wait(20).await;
+    cluster.faults.skipped_lines.store(true, Relaxed);
+    cluster.wait(40).await;
+    assert!(cluster.alertmanager.is_firing("A"));
+    cluster.faults.cold_samples.store(true, Relaxed);
+    cluster.set_members(&["b"]);
+    cluster.wait(1).await;
+    cluster.faults.skipped_lines.store(false, Relaxed);
+    cluster.wait(60).await;
+    assert_eq!(cluster.alertmanager.ended(), NONE);
+    assert!(cluster.alertmanager.is_firing("A"));
+}
+
 pub async fn fail_writes(cluster: &Cluster, seconds: std::ops::Range<i64>) {
     for (second, fails) in [(seconds.start, true), (seconds.end, false)] {
         cluster.wait_until(second).await;
