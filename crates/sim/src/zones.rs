@@ -78,3 +78,35 @@ fn writes_go_on_when_only_one_zone_of_three_reaches_the_store() {
 fn writes_go_on_when_a_zone_reads_the_map_and_can_store_nothing() {
     assert_writes_go_on(Cut { machines: 7, zones: 1, spares_the_map: true }, 12, seconds(7));
 }
+
+/// The longest wait of a write when a zone is paused `after` the first handoffs of a growth are on the map.
+async fn wait_for_zone_lost_in_growth(seed: u64, after: Duration) -> Duration {
+    let cluster = in_three_zones(seed, 6).await;
+    let world = &cluster.world;
+    let zone = seed as usize % 3;
+    let lost = Vec::from_iter((zone..12).step_by(3));
+    cluster.clients.avoided.lock().extend(lost.iter().copied().chain(6..12));
+    let fault = async {
+        world.add_machines(6);
+        while !world.store.map().unwrap().awake().any(|database| database.holding.is_moving()) {
+            sleep(Duration::from_millis(10)).await;
+        }
+        sleep(after).await;
+        lost.iter().for_each(|&machine| world.hosts()[machine].pause());
+        sleep(seconds(12)).await;
+    };
+    let wait = cluster.longest_wait(fault).await;
+    cluster.audit((zone + 1) % 3).await;
+    wait
+}
+
+#[test]
+#[should_panic(expected = "writes waited")]
+fn known_issue_no_write_waits_over_1_5_s_when_a_zone_is_lost_during_handoffs() {
+    for after in [0, 400, 800, 1500].map(Duration::from_millis) {
+        for seed in 0..6 {
+            let wait = simulate(wait_for_zone_lost_in_growth(seed, after));
+            assert!(wait <= Duration::from_millis(1500), "writes waited {wait:?}");
+        }
+    }
+}
