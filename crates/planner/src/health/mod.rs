@@ -373,10 +373,10 @@ impl Health {
         let mut waiting = Vec::from_iter(self.outliers.iter_mut().filter(|own| is_waiting(own.1)));
         waiting.sort_by_key(|(_, own)| own.since);
         let mut newly = Vec::new();
-        for (&id, own) in waiting {
+        for (&id, outlier) in waiting {
             // Cordoning one that cannot be called, or cannot reach the store, takes no capacity away.
             let probe = self.records.get(&(id, Work::Probe(Probe::Write)));
-            let can_serve = match own.work {
+            let can_serve = match outlier.work {
                 Work::Pings | Work::Polls => false,
                 Work::Probe(Probe::Write) => probe.is_none_or(|probe| !probe.has_failed),
                 _ => true,
@@ -384,13 +384,14 @@ impl Health {
             if room == 0 && can_serve {
                 continue;
             }
-            if own.work.rule().cordon == Cordon::Slow && needed.contains(&id) {
+            if outlier.work.rule().cordon == Cordon::Slow && needed.contains(&id) {
                 continue;
             }
-            tracing::warn!(address = map.address(id), late = ?own.work, "cordoning a member");
-            (own.is_cordoned, room) = (true, room.saturating_sub(1));
+            tracing::warn!(address = map.address(id), late = ?outlier.work, "cordoning a member");
+            outlier.is_cordoned = true;
+            room = room.saturating_sub(1);
             newly.push(id);
-            if own.work == Work::Writes {
+            if outlier.work == Work::Writes {
                 let owned = map.awake().filter(|database| database.holding.owner() == Some(id));
                 self.taken.extend(owned.map(|database| (database.id, (id, now))));
             }

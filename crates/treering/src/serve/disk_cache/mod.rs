@@ -206,7 +206,8 @@ mod tests {
 
     /// Opens the cache again, and counts the blocks that it has. Each must be right.
     async fn hits(dir: &Path, secret: u8) -> u128 {
-        let (cache, mut hits) = (open(dir, secret).await, 0);
+        let cache = open(dir, secret).await;
+        let mut hits = 0;
         for key in 0..BLOCKS {
             if let Some(found) = cache.get(key).await {
                 assert_eq!(found, block(key));
@@ -228,7 +229,8 @@ mod tests {
     async fn a_damaged_disk_gives_right_blocks_or_none() {
         let mut found = 0;
         for seed in 0..30 {
-            let (dir, mut random) = (tempfile::tempdir().unwrap(), StdRng::seed_from_u64(seed));
+            let dir = tempfile::tempdir().unwrap();
+            let mut random = StdRng::seed_from_u64(seed);
             fill(dir.path()).await;
             for entry in fs::read_dir(dir.path()).unwrap() {
                 let file = fs::File::options().write(true).open(entry.unwrap().path()).unwrap();
