@@ -80,7 +80,7 @@ pub struct TenantUsage {
     pub records_per_second: [f64; 3],
     /// Of their labels, times and contents, before any compression.
     pub bytes_per_second: [f64; 3],
-    /// Of all signals, five minutes before, or when the gateway first heard of the tenant.
+    /// Of all signals, five minutes before, or in the first minute that is counted.
     pub earlier_bytes_per_second: f64,
     /// Which writers count, and not gateways.
     pub active_series: usize,
@@ -234,17 +234,16 @@ impl Ledger {
         self.0.lock().iter().map(|(tenant, own)| (tenant.clone(), own.totals.clone())).collect()
     }
 
-    pub fn usage(&self) -> BTreeMap<Tenant, TenantUsage> {
+    /// Rates are of the last `counted` at most, which must be the same for all gateways that are merged.
+    pub fn usage(&self, counted: Duration) -> BTreeMap<Tenant, TenantUsage> {
         let now = Instant::now();
         let usage = |(tenant, account): (&Tenant, &Account)| {
-            let [records_per_second, bytes_per_second] =
-                account.throughput.rates(now, Duration::ZERO);
+            let present = account.throughput.rates(now, counted, Duration::ZERO);
+            let earlier = account.throughput.rates(now, counted, GROWTH_OVER);
             let usage = TenantUsage {
-                records_per_second,
-                bytes_per_second,
-                earlier_bytes_per_second: account.throughput.rates(now, GROWTH_OVER)[1]
-                    .iter()
-                    .sum(),
+                records_per_second: present.records,
+                bytes_per_second: present.bytes,
+                earlier_bytes_per_second: earlier.bytes.iter().sum(),
                 active_series: 0,
                 refusals: account.refusals.clone(),
             };
@@ -258,42 +257,82 @@ impl Ledger {
 mod tests {
     use super::*;
 
-    #[tokio::test(start_paused = true)]
-    async fn a_rate_is_of_the_last_two_minutes_and_falls_to_zero() {
-        let (ledger, tenant) = (Ledger::default(), Tenant::default());
-        for _ in 0..100 {
-            ledger.note_stored(&tenant, Signal::Logs, 50, 700);
+    /// The merged usage after `seconds`, of which the last `counted` count. In each second, `sent` gives
+    /// the bytes that each gateway takes.
+    async fn usage_after<const GATEWAYS: usize>(
+        seconds: u64,
+        counted: u64,
+        sent: impl Fn(u64) -> [u64; GATEWAYS],
+    ) -> TenantUsage {
+        let ledgers = [(); GATEWAYS].map(|()| Ledger::default());
+        let tenant = Tenant::default();
+        for second in 0..seconds {
+            for (ledger, bytes) in ledgers.iter().zip(sent(second)).filter(|(_, bytes)| *bytes > 0)
+            {
+                ledger.note_stored(&tenant, Signal::Logs, bytes / 10, bytes);
+            }
             tokio::time::advance(Duration::from_secs(1)).await;
         }
-        let rates = |usage: &TenantUsage| [usage.records_per_second, usage.bytes_per_second];
-        assert_eq!(rates(&ledger.usage()[&tenant]), [[0.0, 50.0, 0.0], [0.0, 700.0, 0.0]]);
-        tokio::time::advance(Duration::from_secs(121)).await;
-        assert_eq!(rates(&ledger.usage()[&tenant]), [[0.0; 3]; 2]);
+        let mut merged = TenantUsage::default();
+        for ledger in ledgers {
+            merged.merge(ledger.usage(Duration::from_secs(counted)).remove(&tenant).unwrap());
+        }
+        merged
+    }
+
+    #[track_caller]
+    fn assert_bytes(usage: &TenantUsage, earlier: f64, present: f64) {
+        let is_near = |found: f64, wanted: f64| (found - wanted).abs() <= wanted * 0.05;
+        assert!(is_near(usage.earlier_bytes_per_second, earlier), "{usage:?}");
+        assert!(is_near(usage.bytes_per_second[Signal::Logs as usize], present), "{usage:?}");
     }
 
     #[tokio::test(start_paused = true)]
-    #[should_panic = "the growth is hidden"]
-    async fn known_issue_an_added_gateway_adds_nothing_to_the_earlier_rate() {
-        let ([old, new], tenant) = (<[Ledger; 2]>::default(), Tenant::default());
-        for second in 0..600 {
-            old.note_stored(&tenant, Signal::Logs, 1, 100);
-            (second >= 480).then(|| new.note_stored(&tenant, Signal::Logs, 1, 100));
-            tokio::time::advance(Duration::from_secs(1)).await;
+    async fn a_rate_is_of_the_last_two_minutes_and_falls_to_zero() {
+        let rates = |usage: TenantUsage| {
+            [usage.records_per_second, usage.bytes_per_second].map(|rates| rates.map(f64::round))
+        };
+        let sent = |second| [if second < 100 { 700 } else { 0 }];
+        assert_eq!(rates(usage_after(100, 100, sent).await), [[0.0, 70.0, 0.0], [0.0, 700.0, 0.0]]);
+        assert_eq!(rates(usage_after(221, 221, sent).await), [[0.0; 3]; 2]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn an_added_gateway_adds_nothing_to_the_earlier_rate() {
+        let sent = |second| [100, if second >= 480 { 100 } else { 0 }];
+        assert_bytes(&usage_after(600, 600, sent).await, 100.0, 200.0);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_steady_tenant_that_has_just_moved_to_another_gateway_has_not_grown() {
+        let sent = |second| if second < 590 { [100, 0] } else { [0, 100] };
+        assert_bytes(&usage_after(600, 600, sent).await, 100.0, 100.0);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn all_of_a_new_tenants_rate_is_growth() {
+        let sent = |second| [if second >= 480 { 5000 } else { 0 }];
+        assert_bytes(&usage_after(600, 600, sent).await, 0.0, 5000.0);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_gateway_that_took_a_dead_ones_senders_gives_their_whole_rate_and_no_growth() {
+        for since_death in [20, 100, 300] {
+            let sent = |second| [if second >= 600 { 100 } else { 50 }];
+            assert_bytes(&usage_after(600 + since_death, since_death, sent).await, 100.0, 100.0);
         }
-        let [mut usage, added] = [old, new].map(|own| own.usage().remove(&tenant).unwrap());
-        usage.merge(added);
-        assert!(usage.earlier_bytes_per_second < 110.0, "the growth is hidden");
     }
 
     #[tokio::test(start_paused = true)]
     async fn a_sender_that_writes_once_a_minute_has_a_steady_rate() {
-        let (ledger, tenant) = (Ledger::default(), Tenant::default());
+        let ledger = Ledger::default();
+        let tenant = Tenant::default();
         for second in 0..900 {
             // Each write is up to 2 s late.
             if second % 60 == second / 60 % 3 {
                 ledger.note_stored(&tenant, Signal::Metrics, 6000, 0);
             }
-            let rate = ledger.usage()[&tenant].records_per_second[0];
+            let rate = ledger.usage(Duration::from_secs(second))[&tenant].records_per_second[0];
             assert!(second < 120 || (90.0..110.0).contains(&rate), "{rate} at {second}");
             tokio::time::advance(Duration::from_secs(1)).await;
         }

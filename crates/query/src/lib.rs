@@ -10,6 +10,7 @@ mod registry;
 mod reuse;
 mod scatter;
 mod task;
+mod texts;
 mod worker;
 
 pub use self::{
@@ -17,5 +18,6 @@ pub use self::{
     registry::{Listed, Registry},
     reuse::reusing_results,
     scatter::Scatter,
+    texts::TextLoad,
     worker::Worker,
 };

@@ -8,6 +8,8 @@ use serde::{Deserialize, Serialize};
 use tokio::{sync::Notify, time::Instant};
 use treering_core::{Query, Tenant};
 
+use crate::texts::{TextCosts, TextLoad};
+
 /// Of the costliest, and as many of those that failed last.
 const KEPT: usize = 50;
 const KEPT_FOR: Duration = Duration::from_secs(3600);
@@ -16,6 +18,7 @@ const MAX_TEXT_BYTES: usize = 2000;
 const MAX_TENANTS: usize = 10_000;
 /// In an overload thousands fail each second.
 const LOGGED_PER_SECOND: u32 = 10;
+const RULES_TEXT: &str = "(all rules: /api/v1/rules has the time of each)";
 const SENDER_HEADERS: [&str; 5] =
     ["x-forwarded-for", "user-agent", "x-grafana-user", "x-dashboard-uid", "x-panel-id"];
 
@@ -62,6 +65,7 @@ struct State {
     costly: Vec<(Instant, Listed)>,
     failed: Vec<(Instant, Listed)>,
     totals: BTreeMap<Tenant, Totals>,
+    texts: TextCosts,
     /// The start of a second, and how many were logged in it.
     logged: Option<(Instant, u32)>,
 }
@@ -78,12 +82,16 @@ impl Running {
         let stats = self.query.stats();
         Listed {
             seconds: self.started.elapsed().as_secs_f64(),
-            cpu_seconds: (self.query.rank().used + stats.used_elsewhere).as_secs_f64(),
+            cpu_seconds: cpu_seconds(&self.query),
             bytes_fetched: stats.bytes_fetched,
             records_scanned: stats.records_scanned,
             ..self.listed.clone()
         }
     }
+}
+
+fn cpu_seconds(query: &Query) -> f64 {
+    (query.rank().used + query.stats().used_elsewhere).as_secs_f64()
 }
 
 fn shortened(text: &str) -> String {
@@ -137,6 +145,8 @@ impl Registry {
             totals.cpu_seconds += ended.cpu_seconds;
             totals.bytes_fetched += ended.bytes_fetched;
         }
+        let text = if ended.text.is_empty() { &ended.path } else { &ended.text };
+        state.texts.add(&ended.tenant, text, ended.cpu_seconds);
         let kept = if has_failed { &mut state.failed } else { &mut state.costly };
         kept.retain(|own| now < own.0 + KEPT_FOR);
         let place =
@@ -152,6 +162,16 @@ impl Registry {
             let message = if has_failed { "a query failed" } else { "a query was slow" };
             tracing::warn!(%tenant, status, seconds, cpu_seconds, bytes_fetched, path, text, sender, "{message}");
         }
+    }
+
+    /// Counts an evaluation of rules that has ended. A tenant's rules share one entry among the loads.
+    pub fn note_rules(&self, query: &Query) {
+        self.state.lock().texts.add(query.tenant(), RULES_TEXT, cpu_seconds(query));
+    }
+
+    /// What each text has cost in the last one to two minutes, heaviest first.
+    pub fn loads(&self) -> Vec<TextLoad> {
+        self.state.lock().texts.loads()
     }
 
     pub fn list(&self) -> Vec<Listed> {

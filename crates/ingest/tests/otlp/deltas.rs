@@ -257,7 +257,8 @@ async fn refusals_are_listed_by_service_and_push_out_no_others() {
     for services in [0..60, 0..60, 30..200] {
         let exports = Vec::from_iter(services.map(|service| export(service, START.0 + SECOND)));
         assert_eq!(gateway.export(&exports).await.unwrap().0, exports.len());
-        let refusals = gateway.ledger.usage().remove(&Tenant::default()).unwrap().refusals;
+        let refusals =
+            gateway.ledger.usage(Default::default()).remove(&Tenant::default()).unwrap().refusals;
         let (by_service, others): (Vec<_>, Vec<_>) =
             refusals.iter().partition(|own| own.service.is_some());
         assert_eq!([by_service.len(), others.len()], [exports.len().min(100), 1]);

@@ -8,6 +8,7 @@ use super::{Target, print, stored, table};
 use crate::serve::queries::Report;
 
 const SHOWN_CHARACTERS: usize = 100;
+const SHOWN_TEXTS: usize = 10;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -33,7 +34,7 @@ pub async fn run(Args { cancel, limit, json, target }: Args) -> Result<()> {
     if json {
         return print(reply.text().await?);
     }
-    let Report { queries, unanswered } = reply.json().await?;
+    let Report { queries, texts, unanswered } = reply.json().await?;
     // It is the sender's text, and this is a terminal.
     let shown = |text: &str| {
         String::from_iter(text.replace(char::is_control, " ").chars().take(SHOWN_CHARACTERS))
@@ -53,6 +54,18 @@ pub async fn run(Args { cancel, limit, json, target }: Args) -> Result<()> {
     print(table(
         &["Id", "Status", "Tenant", "Seconds", "CPU", "Fetched", "Sender", "Query"],
         rows,
+    ))?;
+    let rows = texts.into_iter().take(SHOWN_TEXTS.min(limit)).map(|load| {
+        vec![
+            format!("{:.2}", load.cores),
+            format!("{:.1}", load.runs_per_second),
+            load.tenant.to_string(),
+            shown(&load.text),
+        ]
+    });
+    print(format!(
+        "\n{}",
+        table(&["Cores", "Runs/s", "Tenant", "Query, over all its runs"], rows)
     ))?;
     unanswered
         .iter()

@@ -7,6 +7,9 @@ use reqwest::Method;
 use super::{Target, print, show_time, table};
 use crate::serve::tenants::Report;
 
+/// How far back a rate usually reaches.
+const RATE_SECONDS: f64 = 120.0;
+
 #[derive(clap::Args)]
 pub struct Args {
     /// Print the node's reply.
@@ -21,7 +24,7 @@ pub async fn run(Args { json, target }: Args) -> Result<()> {
     if json {
         return print(reply.text().await?);
     }
-    let Report { tenants, unanswered } = reply.json().await?;
+    let Report { tenants, counted_seconds, unanswered } = reply.json().await?;
     let all_bytes: f64 = tenants.values().flat_map(|usage| usage.bytes_per_second).sum();
     let rows = tenants.iter().map(|(tenant, usage)| {
         let bytes: f64 = usage.bytes_per_second.iter().sum();
@@ -34,6 +37,11 @@ pub async fn run(Args { json, target }: Args) -> Result<()> {
         &["Tenant", "Samples/s", "Lines/s", "Spans/s", "Series", "Bytes/s", "Share"],
         rows,
     ))?;
+    if counted_seconds < RATE_SECONDS {
+        print(format!(
+            "\nRates are of the last {counted_seconds:.0} s, since a gateway left or the cluster started."
+        ))?;
+    }
     for (tenant, usage) in &tenants {
         for refused in &usage.refusals {
             let unit = if refused.is_of_requests { "requests" } else { "records" };

@@ -1,11 +1,13 @@
 //! Asks every member the same over HTTP, with the caller's own credentials and tenant.
 
-use std::{collections::BTreeSet, path::Path, time::Duration};
+use std::{collections::BTreeSet, path::Path, sync::Arc, time::Duration};
 
 use anyhow::Result;
 use axum::http::{HeaderMap, HeaderName, Method, header};
 use futures::future::join_all;
-use serde::de::DeserializeOwned;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use tokio::time::Instant;
 use treering_node::Node;
 
 use super::TENANT_HEADER;
@@ -16,13 +18,54 @@ const ASK_TIMEOUT: Duration = Duration::from_secs(2);
 pub struct Members {
     node: Node,
     client: reqwest::Client,
+    watching_since: Instant,
+    gateway_left_at: Arc<Mutex<Option<Instant>>>,
+}
+
+/// What one node has seen of the map. A gateway's counts end with it, so the members' counts add up to
+/// the cluster's only for as long as none has left.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Watched {
+    watched_for: Duration,
+    since_gateway_left: Option<Duration>,
+}
+
+impl Watched {
+    /// For how long no gateway is known to have left. The oldest member has seen the most.
+    pub fn whole_for(all: &[Self]) -> Duration {
+        let longest_watch = all.iter().map(|node| node.watched_for).max().unwrap_or_default();
+        all.iter().filter_map(|node| node.since_gateway_left).fold(longest_watch, Duration::min)
+    }
 }
 
 impl Members {
     pub fn new(node: Node, authority: Option<&Path>) -> Result<Self> {
         let client =
             crate::client::http_builder(authority)?.no_proxy().timeout(ASK_TIMEOUT).build()?;
-        Ok(Self { node, client })
+        let gateway_left_at = Arc::default();
+        let members = Self { node, client, watching_since: Instant::now(), gateway_left_at };
+        tokio::spawn(members.clone().keep_watching());
+        Ok(members)
+    }
+
+    async fn keep_watching(self) {
+        let context = self.node.context();
+        let mut known = self.node.map();
+        loop {
+            let next = context.view.until(|map| map.generation > known.generation).await;
+            let mut gateways = known.members.iter().filter(|(_, member)| member.roles.gateway);
+            if gateways.any(|(id, _)| !next.members.contains_key(id)) {
+                *self.gateway_left_at.lock() = Some(Instant::now());
+            }
+            known = next;
+        }
+    }
+
+    pub fn watched(&self) -> Watched {
+        Watched {
+            watched_for: self.watching_since.elapsed(),
+            since_gateway_left: self.gateway_left_at.lock().map(|at| at.elapsed()),
+        }
     }
 
     /// Gives the replies, and the addresses of the members that gave none.

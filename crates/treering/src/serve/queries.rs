@@ -8,23 +8,37 @@ use axum::{
     routing::{delete, get},
 };
 use serde::{Deserialize, Serialize};
-use treering_query::{Listed, Registry};
+use treering_query::{Listed, Registry, TextLoad};
 
 use super::{access::Caller, members::Members};
 
 type Shared = State<(Members, Registry)>;
 
+/// How many of the heaviest texts a node reports, and a whole report lists.
+const LISTED_TEXTS: usize = 50;
+
+/// One node's part of a [`Report`].
+#[derive(Serialize, Deserialize)]
+struct NodeReport {
+    queries: Vec<Listed>,
+    texts: Vec<TextLoad>,
+}
+
 #[derive(Serialize, Deserialize)]
 pub struct Report {
     /// The running ones, oldest first, and then the others, costliest first.
     pub queries: Vec<Listed>,
+    /// The texts that have used the most CPU in the last one to two minutes, heaviest first.
+    pub texts: Vec<TextLoad>,
     /// The members that did not answer, and so are left out.
     pub unanswered: Vec<String>,
 }
 
 pub fn routes(members: Members, registry: Registry) -> Router {
     let list_own = async |State((_, registry)): Shared, Extension(caller): Extension<Caller>| {
-        Json(shown_to(&caller, &registry))
+        let texts = registry.loads().into_iter().filter(|load| caller.administers(&load.tenant));
+        let texts = texts.take(LISTED_TEXTS).collect();
+        Json(NodeReport { queries: shown_to(&caller, &registry), texts })
     };
     let cancel_own = async |State((_, registry)): Shared,
                             Extension(caller): Extension<Caller>,
@@ -46,14 +60,16 @@ fn shown_to(caller: &Caller, registry: &Registry) -> Vec<Listed> {
 }
 
 async fn list(State((members, _)): Shared, headers: HeaderMap) -> Json<Report> {
-    let (lists, unanswered) =
-        members.ask::<Vec<Listed>>(Method::GET, "/admin/queries/own", headers).await;
-    let mut queries = lists.concat();
+    let (nodes, unanswered) =
+        members.ask::<NodeReport>(Method::GET, "/admin/queries/own", headers).await;
+    let mut texts = TextLoad::merged(nodes.iter().flat_map(|node| node.texts.clone()));
+    texts.truncate(LISTED_TEXTS);
+    let mut queries = Vec::from_iter(nodes.into_iter().flat_map(|node| node.queries));
     let weight = |own: &Listed| if own.status.is_none() { own.seconds } else { own.cpu_seconds };
     queries.sort_by(|a, b| {
         a.status.is_some().cmp(&b.status.is_some()).then(weight(b).total_cmp(&weight(a)))
     });
-    Json(Report { queries, unanswered })
+    Json(Report { queries, texts, unanswered })
 }
 
 async fn cancel(State((members, _)): Shared, uri: Uri, headers: HeaderMap) -> Response {

@@ -121,6 +121,7 @@ impl Host for Querier {
 
     async fn run(&self, tenant: Tenant, job: Job) -> treering_core::Result<()> {
         let query = self.frontend.query(tenant, true);
+        scopeguard::defer!(self.frontend.registry.note_rules(&query));
         query.until_deadline(query.run(job(query.clone()))).await?
     }
 }

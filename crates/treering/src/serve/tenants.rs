@@ -1,11 +1,11 @@
 //! Single tenants' limits, from a file, and `/admin/tenants`: who uses what, and who is refused.
 
-use std::{collections::BTreeMap, path::Path};
+use std::{collections::BTreeMap, path::Path, time::Duration};
 
 use anyhow::{Context, Result};
 use axum::{
     Extension, Json, Router,
-    extract::State,
+    extract::{Query, State},
     http::{HeaderMap, Method},
     routing::get,
 };
@@ -16,10 +16,15 @@ use treering_ingest::{Ledger, TenantUsage};
 use treering_metrics::MetricsEngine;
 use treering_query::Registry;
 
-use super::{access::Caller, members::Members};
+use super::{
+    access::Caller,
+    members::{Members, Watched},
+};
 
 const OWN_PATH: &str = "/admin/tenants/own";
 const OWN_STATS_PATH: &str = "/api/v1/user_stats/own";
+/// After either of those paths, it gives what the node has [`Watched`].
+const WATCHED_SUFFIX: &str = "/watched";
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -82,8 +87,23 @@ pub fn load_limits(path: &Path, overrides: &Overrides) -> Result<()> {
 #[derive(Serialize, Deserialize)]
 pub struct Report {
     pub tenants: BTreeMap<Tenant, TenantUsage>,
+    /// Rates and growth reach back no further, because a gateway left then or no member is older.
+    pub counted_seconds: f64,
     /// The members that did not answer, and so are left out.
     pub unanswered: Vec<String>,
+}
+
+/// How far back all nodes count, so that their rates can be added.
+#[derive(Deserialize)]
+struct Counting {
+    #[serde(default)]
+    counted_millis: u64,
+}
+
+impl Counting {
+    fn length(&self) -> Duration {
+        Duration::from_millis(self.counted_millis)
+    }
 }
 
 /// One node's part of a [`Report`].
@@ -97,7 +117,7 @@ struct OwnReport {
 impl Report {
     /// A series is on one writer in each epoch, and in two epochs around a cutover. So a tenant has
     /// as many as its fullest epoch has on all writers.
-    fn of(nodes: Vec<OwnReport>, unanswered: Vec<String>) -> Self {
+    fn of(nodes: Vec<OwnReport>, counted: Duration, unanswered: Vec<String>) -> Self {
         let (mut tenants, mut by_epoch) = (BTreeMap::<_, TenantUsage>::new(), BTreeMap::new());
         for node in nodes {
             for (tenant, usage) in node.tenants {
@@ -111,7 +131,7 @@ impl Report {
             let most = &mut tenants.entry(tenant).or_default().active_series;
             *most = usize::max(*most, series);
         }
-        Self { tenants, unanswered }
+        Self { tenants, counted_seconds: counted.as_secs_f64(), unanswered }
     }
 }
 
@@ -123,11 +143,17 @@ pub struct Usage {
     pub queries: Registry,
 }
 
+async fn watched(State(usage): State<Usage>) -> Json<Watched> {
+    Json(usage.members.watched())
+}
+
 impl Usage {
     /// Each request must carry its [`Caller`] as an extension, and gets only the tenants that it administers.
     pub fn admin_routes(&self) -> Router {
-        let of_node = async |State(usage): State<Self>, Extension(caller): Extension<Caller>| {
-            Json(usage.administered_by(&caller))
+        let of_node = async |State(usage): State<Self>,
+                             Extension(caller): Extension<Caller>,
+                             Query(counting): Query<Counting>| {
+            Json(usage.administered_by(&caller, counting.length()))
         };
         let metrics = async |State(usage): State<Self>, Extension(caller): Extension<Caller>| {
             usage.metrics(&caller)
@@ -140,43 +166,53 @@ impl Usage {
                 }),
             )
             .route(OWN_PATH, get(of_node))
+            .route(&format!("{OWN_PATH}{WATCHED_SUFFIX}"), get(watched))
             .route("/usage_metrics", get(metrics))
             .with_state(self.clone())
     }
 
     /// Each request must carry its [`Tenant`] as an extension.
     pub fn tenant_routes(&self) -> Router {
-        let all = async |State(usage): State<Self>,
-                         Extension(tenant): Extension<Tenant>,
-                         headers| {
-            let Report { mut tenants, unanswered } = usage.gather(OWN_STATS_PATH, headers).await;
-            Json(
-                serde_json::json!({"usage": tenants.remove(&tenant).unwrap_or_default(), "unanswered": unanswered.len()}),
-            )
-        };
-        let own = async |State(usage): State<Self>, Extension(tenant): Extension<Tenant>| {
-            Json(usage.own(|own| *own == tenant))
+        let all =
+            async |State(usage): State<Self>, Extension(tenant): Extension<Tenant>, headers| {
+                let mut report = usage.gather(OWN_STATS_PATH, headers).await;
+                Json(serde_json::json!({
+                    "usage": report.tenants.remove(&tenant).unwrap_or_default(),
+                    "counted_seconds": report.counted_seconds,
+                    "unanswered": report.unanswered.len(),
+                }))
+            };
+        let of_node = async |State(usage): State<Self>,
+                             Extension(tenant): Extension<Tenant>,
+                             Query(counting): Query<Counting>| {
+            Json(usage.of_node(counting.length(), |other| *other == tenant))
         };
         Router::new()
             .route("/api/v1/user_stats", get(all))
-            .route(OWN_STATS_PATH, get(own))
+            .route(OWN_STATS_PATH, get(of_node))
+            .route(&format!("{OWN_STATS_PATH}{WATCHED_SUFFIX}"), get(watched))
             .with_state(self.clone())
     }
 
-    fn own(&self, is_wanted: impl Fn(&Tenant) -> bool) -> OwnReport {
-        let (mut tenants, mut series) = (self.ledger.usage(), self.samples.active_series());
+    fn of_node(&self, counted: Duration, is_wanted: impl Fn(&Tenant) -> bool) -> OwnReport {
+        let mut tenants = self.ledger.usage(counted);
+        let mut series = self.samples.active_series();
         tenants.retain(|tenant, _| is_wanted(tenant));
         series.retain(|(tenant, ..)| is_wanted(tenant));
         OwnReport { tenants, series }
     }
 
-    fn administered_by(&self, caller: &Caller) -> OwnReport {
-        self.own(|tenant| !tenant.is_internal() && caller.administers(tenant))
+    fn administered_by(&self, caller: &Caller, counted: Duration) -> OwnReport {
+        self.of_node(counted, |tenant| !tenant.is_internal() && caller.administers(tenant))
     }
 
     async fn gather(&self, path: &str, headers: HeaderMap) -> Report {
-        let (replies, unanswered) = self.members.ask(Method::GET, path, headers).await;
-        Report::of(replies, unanswered)
+        let watched_path = format!("{path}{WATCHED_SUFFIX}");
+        let (watches, _) = self.members.ask(Method::GET, &watched_path, headers.clone()).await;
+        let counted = Watched::whole_for(&watches);
+        let path = format!("{path}?counted_millis={}", counted.as_millis());
+        let (replies, unanswered) = self.members.ask(Method::GET, &path, headers).await;
+        Report::of(replies, counted, unanswered)
     }
 
     /// This node's, in Prometheus's text format. No tenant's name needs an escape.
@@ -204,7 +240,7 @@ impl Usage {
                 );
             }
         }
-        for (tenant, series, epoch) in self.administered_by(caller).series {
+        for (tenant, series, epoch) in self.administered_by(caller, Duration::ZERO).series {
             add("active_series", &tenant, &format!(",epoch=\"{epoch}\""), series as f64);
         }
         for (tenant, totals) in self.queries.totals() {

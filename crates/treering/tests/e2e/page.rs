@@ -1,11 +1,12 @@
 //! The web page, in a real browser.
 
-use std::{path::Path, process::Command};
+use std::{path::Path, process::Command, time::Instant};
 
+use rustix::process::Signal;
 use serde_json::{Value, json};
 
 use crate::{
-    harness::{Cluster, HTTP, client, now_millis, output, skip, write_file},
+    harness::{Cluster, HTTP, client, eventually, now_millis, output, signal, skip, write_file},
     lost_objects::lose_a_round,
     senders::{deliver, loki_push, nanos, otlp_spans, remote_write, series, span},
 };
@@ -120,6 +121,22 @@ fn in_an_incident_a_phone_shows_growth_failing_queries_and_a_dead_node() {
     let cluster = Cluster::start_in(dir, 2, &[("TREERING_TENANT_LIMITS", &file)]);
     browser.args([cluster.url(0), cluster.url(1), &cluster.nodes[1].pid.to_string()]);
     output(browser.args(std::env::var("TREERING_PICTURES")));
+}
+
+#[test]
+fn tenants_rates_reach_back_only_to_when_a_gateway_last_left() {
+    let cluster = Cluster::start(3, &[]);
+    let counted_seconds = || {
+        let report: Value =
+            HTTP.get(format!("{}/admin/tenants", cluster.url(0))).send().ok()?.json().ok()?;
+        report["counted_seconds"].as_f64()
+    };
+    eventually("the cluster to age", || counted_seconds().filter(|&seconds| seconds > 5.0));
+    let killed_at = Instant::now();
+    signal(cluster.nodes[2].pid, Signal::KILL);
+    eventually("the count to start again", || {
+        counted_seconds().filter(|&seconds| seconds < killed_at.elapsed().as_secs_f64())
+    });
 }
 
 fn browser(script: &str) -> Option<Command> {

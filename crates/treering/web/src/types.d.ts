@@ -61,6 +61,8 @@ export interface Tenants {
       refusals: Refused[];
     }
   >;
+  /** Rates and growth reach back no further. */
+  counted_seconds: number;
   unanswered: string[];
 }
 
@@ -78,6 +80,8 @@ export interface Queries {
     cpu_seconds: number;
     bytes_fetched: number;
   }[];
+  /** Heaviest first. */
+  texts: { tenant: string; text: string; cores: number; runs_per_second: number }[];
   unanswered: string[];
 }
 

@@ -43,6 +43,8 @@ await session(async () => {
   await shows("#tenants td", /^8$/);
   await pushPods("many", numbers(100, 150));
   await shows("#tenants td", "+150");
+  await page.locator("#tenants").getByRole("link", { name: "by metric" }).click();
+  await shows("#result .u-legend", "many");
   await shows("#nodes td", /^[1-9][\d.]* \w+\/s$/);
 
   const headers = { "x-scope-orgid": "small" };
@@ -52,6 +54,7 @@ await session(async () => {
   await shows("#health-queries", /failing/i);
   await shows("#refusals tr", /Queries.*422/);
   await shows("#queries tr", /vector\(41\).*422 small/);
+  await shows("#queries table:first-child tr", /vector\(41\)\s*small/);
   clearInterval(asker);
 
   await run("promql", "many");
@@ -85,6 +88,7 @@ await session(async () => {
   process.kill(Number(otherPid), "SIGKILL");
   clearInterval(sender);
   await shows("#nodes tr", new RegExp(`${new URL(otherUrl).host}.*gone at \\d\\d:`));
+  await shows("#tenants", /A gateway left or the cluster started \d+ s ago/);
   assert.ok(Number(await page.locator("#tiles .big").nth(1).innerText()) > 1);
   await fitsPhone("lines");
   await page.setViewportSize({ width: 1400, height: 800 });

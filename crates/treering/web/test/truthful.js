@@ -6,10 +6,12 @@ import { page, select, session, shows, url } from "./session.js";
 
 const IDLE = { records_per_second: [0, 0, 0], bytes_per_second: [0, 0, 0], active_series: 0 };
 
-/** @type {(name: string, report: object) => Promise<unknown>} */
-const answer = (name, report) =>
+/** @type {(name: string, report: object, rest?: object) => Promise<unknown>} */
+const answer = (name, report, rest = {}) =>
   page.route(`**/admin/${name}*`, (route) =>
-    route.fulfill({ json: { [name]: report, unanswered: [] } }),
+    route.fulfill({
+      json: { [name]: report, texts: [], counted_seconds: 900, unanswered: [], ...rest },
+    }),
   );
 
 /** @type {Record<string, () => Promise<void>>} */
@@ -28,6 +30,22 @@ const CASES = {
     await answer("tenants", { grown: { ...IDLE, ...rates, refusals: [] } });
     await page.goto(url);
     await shows("#tenants .warning", /\+1\.\d/);
+  },
+
+  async "a few more series are no growth"() {
+    await answer("tenants", { steady: { ...IDLE, active_series: 100, refusals: [] } });
+    await page.goto(url);
+    await shows("#tenants td", /^100$/);
+    await answer("tenants", { steady: { ...IDLE, active_series: 103, refusals: [] } });
+    await shows("#tenants td", /^103$/);
+  },
+
+  async "growth is not marked while a gateway is silent"() {
+    const rates = { bytes_per_second: [1400, 0, 0], earlier_bytes_per_second: 100 };
+    await answer("tenants", { moved: { ...IDLE, ...rates, refusals: [] } }, { unanswered: ["a"] });
+    await page.goto(url);
+    await shows("#tenants", "growth is unknown");
+    assert.doesNotMatch(await page.locator("#tenants table").innerText(), /\+/);
   },
 
   async "refusals that are left out are counted"() {
