@@ -18,6 +18,7 @@ Each entry records one design decision: the problem, the options with their meas
 - [upgrade-at-one-point](upgrade-at-one-point.md): The upgrade to format 3 happens at one moment, and the map gains a cluster version.
 - [settings](settings.md): Settings followed a vote of the nodes' flags. **Replaced by [settings-by-command](settings-by-command.md).**
 - [settings-by-command](settings-by-command.md): Flags found a cluster, and only commands change it.
+- [one-upgrade-path](one-upgrade-path.md): Every earlier release upgrades at one point, and no two releases serve together.
 
 ## The log and acknowledgments
 
@@ -98,6 +99,7 @@ Each entry records one design decision: the problem, the options with their meas
 - [promql-evaluation](promql-evaluation.md): PromQL is evaluated a column at a time, beside the data.
 - [ha-pairs](ha-pairs.md): Replicas were merged sample by sample. **Replaced by [ha-by-window](ha-by-window.md) and [ha-order](ha-order.md).**
 - [ha-by-window](ha-by-window.md): Each window reads one replica, and fills its holes only if it must.
+- [ha-crash-loops](ha-crash-loops.md): In a crash loop under wrong clocks, the largest skew that fits all readings decides what is left out.
 
 ## OTLP
 
@@ -123,6 +125,7 @@ Each entry records one design decision: the problem, the options with their meas
 - [log-speed](log-speed.md): Queries parse each class of lines once.
 - [log-quantiles](log-quantiles.md): Exact quantiles count first, and then read again near the answer.
 - [live-tail](live-tail.md): A tail polls counts, and reads only the seconds that changed.
+- [unidentified-lines](unidentified-lines.md): Lines that nothing identifies get no more guesses, and a tenant can refuse them.
 
 ## Traces
 
@@ -141,6 +144,7 @@ Each entry records one design decision: the problem, the options with their meas
 - [alerts](alerts.md): An alert belongs to its name, and ends only behind one watermark.
 - [revisions](revisions.md): Recorded samples are revised when records come late.
 - [recorded-succession](recorded-succession.md): A changed rule takes over from its predecessor, and stale evaluators are fenced.
+- [unstored-samples](unstored-samples.md): Running totals, and alerts while writes fail, read samples that are not stored yet.
 
 ## Tenants and operations
 
@@ -152,6 +156,8 @@ Each entry records one design decision: the problem, the options with their meas
 - [backup](backup.md): A backup is a cluster at rest, with no format of its own.
 - [export-and-import](export-and-import.md): Imports and exports share one reader of the public APIs.
 - [web-page](web-page.md): The page ships its sources, and asks one node.
+- [relabelling-by-time](relabelling-by-time.md): Rules that change labels go by the sample's time.
+- [fenced-imports](fenced-imports.md): An import closes its times to senders, and copies the difference.
 
 ## The bill and the main job
 
