@@ -164,6 +164,17 @@ tests:
             exp_annotations: {summary: "The load calls for more writers than are writing."}
   - interval: 1m
     input_series:
+      # The first rise is a restart's. Later, it is warm for a moment.
+      - {series: 'treering_cold_standbys{instance="a"}', values: 0x55 4x1 0 0 4x57 0 4x1}
+    alert_rule_test:
+      - {alertname: TreeringStandbysCold, eval_time: 59m}
+      - alertname: TreeringStandbysCold
+        eval_time: 120m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a}
+            exp_annotations: {summary: "a is a cold standby, so the loss of one writer may stop writes."}
+  - interval: 1m
+    input_series:
       - {series: treering_rule_failures_total, values: 0x59 1+1x60}
       - {series: treering_rule_group_times_missed_total, values: 0x120}
     alert_rule_test:

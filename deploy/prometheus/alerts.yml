@@ -87,6 +87,13 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: The load calls for more writers than are writing.
+      - alert: TreeringStandbysCold
+        # The median, since a standby that lacks memory is warm for a moment whenever it tries again.
+        expr: quantile_over_time(0.5, treering_cold_standbys[5m]) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is a cold standby, so the loss of one writer may stop writes."
       - alert: TreeringRulesFailing
         expr: sum(increase(treering_rule_failures_total[5m])) + sum(increase(treering_rule_group_times_missed_total[5m])) > 0
         for: 10m

@@ -29,6 +29,7 @@ use super::{
     Announcement, Heard, Quiet, Replay, Shared,
     announce::Watermark,
     manifest::Stored,
+    memory::StandbyBytes,
     showing::{Reached, Showing, Shown},
 };
 
@@ -57,6 +58,7 @@ pub struct Follower {
     pub quiet: Mutex<Option<Quiet>>,
     shed: Notify,
     has_declined: AtomicBool,
+    told_bytes: Mutex<StandbyBytes>,
     stop: CancellationToken,
 }
 
@@ -77,6 +79,7 @@ impl Follower {
             quiet,
             shed,
             has_declined,
+            told_bytes: Mutex::default(),
             stop,
         });
         cx.spawn_until(&follower.stop, Lane::Takeover, follower.clone().keep_following());
@@ -86,6 +89,8 @@ impl Follower {
     /// From now on it answers nothing.
     pub fn stop(&self) {
         self.stop.cancel();
+        // At once, since a promotion counts the same tables as owned.
+        self.tell_budget(false);
     }
 
     pub fn stopping(&self) -> &CancellationToken {
@@ -167,6 +172,19 @@ impl Follower {
 
     pub fn memory_bytes(&self) -> u64 {
         self.showing().tables().iter().map(|table| table.memory_bytes() as u64).sum()
+    }
+
+    /// Tells the writer's budget what it holds. Only a standby's tables count there, and only until it stops.
+    pub fn tell_budget(&self, is_standby: bool) {
+        let mut told = self.told_bytes.lock();
+        let mut held = StandbyBytes::default();
+        if is_standby && !self.is_stopped() {
+            for table in self.showing().tables() {
+                held.total += table.memory_bytes() as u64;
+                held.series += table.series_bytes() as u64;
+            }
+        }
+        self.shared.budget.replace_standby(std::mem::replace(&mut told, held), held);
     }
 
     /// Runs `look` on a table that has all that the owner had at an announcement. Gives `None` if the

@@ -1,4 +1,7 @@
 //! A writer's memory budget, shared so that no signal's or tenant's storm can starve the others.
+//!
+//! A writer has two equal shares: one for unflushed records, and one for series. The tables that it holds as a
+//! standby come out of the second, so its own flush earlier rather than take the memory that a failover needs.
 
 use std::{
     collections::BTreeMap,
@@ -28,7 +31,16 @@ pub struct Budget {
     held_bytes: Mutex<[u64; 3]>,
     /// How much of that is series. No flush frees them, so they have a share of their own, as large as the limit.
     series_bytes: AtomicU64,
+    standbys: Mutex<StandbyBytes>,
     tenants: [Mutex<Tenants>; 3],
+}
+
+/// The memory of the tables that a node holds as their standby.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct StandbyBytes {
+    pub total: u64,
+    /// The part that is series.
+    pub series: u64,
 }
 
 /// Who has lately filled one signal's tables.
@@ -75,6 +87,7 @@ impl Budget {
             headroom,
             held_bytes: Mutex::default(),
             series_bytes: 0.into(),
+            standbys: Mutex::default(),
             tenants: Default::default(),
         }
     }
@@ -143,15 +156,22 @@ impl Budget {
         self.series_bytes.fetch_add(new_bytes.wrapping_sub(old_bytes), Ordering::Relaxed);
     }
 
+    pub(crate) fn replace_standby(&self, old: StandbyBytes, new: StandbyBytes) {
+        let mut standbys = self.standbys.lock();
+        standbys.total = standbys.total - old.total + new.total;
+        standbys.series = standbys.series - old.series + new.series;
+    }
+
     /// What counts against the limit.
     pub fn counted_bytes(&self) -> u64 {
         self.counted(self.held_bytes()).iter().sum()
     }
 
     fn counted(&self, mut held: [u64; 3]) -> [u64; 3] {
-        let (metrics, series) =
-            (&mut held[Signal::Metrics as usize], self.series_bytes.load(Ordering::Relaxed));
-        *metrics = metrics.saturating_sub(series.min(self.limit_bytes));
+        let series_share = self.limit_bytes.saturating_sub(self.standbys.lock().total);
+        let series = self.series_bytes.load(Ordering::Relaxed);
+        let metrics = &mut held[Signal::Metrics as usize];
+        *metrics = metrics.saturating_sub(series.min(series_share));
         held
     }
 
@@ -167,12 +187,38 @@ impl Budget {
         total >= self.present_limit(total) / 16 * 11
     }
 
-    /// Followed tables get what the node's own leave of the shares for records and for series, and none
-    /// of the process's last memory, for want of which writes would be refused.
-    pub fn has_room_to_follow(&self, followed_bytes: u64) -> bool {
-        let own_bytes = self.held_bytes().iter().sum::<u64>();
-        own_bytes + followed_bytes <= 2 * self.limit_bytes
-            && self.headroom.bytes() >= self.limit_bytes / KEPT_PART
+    /// Replicas and preheating get only what owned and followed tables leave of the two shares.
+    pub fn has_room_to_spare(&self, followed_bytes: u64) -> bool {
+        let owned_bytes = self.held_bytes().iter().sum::<u64>();
+        owned_bytes + followed_bytes <= 2 * self.limit_bytes && self.spare_headroom() > 0
+    }
+
+    /// Standbys do not give way to records, which a flush frees. They give way to series that have passed
+    /// their share, once those force early flushes. The default limit on series stops short of that.
+    pub fn has_room_to_stand_by(&self) -> bool {
+        let standbys = *self.standbys.lock();
+        let series_bytes = self.series_bytes.load(Ordering::Relaxed) + standbys.series;
+        let crowds_out_records = series_bytes > self.limit_bytes && self.excess_bytes() > 0;
+        !crowds_out_records && standbys.total <= 2 * self.limit_bytes && self.spare_headroom() > 0
+    }
+
+    /// Followers get none of the process's last memory, for want of which writes would be refused.
+    fn spare_headroom(&self) -> u64 {
+        self.headroom.bytes().saturating_sub(self.limit_bytes / KEPT_PART)
+    }
+
+    /// How full the writer is, by whichever runs out first: the share for records, that for series, or the
+    /// process's memory. At 1, it refuses writes or sheds standbys.
+    ///
+    /// Its series count for all their `copies`, so that the sum over writers does not fall when a standby is shed.
+    pub fn fullness(&self, copies: usize) -> f64 {
+        let limit = self.limit_bytes.max(1) as f64;
+        let records = self.counted_bytes() as f64 / limit;
+        let series = self.series_bytes.load(Ordering::Relaxed) as f64 * copies as f64 / limit;
+        let owned_bytes = self.held_bytes().iter().sum::<u64>();
+        let tables = (owned_bytes + self.standbys.lock().total).max(1) as f64;
+        let resident = tables / (tables + self.spare_headroom() as f64);
+        records.max(series).max(resident)
     }
 }
 
@@ -200,6 +246,41 @@ mod tests {
             assert_eq!(budget.excess_bytes() > 0, is_tight);
             assert_eq!(fill(&budget, Signal::Metrics, 0).len(), parts);
         }
+    }
+
+    /// A budget of 8,000 bytes a share, whose writer owns `owned` and stands by for as much.
+    fn with_equal_standby(owned: StandbyBytes) -> Budget {
+        let budget = Budget::new(8000, Headroom::default());
+        budget.replace(Signal::Metrics, 0, owned.total);
+        budget.replace_series(0, owned.series);
+        budget.replace_standby(StandbyBytes::default(), owned);
+        budget
+    }
+
+    #[test]
+    fn records_are_flushed_to_keep_a_standby_whose_series_fit() {
+        let budget = with_equal_standby(StandbyBytes { total: 8500, series: 3500 });
+        assert_eq!(budget.excess_bytes(), 3500);
+        assert!(budget.has_room_to_stand_by());
+        assert!(!budget.has_room_to_spare(8500));
+    }
+
+    #[test]
+    fn a_standby_gives_way_to_series_past_their_share_once_they_force_flushes() {
+        let with_total = |total| with_equal_standby(StandbyBytes { total, series: 5000 });
+        assert!(with_total(6000).has_room_to_stand_by());
+        assert!(!with_total(7000).has_room_to_stand_by());
+    }
+
+    #[test]
+    fn fullness_counts_shed_standbys_and_resident_memory() {
+        let bytes = StandbyBytes { total: 3000, series: 3000 };
+        let budget = with_equal_standby(bytes);
+        assert_eq!(budget.fullness(2), 0.75);
+        budget.replace_standby(bytes, StandbyBytes::default());
+        assert_eq!(budget.fullness(2), 0.75);
+        budget.headroom.set(1000);
+        assert_eq!(budget.fullness(2), 1.0);
     }
 
     #[test]

@@ -104,6 +104,12 @@ impl Map {
         standby.into_iter().chain(self.replicas.get(&id).into_iter().flatten().copied())
     }
 
+    /// How many writers hold each current database in memory: its owner, and a standby unless that is alone.
+    pub fn copies_in_memory(&self) -> usize {
+        let writers = self.members.values().filter(|member| member.roles.writer);
+        writers.take(2).count().max(1)
+    }
+
     /// Makes `member` the standby, in place of any other. Returns whether it is the standby now.
     ///
     /// A token is a generation, so no standby can be appointed in the map that grants the owner's lease.

@@ -350,6 +350,8 @@ pub struct NodeReport {
     pub counters: Counters,
     /// Only the databases that it serves.
     pub databases: Vec<(Target, Usage)>,
+    /// The databases that it stands by for, and has loaded.
+    pub warm_standbys: Vec<Target>,
 }
 
 pub fn head<T: Serialize>(value: &T) -> Bytes {

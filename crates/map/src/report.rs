@@ -85,6 +85,9 @@ pub struct DatabaseStatus {
     pub owner: Option<String>,
     #[serde(default)]
     pub standby: Option<String>,
+    /// The standby is loading, has fallen behind, lacks memory or did not answer, so a failover would be slow.
+    #[serde(default)]
+    pub is_standby_cold: bool,
     pub token: Option<u64>,
     /// `None` if neither its owner nor its manifest could say.
     pub usage: Option<Usage>,
@@ -157,6 +160,8 @@ pub struct Counters {
     pub is_coordinator: bool,
     pub wanted_writers: u32,
     pub databases_owned: u64,
+    /// Databases that it stands by for, and could not take over at once.
+    pub cold_standbys: u64,
     pub memory_bytes: [u64; 3],
     pub unflushed_bytes: u64,
     pub compaction_backlog_bytes: u64,

@@ -30,7 +30,7 @@ const SHED_EVERY: Duration = Duration::from_millis(500);
 const SMALL_SHARE: u64 = 256;
 
 const PREHEAT_EVERY: Duration = Duration::from_millis(500);
-/// Preheating stops this share of the memory for records before followers would be shed.
+/// Preheating stops this share of the memory for records before replicas would be shed.
 const PREHEAT_MARGIN_SHARE: u64 = 4;
 
 /// An owner's reply to a long poll.
@@ -48,9 +48,31 @@ struct Followed {
     positions: Arc<Rounds<Result<u64>>>,
 }
 
+impl Followed {
+    fn is_warm(&self) -> bool {
+        !self.follower.is_stopped() && self.follower.is_warm()
+    }
+}
+
 impl Drop for Followed {
     fn drop(&mut self) {
         self.follower.stop();
+    }
+}
+
+/// A follower and its memory, at one moment.
+struct Measured {
+    id: DatabaseId,
+    follower: Arc<Follower>,
+    is_replica: bool,
+    bytes: u64,
+}
+
+impl Measured {
+    /// The greatest is shed first: replicas, then the standbys that a cutover adds, and the largest among those.
+    fn shedding_order(&self, map: &Map) -> impl Ord + use<> {
+        let is_current = map.database(self.id).is_some_and(|database| database.is_current(map));
+        (self.is_replica, !is_current, self.bytes)
     }
 }
 
@@ -86,23 +108,53 @@ impl Followers {
         all.iter().map(|follower| follower.memory_bytes()).sum()
     }
 
-    /// Sheds a follower at a time while memory is short: replicas first, and the largest first.
+    /// The databases that this node could take over at once, under the leases that it has for them.
+    pub fn warm_standbys(&self) -> Vec<Target> {
+        let followed = self.followed.lock();
+        let warm = followed.iter().filter(|(_, known)| known.is_warm());
+        warm.filter_map(|(&database, known)| Some(Target { database, token: known.token? }))
+            .collect()
+    }
+
+    /// Tells the budget what standbys hold, and sheds a follower at a time while memory is short.
     pub async fn keep_within_memory(self: Arc<Self>) {
         let Shared { cx, budget, admission, .. } = &*self.shared;
         loop {
             sleep(SHED_EVERY).await;
-            if budget.has_room_to_follow(self.memory_bytes()) && !admission.is_starved() {
-                continue;
-            }
-            let parts = |own: &Followed| (own.token.is_none(), own.follower.clone());
-            let (all, map) =
-                (Vec::from_iter(self.followed.lock().values().map(parts)), cx.view.map());
-            let sized = all.iter().map(|(is_replica, own)| (*is_replica, own.memory_bytes(), own));
-            let worthwhile = sized.filter(|&(_, bytes, own)| {
-                bytes >= cx.config.memory_bytes / SMALL_SHARE && !own.is_coming(&map)
+            let all = self.measure();
+            all.iter().for_each(|measured| measured.follower.tell_budget(!measured.is_replica));
+
+            let is_starved = admission.is_starved();
+            let followed_bytes = all.iter().map(|measured| measured.bytes).sum();
+            let keeps_replicas = !is_starved && budget.has_room_to_spare(followed_bytes);
+            let keeps_standbys = !is_starved && budget.has_room_to_stand_by();
+            let map = cx.view.map();
+            let sheddable = all.iter().filter(|measured| {
+                let is_kept = if measured.is_replica { keeps_replicas } else { keeps_standbys };
+                !is_kept
+                    && measured.bytes >= cx.config.memory_bytes / SMALL_SHARE
+                    && !measured.follower.is_coming(&map)
             });
-            worthwhile.max_by_key(|own| (own.0, own.1)).inspect(|own| own.2.shed());
+            if let Some(least_needed) =
+                sheddable.max_by_key(|measured| measured.shedding_order(&map))
+            {
+                least_needed.follower.shed();
+            }
         }
+    }
+
+    /// Leaves out followers that have stopped, whose tables may now be owned.
+    fn measure(&self) -> Vec<Measured> {
+        let unmeasured = |(&id, known): (&DatabaseId, &Followed)| Measured {
+            id,
+            follower: known.follower.clone(),
+            is_replica: known.token.is_none(),
+            bytes: 0,
+        };
+        let mut all = Vec::from_iter(self.followed.lock().iter().map(unmeasured));
+        all.retain(|measured| !measured.follower.is_stopped());
+        all.iter_mut().for_each(|measured| measured.bytes = measured.follower.memory_bytes());
+        all
     }
 
     /// Unpacks and indexes followed lines and spans while cores and memory are spare, so that queries
@@ -113,7 +165,7 @@ impl Followers {
             (SpareCores::new(cx), cx.config.memory_bytes / PREHEAT_MARGIN_SHARE);
         loop {
             let mut has_more = false;
-            if budget.has_room_to_follow(self.memory_bytes() + margin) {
+            if budget.has_room_to_spare(self.memory_bytes() + margin) {
                 let ids = Vec::from_iter(self.followed.lock().keys().copied());
                 for id in ids {
                     cores.until_spare().await;

@@ -42,7 +42,7 @@ use treering_database::{
 };
 use treering_map::{
     Counters, Map, MemberId, Status,
-    message::{self, NodeReport, Request},
+    message::{self, NodeReport, Request, Target},
     safeguard::{self, Safeguard},
     timers::READ_DEADLINE,
 };
@@ -361,6 +361,14 @@ impl Parts {
         let efforts = [&cx.control.effort, &cx.data.effort];
         let usages = || databases.iter().map(|(_, usage)| usage);
         let totals = cx.counters.lock().clone();
+        let warm_standbys = self.writer.followers.warm_standbys();
+        let cold_standbys = map.awake().filter(|database| {
+            let lease = database.holding.standby().filter(|lease| lease.member == cx.id);
+            lease.is_some_and(|lease| {
+                let target = Target { database: database.id, token: lease.token };
+                status::is_cold(target, &warm_standbys, &databases)
+            })
+        });
         let counters = Counters {
             hedges: efforts.iter().map(|effort| effort.hedges.load(Ordering::Relaxed)).sum(),
             store_retries: efforts.iter().map(|e| e.retries.load(Ordering::Relaxed)).sum(),
@@ -369,13 +377,20 @@ impl Parts {
             is_coordinator: map.coordinator.is_some_and(|lease| lease.member == cx.id),
             wanted_writers: map.wanted_writers,
             databases_owned: databases.len() as u64,
+            cold_standbys: cold_standbys.count() as u64,
             memory_bytes: self.writer.shared.budget.held_bytes(),
             followed_bytes: self.writer.followers.memory_bytes(),
             unflushed_bytes: usages().map(|usage| usage.unflushed_bytes).sum(),
             compaction_backlog_bytes: usages().map(|usage| usage.compaction_backlog_bytes).sum(),
             ..totals
         };
-        NodeReport { member: cx.id, flags: cx.config.settings(), counters, databases }
+        NodeReport {
+            member: cx.id,
+            flags: cx.config.settings(),
+            counters,
+            databases,
+            warm_standbys,
+        }
     }
 }
 

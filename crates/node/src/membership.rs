@@ -230,8 +230,9 @@ impl Candidate for Membership {
         let (leaving, address) = (self.is_leaving(), config.address.clone());
         let is_flushing = self.state.lock().is_flushing;
         let [busy, lately_busy, stolen] = self.cpu_shares();
-        let held = self.writer.shared.budget.counted_bytes();
-        let memory = held as f64 / config.memory_bytes.max(1) as f64;
+        let budget = &self.writer.shared.budget;
+        let held = budget.counted_bytes();
+        let memory = budget.fullness(cx.view.map().copies_in_memory());
         let pings = self.pings.lock().answered.clone();
         Heartbeat {
             from: cx.id,

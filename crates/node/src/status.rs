@@ -8,7 +8,7 @@ use treering_context::Context;
 use treering_core::Timestamp;
 use treering_map::{
     ArchivedStatus, DatabaseState, DatabaseStatus, EpochStatus, Holding, Map, MemberId,
-    MemberStatus, Placement, Status,
+    MemberStatus, Placement, Status, Usage,
     message::{NodeReport, Request, Target},
     timers::CALL_TIMEOUT,
 };
@@ -68,6 +68,11 @@ pub(crate) async fn gather(cx: &Context, reader: &Reader, map: &Map) -> Status {
     }
 }
 
+/// Whether a standby has neither loaded its database nor, after a promotion, begun to serve it.
+pub(crate) fn is_cold(standby: Target, warm: &[Target], served: &[(Target, Usage)]) -> bool {
+    !warm.contains(&standby) && served.iter().all(|(target, _)| *target != standby)
+}
+
 async fn describe(
     reader: &Reader,
     map: &Map,
@@ -97,6 +102,11 @@ async fn describe(
             (state, usage)
         }
     };
+    let is_standby_cold = holding.standby().is_some_and(|lease| {
+        let target = Target { database: id, token: lease.token };
+        let report = reports.get(&lease.member);
+        report.is_none_or(|report| is_cold(target, &report.warm_standbys, &report.databases))
+    });
     DatabaseStatus {
         id: id.to_string(),
         first_key: bounds.keys.first,
@@ -104,6 +114,7 @@ async fn describe(
         state,
         owner: holding.owner().and_then(|owner| map.address(owner)).map(Into::into),
         standby: holding.standby().and_then(|own| map.address(own.member)).map(Into::into),
+        is_standby_cold,
         token: holding.leases().next().map(|lease| lease.token.0),
         usage,
     }

@@ -244,7 +244,8 @@ impl Planner {
         }
         roster.requests.wake.clear();
         roster.requests.cut.clear();
-        let demand: f32 = roster.demands(map).iter().sum();
+        let served: f32 = roster.demands(map).iter().sum();
+        let demand = served + self.placer.failures.unserved_demand(map, roster, served);
         map.wanted_writers = (demand.ceil() as u32).clamp(1, MAX_RANGES);
     }
 }

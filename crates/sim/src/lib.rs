@@ -55,6 +55,7 @@ mod seeds;
 mod settings;
 mod slow_nodes;
 mod staging;
+mod standby_memory;
 mod store;
 mod tail;
 mod toy;

@@ -161,3 +161,17 @@ fn a_database_that_a_full_writer_gives_back_goes_to_another() {
         cluster.audit(0).await;
     });
 }
+
+#[test]
+fn databases_that_no_writer_can_open_call_for_writers() {
+    simulate(async {
+        let cluster = with_a_full_writer().await;
+        cluster.world.hosts()[..2].iter().for_each(|host| host.kill());
+        sleep(seconds(40)).await;
+        for _ in 0..60 {
+            // Two for the full writer itself, and one for each of the four databases.
+            assert_eq!(cluster.node(2).counters().wanted_writers, 6);
+            sleep(seconds(1)).await;
+        }
+    });
+}

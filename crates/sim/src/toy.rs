@@ -428,9 +428,14 @@ impl Table for ToyTable {
     }
 
     fn memory_bytes(&self) -> usize {
+        let series_bytes = self.series_bytes();
         let head = self.0.lock();
-        (head.open.len() + head.frozen.len()) * RECORD_BYTES.get()
-            + head.known.len() * size_of::<Key>()
+        (head.open.len() + head.frozen.len()) * RECORD_BYTES.get() + series_bytes
+    }
+
+    fn series_bytes(&self) -> usize {
+        let head = self.0.lock();
+        head.known.len() * size_of::<Key>()
             + head.list.first().filter(|_| self.1).map_or(0, |file| series_bytes(file.time.start))
     }
 }

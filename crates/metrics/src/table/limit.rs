@@ -5,8 +5,17 @@
 //! weighed against those that count at the time that it adds. So it matters neither when idle ones
 //! are forgotten, nor in which order history comes, and none counts at a time when it was not active.
 //! The count is kept for each epoch, or a cutover would count every series twice.
+//!
+//! A standby holds its owner's series too, and cannot refuse any. So owners leave room for that copy:
+//! `journal/room-for-standbys.md`.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::BTreeMap,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering},
+    },
+};
 
 use foldhash::HashMap;
 use itertools::Itertools;
@@ -43,10 +52,13 @@ pub type Names = [Option<u32>; 2];
 /// Shared by all of a writer's tables.
 #[derive(Debug)]
 pub struct SeriesLimit {
-    per_tenant: usize,
+    /// Replaces the limit that follows from the memory.
+    per_tenant: Option<usize>,
     overrides: Overrides,
-    /// What a lone tenant could have in the writer's memory.
-    affordable: usize,
+    /// What a lone tenant could have in the writer's memory, if it followed nothing.
+    capacity: usize,
+    /// How many writers hold each series.
+    copies: AtomicUsize,
     counts: Mutex<HashMap<Pool, Counts>>,
     /// The cluster's time at the last report. This and the next two are taken after `counts`.
     present: Mutex<Option<Tick>>,
@@ -246,11 +258,35 @@ impl SeriesLimit {
     /// For tables that may take `memory_bytes` in all. `per_tenant` replaces the limit that
     /// follows from that.
     pub fn new(memory_bytes: u64, per_tenant: Option<usize>) -> Self {
-        let affordable = (memory_bytes / BYTES_PER_SERIES) as usize;
-        let per_tenant = per_tenant.unwrap_or(affordable);
-        let (overrides, counts, present, counted, grants, spending) = Default::default();
-        let affordable = affordable.max(per_tenant);
-        Self { per_tenant, overrides, affordable, counts, present, counted, grants, spending }
+        Self {
+            per_tenant,
+            overrides: Overrides::default(),
+            capacity: (memory_bytes / BYTES_PER_SERIES) as usize,
+            copies: 1.into(),
+            counts: Mutex::default(),
+            present: Mutex::default(),
+            counted: Mutex::default(),
+            grants: Mutex::default(),
+            spending: Default::default(),
+        }
+    }
+
+    /// Divides the memory among so many copies of each series. Series that are active go on if they no longer fit.
+    pub fn set_copies(&self, copies: usize) {
+        self.copies.store(copies.max(1), Ordering::Relaxed);
+    }
+
+    /// What a lone tenant may have on this writer.
+    fn affordable(&self) -> usize {
+        self.affordable_as(self.copies.load(Ordering::Relaxed))
+    }
+
+    fn affordable_as(&self, copies: usize) -> usize {
+        (self.capacity / copies).max(self.per_tenant.unwrap_or(0))
+    }
+
+    fn per_tenant(&self) -> usize {
+        self.per_tenant.unwrap_or_else(|| self.affordable())
     }
 
     #[must_use]
@@ -433,12 +469,8 @@ impl SeriesLimit {
             return room;
         }
         room.series = census.peak(claim);
-        let limit = self
-            .overrides
-            .of(seed_of(tenant))
-            .series
-            .unwrap_or(self.per_tenant)
-            .min(self.affordable);
+        let stated = self.overrides.of(seed_of(tenant)).series;
+        let limit = stated.unwrap_or(self.per_tenant()).min(self.affordable());
         room.own = limit.saturating_sub(room.series);
         if claim.is_some_and(|own| own.goes_on) {
             // It is in memory already, and must not end for what another tenant began meanwhile.
@@ -454,7 +486,7 @@ impl SeriesLimit {
         room.own = limit
             .saturating_add(spare)
             .saturating_sub(room.series + expected.saturating_sub(limit));
-        let affordable = self.affordable.saturating_add(spare);
+        let affordable = self.affordable().saturating_add(spare);
         let beside = |all: usize| affordable.saturating_sub((2 * all + room.series).div_ceil(3));
         let mut shared = beside(total.peak(claim));
         if shared == 0 && room.own > 0 {
@@ -473,9 +505,9 @@ impl SeriesLimit {
             [pool.map(|all| &all.total), pool.and_then(|all| all.by_tenant.get(tenant))]
                 .map(|census| census.map_or(0, |census| census.peak(Some(claim))));
         let limits = self.overrides.of(seed_of(tenant));
-        let limit = limits.series.unwrap_or(self.per_tenant);
+        let limit = limits.series.unwrap_or(self.per_tenant());
         let limit = limits.global_series.map_or(limit, |global| global.min(limit));
-        let shared = self.affordable.saturating_sub((2 * all + own).div_ceil(3));
+        let shared = self.affordable().saturating_sub((2 * all + own).div_ceil(3));
         shared.min(limit.saturating_mul(SUPERSEDED_PER_PLACE).saturating_sub(own))
     }
 
@@ -483,7 +515,7 @@ impl SeriesLimit {
     fn due(&self, tenants: impl Iterator<Item = usize>) -> usize {
         let largest_first = tenants.sorted_unstable().rev();
         largest_first.fold(0, |all, own| {
-            all + own.min(self.affordable.saturating_sub((2 * all).div_ceil(3)))
+            all + own.min(self.affordable().saturating_sub((2 * all).div_ceil(3)))
         })
     }
 }
@@ -587,11 +619,12 @@ impl Tenants {
     }
 
     /// Seeds are bounded by memory alone: by a little more than all tenants together could have had.
+    /// They are established, so they come before standbys.
     pub fn room_for_seeds(&self) -> usize {
         let (counts, epoch) = (self.limit.counts.lock(), self.epoch());
         let pools = STANDINGS.iter().filter_map(|&standing| counts.get(&Pool { epoch, standing }));
         let held: usize = pools.map(|own| own.total.series as usize).sum();
-        self.limit.affordable.saturating_mul(2).saturating_sub(held)
+        self.limit.affordable_as(1).saturating_mul(2).saturating_sub(held)
     }
 
     pub fn forget(&mut self, tenant: u32, newest: Tick) {

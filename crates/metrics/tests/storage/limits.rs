@@ -348,3 +348,15 @@ async fn a_runaway_that_fills_a_writers_limit_leaves_a_tenth_more_to_the_rest_of
         assert_eq!(refused_at(&local, "other", 0..1300, 0).await, 0);
     }
 }
+
+#[tokio::test]
+async fn a_standbys_copy_halves_only_the_default_limit_and_ends_no_active_series() {
+    let [stated, by_memory] = engines();
+    for (engine, refused) in [(stated, 0), (by_memory, 20)] {
+        let local = Local::new(Arc::new(engine.clone())).await.unwrap();
+        assert!(write(&local, &history("up", 0..80, 0..1)).await.is_empty());
+        engine.limit().set_copies(2);
+        assert!(write(&local, &history("up", 0..80, 1..2)).await.is_empty());
+        assert_eq!(write(&local, &history("up", 80..100, 1..2)).await.count(), 6 * refused);
+    }
+}

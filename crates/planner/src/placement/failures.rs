@@ -29,6 +29,26 @@ impl Failures {
         }
     }
 
+    /// The writers that the databases call for which were given back, and which nobody serves. No writer's
+    /// demand shows them, so each counts as a served one does on average, up to a whole writer.
+    pub fn unserved_demand(&self, map: &Map, roster: &Roster, served_demand: f32) -> f32 {
+        if self.0.is_empty() {
+            return 0.0;
+        }
+        let mut served = 0_u32;
+        let mut unserved = 0_u32;
+        for database in map.awake() {
+            let leases = database.holding.leases();
+            let mut reports = leases.filter_map(|lease| roster.report(database.id, lease));
+            if reports.any(|report| report.progress == Progress::Serving) {
+                served += 1;
+            } else if self.0.contains_key(&database.id) {
+                unserved += 1;
+            }
+        }
+        unserved as f32 * (served_demand / served.max(1) as f32).min(1.0)
+    }
+
     pub fn last(&self, id: DatabaseId, member: MemberId) -> Option<Duration> {
         self.0.get(&id)?.get(&member).copied()
     }

@@ -40,6 +40,20 @@ pub async fn run(Args { json, target }: Args) -> Result<()> {
         };
         print(format_args!("{} is cordoned: {cause}", member.address))?;
     }
+    for member in &status.members {
+        let databases = status.epochs.iter().flat_map(|epoch| &epoch.databases);
+        let followed =
+            databases.filter(|database| database.standby.as_ref() == Some(&member.address));
+        let cold = followed.filter(|database| database.is_standby_cold);
+        let ids = Vec::from_iter(cold.map(|database| database.id.as_str()));
+        if !ids.is_empty() {
+            print(format_args!(
+                "{} is a cold standby of {}, so a failover would be slow: add writers or memory if this lasts",
+                member.address,
+                ids.join(", ")
+            ))?;
+        }
+    }
     for database in status.epochs.iter().flat_map(|epoch| &epoch.databases) {
         for cause in damage(database) {
             print(format_args!("database {} is damaged: {cause}", database.id))?;

@@ -149,8 +149,8 @@ pub struct Args {
         help_heading = "Limits"
     )]
     pub tenant_rate: u64,
-    /// The active series that one tenant may have on one writer [default: two million for
-    /// each GiB of --memory].
+    /// The active series that one tenant may have on one writer [default: one million for
+    /// each GiB of --memory, or two million while there is no other writer to stand by for].
     #[arg(long, env = "TREERING_TENANT_SERIES", help_heading = "Limits")]
     pub tenant_series: Option<usize>,
     /// The active log streams that one tenant may have on one writer, and one of its services half

@@ -429,6 +429,7 @@ pub async fn keep_following(node: Node, overrides: Overrides, samples: MetricsEn
         let map = node.map();
         overrides.throttle().gateways =
             map.members.values().filter(|own| own.roles.gateway).count();
+        samples.limit().set_copies(map.copies_in_memory());
         if let Ok(policy) = node.policy().await {
             let has_quotas = policy.all_terms().any(|own| own.limits.global_series.is_some());
             let has_rates = policy

@@ -210,6 +210,7 @@ fn readings(node: &Counters) -> impl Iterator<Item = (&'static str, f64, &'stati
         ("treering_coordinator", node.is_coordinator.into(), "1 on the coordinator, and 0 elsewhere."),
         ("treering_wanted_writers", node.wanted_writers.into(), "The writers that the whole cluster's load calls for. Every node reports it."),
         ("treering_databases_owned", node.databases_owned, "Databases that this node owns."),
+        ("treering_cold_standbys", node.cold_standbys, "Databases that this node stands by for, and could not take over at once."),
         ("treering_unflushed_bytes", node.unflushed_bytes, "Bytes of log that a successor would have to replay."),
         ("treering_followed_bytes", node.followed_bytes, "Memory of the tables that this node follows."),
         ("treering_compaction_backlog_bytes", node.compaction_backlog_bytes, "Bytes of files that wait for compaction."),

@@ -45,6 +45,7 @@ mod revisions;
 mod rights;
 mod rules;
 mod senders;
+mod series_flood;
 mod sick_node;
 mod slow_link;
 mod span_metrics;

@@ -79,6 +79,8 @@ function tags({ address, roles, leaving, cordon, zone, ignored_flags, counters }
   if (leaving && !cordon) names.push("leaving");
   const made = names.flatMap((name) => [element("span.tag", name), " "]);
   if (cordon) made.push(element("span.tag.bad", `cordoned: ${CORDONS[cordon]}`), " ");
+  if (counters?.cold_standbys)
+    made.push(element("span.tag.bad", `cold standby of ${counters.cold_standbys}`), " ");
   for (const flag of ignored_flags) made.push(element("span.tag.bad", `ignored: ${flag}`), " ");
   return counters ? made : [...made, element("span.tag.bad", "not answering")];
 }

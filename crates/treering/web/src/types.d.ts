@@ -21,7 +21,7 @@ export interface Member {
   cordon: "unreachable" | "store" | "slow" | null;
   zone: string | null;
   ignored_flags: string[];
-  counters: { databases_owned: number } | null;
+  counters: { databases_owned: number; cold_standbys: number } | null;
 }
 
 export interface Epoch {
