@@ -8,7 +8,7 @@ use treering_context::{Context, Lane, watched::Watched};
 use treering_core::{DatabaseId, Error, Rate, Result, Signal};
 use treering_log::{Landings, Stream};
 use treering_map::{
-    layout,
+    Token, layout,
     message::Target,
     safeguard::{self, Safeguard},
     timers::POLL_GAP,
@@ -318,10 +318,12 @@ async fn check_map(cx: &Context, target: Target, claimed: &Manifest) -> Result<(
             Err(_) => tokio::time::sleep(POLL_GAP).await,
         }
     };
-    if !map.grants(target.database, target.token) {
+    let noted = map.least_version(target.database);
+    // A standby may have overtaken this owner and died, which is no damage.
+    if !map.grants(target.database, target.token) || Token::of_version(noted) > target.token {
         return Err(target.moved());
     }
-    match claimed.descends_from(map.least_version(target.database)) {
+    match claimed.descends_from(noted) {
         true => Ok(()),
         false => Err(out_of_date(target.database)),
     }
