@@ -14,7 +14,7 @@ And any severity text came before the number.
 But filters on the five levels found 14: a filter skips the blocks that lack its level, so it never met the first copy, and took the second for the line.
 Keeping those blocks would cost every search for a rare level its pruning. So the rules go by record time instead, and lines dated before cluster version 5 get those of `level/version_4.rs`.
 
-The same pruning applies to `observed_timestamp`, which a line with a position also keeps outside its identity. By reading, a filter on the second reading's time can find the line, which other queries show with the first. That is not new, and was left.
+The same pruning [applied to `observed_timestamp`](filter-finds-second-reading.md), which a line with a position also keeps outside its identity.
 
 | Weighed | Verdict |
 | --- | --- |

@@ -37,7 +37,8 @@ pub struct Line<'a> {
     pub text: &'a str,
     /// What the sender gave, in name order.
     pub metadata: LabelsRef<'a>,
-    /// A label that the gateway adds, which is no part of the line's identity.
+    /// A label that the gateway adds, which is no part of the line's identity. Every copy of the line
+    /// must get the same one, since filters skip blocks by it.
     pub derived: Option<(&'a str, &'a str)>,
     /// A hash of what was sent and is not stored, such as the dots in a name. Zero if there is none.
     pub dropped: u64,

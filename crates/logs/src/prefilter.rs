@@ -12,6 +12,7 @@ use crate::{
     entry::{END, line_of, put_label},
     index::BlockEntry,
     levels,
+    origin::OBSERVED,
     rows::Rows,
 };
 
@@ -54,7 +55,7 @@ pub(crate) struct Test {
 pub(crate) struct Leaf {
     needle: Needle,
     /// For filters that keep case, and for those that fold it. Absent under a negation, where a
-    /// filter's "no" rules nothing out.
+    /// filter's "no" rules nothing out, and for a label in which copies of an entry can differ.
     pub probes: [Option<Probe>; 2],
     /// The key of a long id that the needle has.
     pub long_id: Option<u32>,
@@ -168,9 +169,12 @@ impl Node {
                 (text, None, Some((name.clone(), value.clone())))
             }
         };
-        let probes =
-            [Case::Kept, Case::Folded].map(|case| (!negated).then(|| Probe::new(&text, case)));
-        let long_id = long_id_keys(&text).pop();
+        // Skipping the block with an entry's first copy would let a later copy pass for the entry. Of
+        // the labels outside its identity, the level follows from that identity, and this one does not.
+        let may_skip_blocks = label.as_ref().is_none_or(|(name, _)| name != OBSERVED);
+        let probes = [Case::Kept, Case::Folded]
+            .map(|case| (may_skip_blocks && !negated).then(|| Probe::new(&text, case)));
+        let long_id = long_id_keys(&text).pop().filter(|_| may_skip_blocks);
         leaves.push(Leaf {
             needle: Needle::new(&text, stop),
             probes,

@@ -9,6 +9,7 @@ mod limits;
 mod logcli;
 mod peer;
 mod pipelines;
+mod rereads;
 mod summaries;
 mod support;
 mod tail;
