@@ -15,6 +15,7 @@ pub mod http;
 mod join;
 pub mod json;
 pub mod math;
+pub mod options;
 mod over_time;
 mod pacer;
 mod rank;

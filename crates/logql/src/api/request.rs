@@ -12,6 +12,7 @@ use treering_eval::times::{LOKI_TIME, PROMETHEUS_DURATION, SECONDS_OR_PROMETHEUS
 use treering_eval::{
     Grid,
     http::{Params, now},
+    options::Unsupported,
 };
 use treering_logs::Order;
 
@@ -25,6 +26,8 @@ use crate::{
 pub const MAX_ENTRIES: usize = 100_000;
 const DEFAULT_SINCE_NANOS: i64 = 3600 * SECOND;
 const DEFAULT_STEPS: i64 = 250;
+const SHARDS: Unsupported =
+    Unsupported { name: "shards", neutral: &[], instead: "a query reads all of its streams" };
 
 pub struct Request {
     pub backend: Arc<dyn Backend>,
@@ -52,7 +55,8 @@ impl FromRequest<Arc<dyn Backend>> for Request {
         let is_from_logcli = agent.is_some_and(|own| own.as_bytes().starts_with(b"loki-logcli/"));
         let parts = request.extract_parts::<(Extension<Query>, Option<Path<String>>)>();
         let (Extension(query), name) = parts.await?;
-        let params = request.extract().await.map_err(IntoResponse::into_response)?;
+        let params: Params = request.extract().await.map_err(IntoResponse::into_response)?;
+        params.refuse(&[SHARDS]).map_err(super::failure)?;
         let name = name.map(|Path(name)| name).unwrap_or_default();
         Ok(Self {
             backend: backend.clone(),

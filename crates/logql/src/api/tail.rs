@@ -36,6 +36,7 @@ use treering_eval::{
     Column, Grid, Grouping,
     http::now,
     json::{push_labels, push_list},
+    options::Unsupported,
 };
 use treering_logs::Order;
 
@@ -47,6 +48,8 @@ use crate::{
     worker::{Entries, Entry, Source},
 };
 
+const REGEXP: Unsupported =
+    Unsupported { name: "regexp", neutral: &[], instead: "the query can filter with |~" };
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// Every poll counts the seconds this near to the node's clock, and this many older ones.
 const REACH_SECONDS: i64 = 300;
@@ -156,6 +159,7 @@ impl Tail {
         let Expr::Logs(logs) = syntax::parse(request.text(), request.query.limits())? else {
             return Err(Error::Invalid("only log queries can be tailed".into()));
         };
+        request.params.refuse(&[REGEXP])?;
         // Loki reads the other bounds, and then goes by the start alone.
         request.params.read_as("end", LOKI_TIME)?;
         request.params.read_as("since", PROMETHEUS_DURATION)?;

@@ -158,3 +158,17 @@ async fn times_and_durations_are_read_as_loki_reads_them() {
         check(*call, "interval", &["0", "1.5", "1s"], &["-1", "1.5s"]).await;
     }
 }
+
+#[tokio::test]
+async fn a_shard_is_refused_and_not_answered_with_the_whole() {
+    let store = Store::new(Layout::Head, &[]).await;
+    for (path, selector) in [
+        ("query", ("query", "count_over_time({app=`a`}[1m])")),
+        ("query_range", ("query", "{app=`a`}")),
+        ("series", ("match[]", "{app=`a`}")),
+    ] {
+        let (status, text) = store.call(path, &[selector, ("shards", "0_of_2")]).await.unwrap_err();
+        assert!(status == 400 && text.contains("shards"), "{path}: {status} {text}");
+        store.call(path, &[selector, ("shards", "")]).await.unwrap();
+    }
+}

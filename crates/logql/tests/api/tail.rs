@@ -23,16 +23,21 @@ use treering_eval::http::now;
 
 use crate::support::{Layout, Line, SECOND, Store, encoded, items};
 
-async fn open(
-    router: Router,
-    params: &[(&str, &str)],
-) -> impl Stream<Item = tungstenite::Result<tungstenite::Message>> + Unpin + use<> {
+/// Serves the router, and returns the address of a tail.
+async fn serve(router: Router, params: &[(&str, &str)]) -> String {
     let ports: Vec<_> =
         (26900..27000).map(|port| SocketAddr::from(([127, 0, 0, 1], port))).collect();
     let listener = tokio::net::TcpListener::bind(&*ports).await.unwrap();
     let address = listener.local_addr().unwrap();
     tokio::spawn(axum::serve(listener, router).into_future());
-    connect_async(format!("ws://{address}/loki/api/v1/tail?{}", encoded(params))).await.unwrap().0
+    format!("ws://{address}/loki/api/v1/tail?{}", encoded(params))
+}
+
+async fn open(
+    router: Router,
+    params: &[(&str, &str)],
+) -> impl Stream<Item = tungstenite::Result<tungstenite::Message>> + Unpin + use<> {
+    connect_async(serve(router, params).await).await.unwrap().0
 }
 
 async fn next_frame(
@@ -308,4 +313,18 @@ async fn a_second_is_named_as_dropped_only_if_one_of_its_lines_matches() {
     let frame = next_frame(&mut socket).await;
     let named = items(&frame["dropped_entries"]).iter().map(|own| &own["timestamp"]);
     assert_eq!(Vec::from_iter(named), [&json!((present - 401 * SECOND).to_string())]);
+}
+
+#[tokio::test]
+async fn the_deprecated_regexp_is_refused_unless_it_is_empty() {
+    let store = Store::new(Layout::Head, &[]).await;
+    for (regexp, expected) in [("error", 400), ("", 101)] {
+        let address = serve(store.router(), &[("query", "{app=`a`}"), ("regexp", regexp)]).await;
+        let status = match connect_async(address).await {
+            Ok((_, reply)) => reply.status(),
+            Err(tungstenite::Error::Http(reply)) => reply.status(),
+            Err(error) => panic!("{error}"),
+        };
+        assert_eq!(status, expected, "{regexp}");
+    }
 }

@@ -22,10 +22,11 @@ use serde_json::json;
 use treering_core::{Backend, Error, Query, Result, TimeRange, Timestamp};
 use treering_eval::{
     http::Params,
+    options::{FALSE, Unsupported},
     times::{Grammar, RFC_3339},
 };
 
-use self::reply::Reply;
+use self::reply::{Failure, Reply};
 pub use self::{
     internal::ReplicaNames,
     lookup::{metric_names, series_of},
@@ -79,6 +80,12 @@ pub fn router(backend: Arc<dyn Backend>) -> Router {
         .with_state(backend)
 }
 
+const START_TIMESTAMPS: Unsupported = Unsupported {
+    name: "X-Prometheus-Use-Start-Timestamps",
+    neutral: FALSE,
+    instead: "start timestamps are not stored",
+};
+
 /// What every handler is given.
 struct Call {
     backend: Arc<dyn Backend>,
@@ -91,6 +98,11 @@ impl FromRequest<Arc<dyn Backend>> for Call {
 
     async fn from_request(request: Request, backend: &Arc<dyn Backend>) -> Result<Self, Response> {
         let (mut parts, body) = request.into_parts();
+        for value in parts.headers.get_all(START_TIMESTAMPS.name) {
+            let checked =
+                START_TIMESTAMPS.check("header", &String::from_utf8_lossy(value.as_bytes()));
+            checked.map_err(|error| Failure::from(error).into_response())?;
+        }
         let query = Extension::<Query>::from_request_parts(&mut parts, &()).await;
         let Extension(query) = query.map_err(IntoResponse::into_response)?;
         let params = Params::from_request(Request::from_parts(parts, body), &()).await;

@@ -485,3 +485,18 @@ async fn times_and_durations_are_read_as_prometheus_reads_them() {
     }
     check("query_exemplars", &[("end", "5")], "start", &[], &["6"]).await;
 }
+
+#[tokio::test]
+async fn a_query_that_asks_for_start_timestamps_is_refused() {
+    const HEADER: &str = "X-Prometheus-Use-Start-Timestamps";
+    let client = Client::new().await;
+    for path in ["query?time=600", "query_range?start=0&end=600&step=60"] {
+        let ask = async |value: &str| {
+            let request = Request::get(format!("/api/v1/{path}&query=up")).header(HEADER, value);
+            client.send(request.body(Body::empty()).unwrap()).await
+        };
+        let (status, reply) = ask("true").await;
+        assert!(status == 400 && reply["error"].as_str().unwrap().contains(HEADER), "{reply}");
+        assert_eq!(ask("false").await.0, 200);
+    }
+}

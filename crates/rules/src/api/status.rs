@@ -13,6 +13,7 @@ use treering_core::{Charge, Error, Labels, Query};
 use treering_eval::{
     Pacer,
     http::{Params, json_reply},
+    options::BOOLEAN,
 };
 
 use super::Failure;
@@ -177,8 +178,8 @@ async fn rules(
     let more = groups.get(limit).map(|next| format!(r#","groupNextToken":"{}""#, token(next)));
     groups.truncate(limit);
 
-    let (mut list, has_alerts) =
-        (List::new("groups"), params.get("exclude_alerts") != Some("true"));
+    let mut list = List::new("groups");
+    let has_alerts = params.read_as("exclude_alerts", BOOLEAN)? != Some(true);
     let now_ms = ruler.now_millis();
     let are_writes_failing = ruler.watermark.lock().failing_since_ms(now_ms).is_some();
     let mut alerting = Alerting::read(ruler, &query, &groups).await?;

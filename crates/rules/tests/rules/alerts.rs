@@ -517,3 +517,19 @@ async fn an_alert_on_a_named_replica_has_only_the_labels_that_were_sent() {
     let queried = alerts[0]["annotations"]["queried"].as_str().unwrap();
     assert!(queried.contains("prometheus_replica") && !queried.contains(list.0), "{queried}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn exclude_alerts_is_read_in_each_spelling_of_a_boolean() {
+    let cluster = Cluster::start(1).await;
+    let rules = json!([{"alert": "On", "expr": "vector(1)"}]);
+    cluster.store("ns", &group("g", "5s", rules).to_string()).await;
+    cluster.wait(30).await;
+    for (value, is_listed) in
+        [("", true), ("0", true), ("true", false), ("True", false), ("1", false)]
+    {
+        let path = format!("/api/v1/rules?exclude_alerts={value}");
+        let (_, reply) = cluster.call("GET", &path, "").await;
+        assert_eq!(reply.contains(r#""alertname""#), is_listed, "{value}: {reply}");
+    }
+    assert_eq!(cluster.call("GET", "/api/v1/rules?exclude_alerts=perhaps", "").await.0, 400);
+}

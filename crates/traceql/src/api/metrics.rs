@@ -50,7 +50,7 @@ async fn measure(
     shows_exemplars: bool,
 ) -> Result<Vec<Series>> {
     let text = params.get("q").or(params.get("query")).unwrap_or_default();
-    options::check_params(params, options::OF_METRICS)?;
+    params.refuse(options::OF_METRICS)?;
     let most_series = params.number::<usize>("maxSeries")?.filter(|&most| most > 0);
     let root = options::parse_query(text, querier.query.limits())?;
     let exemplars = match root.hint("exemplars") {

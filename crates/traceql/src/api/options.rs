@@ -1,7 +1,7 @@
 //! Refuses the hints and parameters with which Tempo would give another answer than Treering does.
 
 use treering_core::{Error, QueryLimits, Result};
-use treering_eval::http::Params;
+use treering_eval::options::{FALSE, Unsupported};
 
 use crate::{
     syntax::{self, Root},
@@ -25,17 +25,6 @@ const MET_HINTS: [&str; 12] = [
     "time_overlap_cutoff",
 ];
 
-/// What Go reads as false.
-const FALSE: &[&str] = &["false", "False", "FALSE", "f", "F", "0"];
-
-/// A parameter that is not supported, except with a value that changes nothing.
-pub struct Unsupported {
-    name: &'static str,
-    neutral: &'static [&'static str],
-    /// What happens without it.
-    instead: &'static str,
-}
-
 const MODE: Unsupported =
     Unsupported { name: "mode", neutral: &["all"], instead: "all spans are read" };
 
@@ -49,21 +38,6 @@ pub const OF_METRICS: &[Unsupported] = &[
     Unsupported { name: "extrapolate", neutral: FALSE, instead: "each span counts once" },
     Unsupported { name: "instant", neutral: FALSE, instead: "/api/metrics/query gives one value" },
 ];
-
-pub fn check_params(params: &Params, unsupported: &[Unsupported]) -> Result<()> {
-    for Unsupported { name, neutral, instead } in unsupported {
-        if params
-            .all(name)
-            .map(str::trim)
-            .any(|value| !value.is_empty() && !neutral.contains(&value))
-        {
-            return Err(Error::Invalid(format!(
-                "the parameter {name} is not supported: {instead}"
-            )));
-        }
-    }
-    Ok(())
-}
 
 /// Parses a query, and refuses any hint that is not known to be met, unless it is turned off.
 pub fn parse_query(text: &str, limits: &QueryLimits) -> Result<Root> {

@@ -61,7 +61,7 @@ pub async fn v1(
     params: Params,
 ) -> Reply {
     check_time_range(&params)?;
-    options::check_params(&params, options::OF_TRACE_BY_ID)?;
+    params.refuse(options::OF_TRACE_BY_ID)?;
     let Some(trace) = fetch(&querier, &id).await? else {
         return Ok((StatusCode::NOT_FOUND, "trace not found").into_response());
     };
@@ -79,7 +79,7 @@ pub async fn v2(
     params: Params,
 ) -> Reply {
     check_time_range(&params)?;
-    options::check_params(&params, options::OF_TRACE_BY_ID)?;
+    params.refuse(options::OF_TRACE_BY_ID)?;
     let trace = fetch(&querier, &id).await?.unwrap_or_default();
     if wants_protobuf(&headers) {
         let response = TraceByIdResponse { trace: Some(trace), metrics: Some(()) };

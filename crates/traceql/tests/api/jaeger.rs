@@ -381,3 +381,57 @@ async fn attributes_in_brackets_are_refused_and_not_ignored() {
     let (status, text) = shop().await.text("/jaeger/api/v3/traces", &params).await;
     assert!(status == 400 && text.contains("a JSON object"), "{status}: {text}");
 }
+
+#[tokio::test]
+async fn dependencies_of_one_service_are_its_callers_and_callees() {
+    let server = shop().await;
+    let to_db = json!({ "parent": "cart", "child": "db", "callCount": 2 });
+    let from_web = json!({ "parent": "web", "child": "cart", "callCount": 1 });
+    for (service, expected) in [
+        ("db", json!([to_db])),
+        ("web", json!([from_web])),
+        ("cart", json!([to_db, from_web])),
+        ("", json!([to_db, from_web])),
+        ("job", json!([])),
+    ] {
+        let params = [("endTs", "1700002801000"), ("lookback", "3600000"), ("service", service)];
+        let reply = server.json("/jaeger/api/dependencies", &params).await;
+        assert_eq!(reply["data"], expected, "{service}");
+    }
+}
+
+#[tokio::test]
+async fn a_part_of_a_search_that_is_not_supported_is_refused_by_name() {
+    let server = shop().await;
+    // As Grafana's data source spells them.
+    let usual = [
+        ("query.service_name", "cart"),
+        ("query.operation_name", "load"),
+        ("query.attributes", r#"{"error":"true"}"#),
+        ("query.duration_min", "1ns"),
+        ("query.duration_max", "1h"),
+        ("query.start_time_min", "2023-11-14T00:00:00Z"),
+        ("query.start_time_max", "2023-11-16T00:00:00Z"),
+    ];
+    let search = async |option: (&str, &str)| {
+        server.text("/jaeger/api/v3/traces", &[&usual[..], &[option]].concat()).await
+    };
+    for option in [
+        ("query.filter", r#"{"op":"eq","args":[]}"#),
+        ("query.pagination.pageSize", "1"),
+        ("query.pagination.pageToken", "abc"),
+        ("query.notYetInvented", "1"),
+    ] {
+        let (status, text) = search(option).await;
+        assert!(status == 400 && text.contains(option.0), "{option:?}: {status} {text}");
+    }
+    for option in [
+        ("query.filter", ""),
+        ("query.raw_traces", "true"),
+        ("query.search_depth", "5"),
+        ("query.num_traces", "5"),
+        ("added_by_a_proxy", "1"),
+    ] {
+        assert_eq!(search(option).await.0, 200, "{option:?}");
+    }
+}

@@ -73,7 +73,11 @@ pub async fn dependencies(querier: Querier, params: Params) -> Reply {
     let end = params.read_as("endTs", MILLIS)?.unwrap_or_else(|| now().millis());
     let start = end.saturating_sub(params.read_as("lookback", LOOKBACK)?.unwrap_or(DAY_MILLIS));
     let time = TimeRange::inclusive(Timestamp::from_millis(start), Timestamp::from_millis(end));
-    listing(querier.dependencies(time).await?.into_iter().map(
+    let service = params.get("service");
+    let calls = querier.dependencies(time).await?.into_iter().filter(|((parent, child), _)| {
+        service.is_none_or(|service| service == parent || service == child)
+    });
+    listing(calls.map(
         |((parent, child), count)| json!({ "parent": parent, "child": child, "callCount": count }),
     ))
 }

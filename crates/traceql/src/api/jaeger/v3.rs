@@ -83,13 +83,36 @@ pub async fn trace(querier: Querier, Path(id): Path<String>, params: Params) -> 
     traces(&querier, &[trace_id(&id)?]).await
 }
 
-pub async fn search(querier: Querier, params: Params) -> Reply {
-    if let Some((name, _)) = params.0.iter().find(|own| own.0.starts_with("query.attributes[")) {
-        return Err(
-            Error::Invalid(format!("{name}: give query.attributes as a JSON object")).into()
-        );
+/// The parts of a search that are honoured. Traces are always raw.
+const SEARCH_PARTS: [&str; 10] = [
+    "attributes",
+    "durationMax",
+    "durationMin",
+    "numTraces",
+    "operationName",
+    "rawTraces",
+    "searchDepth",
+    "serviceName",
+    "startTimeMax",
+    "startTimeMin",
+];
+
+/// Without one of its parts, such as a filter, a search would find other traces than were asked for.
+fn refuse_unknown_parts(params: &Params) -> Result<()> {
+    for (name, value) in &params.0 {
+        let Some(part) = name.strip_prefix("query.") else { continue };
+        if part.starts_with("attributes[") {
+            return Err(Error::Invalid("give query.attributes as a JSON object".into()));
+        } else if !value.is_empty() && !SEARCH_PARTS.contains(&part) {
+            return Err(Error::Invalid(format!("the parameter {name} is not supported")));
+        }
     }
+    Ok(())
+}
+
+pub async fn search(querier: Querier, params: Params) -> Reply {
     let params = respelled(params);
+    refuse_unknown_parts(&params)?;
     let time = |name: &str| {
         let missing =
             || Error::Invalid("query.startTimeMin and query.startTimeMax are required".into());
