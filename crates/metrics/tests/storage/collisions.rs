@@ -2,10 +2,11 @@
 
 use std::sync::Arc;
 
-use treering_core::{Phase, Reason, Sink, Tenant, TimeRange, local::Local};
+use futures::TryStreamExt;
+use treering_core::{Batch, Phase, Reason, Sink, Tenant, TimeRange, local::Local};
 use treering_metrics::{Histogram, LOOKBACK_MS, STALE_NAN, SampleBatch, Source, Variant};
 
-use crate::{float, labels, local, read, shard, write};
+use crate::{durability::Stepped, float, labels, local, read, seeds, shard, write};
 
 const MINUTE: i64 = 60_000;
 const HOUR: i64 = 60 * MINUTE;
@@ -176,4 +177,53 @@ async fn a_source_goes_on_under_another_spelling_and_beside_its_imported_copy() 
     ];
     assert_eq!(send(&local, &samples).await, [7]);
     assert_eq!(stored_times(&local).await, Vec::from_iter(START - 1..=START + 3));
+}
+
+/// One source is stored and a second refused. Other series then go on for `flushes` seconds, with a
+/// flush in each. Returns the rows refused of the next two samples, of which the second source's is first.
+async fn refused_after_a_takeover(flushes: i64, is_replayed: bool) -> Vec<u32> {
+    let local = local().await;
+    local.promote().await.unwrap();
+    assert_eq!(send(&local, &[(of_user(1), START, 7.0), (of_user(2), START, 900.0)]).await, [1]);
+    for second in 1..=flushes {
+        let other = |n| (labels(&format!("other,n={n}")), START + second * 1000, float(1.0));
+        write(&local, &Vec::from_iter((0..50).map(other))).await;
+        local.flush().await.unwrap();
+    }
+    match is_replayed {
+        true => local.promote().await.unwrap(),
+        false => local.reopen().await.unwrap(),
+    }
+    send(&local, &[(of_user(2), START + MINUTE, 901.0), (of_user(1), START + MINUTE, 8.0)]).await
+}
+
+#[tokio::test]
+async fn a_series_keeps_its_source_at_a_takeover_that_meets_its_last_sample() {
+    assert_eq!(refused_after_a_takeover(40, true).await, [0], "by a follower");
+    assert_eq!(refused_after_a_takeover(1, false).await, [0], "from the newest file");
+}
+
+#[tokio::test]
+#[should_panic = "the refused source has taken the series"]
+async fn known_issue_a_series_keeps_its_source_at_a_takeover_that_misses_its_last_sample() {
+    let refused = refused_after_a_takeover(40, false).await;
+    assert_ne!(refused, [1], "the refused source has taken the series");
+    assert_eq!(refused, [0]);
+}
+
+#[tokio::test]
+#[should_panic = "the refused source has taken the series"]
+async fn known_issue_a_series_keeps_its_source_at_a_cutover() {
+    let before = seeds::START_MS - 1000;
+    let old = local().await;
+    assert_eq!(send(&old, &[(of_user(1), before, 7.0), (of_user(2), before, 900.0)]).await, [1]);
+
+    let new = Stepped::new().await;
+    let seed = old.tables()[0].seeds(0).0.try_next().await.unwrap().unwrap();
+    seeds::send(&new, seed.encode(&[0], &[])).await;
+    let after = before + 15_000;
+    let samples = batch_of(&[(of_user(2), after, 901.0), (of_user(1), after, 8.0)]);
+    let (outcome, _) = seeds::send(&new, samples.encode(&[0, 1], &[0, 1])).await;
+    assert_ne!(outcome.refusals.rows, [1], "the refused source has taken the series");
+    assert_eq!(outcome.refusals.rows, [0]);
 }

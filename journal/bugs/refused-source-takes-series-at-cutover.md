@@ -1,0 +1,25 @@
+# A source that is being refused can take its series at a cutover or takeover
+
+**Not fixed.** It needs [rules that give two series the same labels](dropped-label-merges-counters.md), so that one sender is getting `collision` already.
+
+**How it shows.** One counter is stored at 7, and another at 900 is refused. After a cutover the second comes first: 901 is stored, and the first is refused from then on. The stored series has one false step, of 894.
+
+| After | The stored source |
+| --- | --- |
+| A takeover by a follower, or an opening that finds its last sample in the newest files | Keeps the series |
+| An opening that does not. It reads at most 16 files, and fewer blocks of large ones | Can lose it |
+| A cutover, even with the series seeded | Can lose it |
+
+**Cause.** A source holds its series until its stale marker, or for five minutes after its last sample. The table then knows neither. An opening has only a bound on that time,
+and a seed has it to four minutes, as of some moment before the cutover.
+
+**Why the small fix is not sound.** The table could take the bound for the last sample, and refuse other sources for five minutes more. But it cannot tell a rival from a successor.
+A pod that replaces another near a cutover, with its stale marker in the old epoch, would have minutes of good samples refused for good. That moves the harm from rules that are wrong to rules that are right.
+Seeds are also sent only as far as there is room, so the hole would not close.
+
+**What would fix it.** Before a series' first sample from a new source, look for other sources' samples in the five minutes before it. After an opening, that is a read of the database's own files, as for a late sample.
+In an epoch's first five minutes, it is a question to the former epoch's owner, which no write asks today, and the write would wait while that owner is away.
+Or a query could treat a change of source as a gap in a counter, which would also mend the step between a pod and its successor.
+
+**Tests.** `known_issue_a_series_keeps_its_source_at_a_cutover` and `known_issue_a_series_keeps_its_source_at_a_takeover_that_misses_its_last_sample`.
+`a_series_keeps_its_source_at_a_takeover_that_meets_its_last_sample` has the table's first row.
