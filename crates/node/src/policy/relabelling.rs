@@ -9,7 +9,7 @@ use treering_core::{
     policy::{Policy, Terms},
     relabel::Provisional,
 };
-use treering_map::{Placement, version::FENCED_UPGRADE};
+use treering_map::{Map, Placement, version::FENCED_UPGRADE};
 
 use super::{Draft, LAPSES_AFTER};
 use crate::Node;
@@ -54,7 +54,7 @@ impl Node {
             let search = async {
                 self.drain_writes(TimeRange::ALL).await?;
                 is_drained = true;
-                self.end_of_samples().await
+                self.end_of_samples_and_exemplars().await
             };
             let found = within(SEARCH_WITHIN, "the newest sample", search).await.flatten();
             let end = found.unwrap_or_else(|error| {
@@ -80,11 +80,20 @@ impl Node {
         })
     }
 
-    /// A time after that of every stored sample, of any tenant.
-    async fn end_of_samples(&self) -> Result<Timestamp> {
-        let map = &self.0.cx.current_map().await?;
+    /// Exemplars are stored as lines, and a database's account of its changes does not tell them
+    /// from other lines. Where there are no samples, lines must not keep rules from a backfill.
+    async fn end_of_samples_and_exemplars(&self) -> Result<Timestamp> {
+        let map = self.0.cx.current_map().await?;
+        match self.end_of(Signal::Metrics, &map).await? {
+            Timestamp::MIN => Ok(Timestamp::MIN),
+            end_of_samples => Ok(end_of_samples.max(self.end_of(Signal::Logs, &map).await?)),
+        }
+    }
+
+    /// A time after that of every stored record of a signal, of any tenant.
+    async fn end_of(&self, signal: Signal, map: &Map) -> Result<Timestamp> {
         let end_in = |database: Placement| async move {
-            let wanted = (Signal::Metrics, TimeRange::ALL);
+            let wanted = (signal, TimeRange::ALL);
             let changes = self.0.reader.changes_of(None, database.id, wanted).await?;
             // A loss is marked at the end of time.
             let written =

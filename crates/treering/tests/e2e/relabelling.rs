@@ -6,7 +6,7 @@ use crate::{
     deletion_requests::{load_limits, shop},
     erasure::Team,
     harness::{Cluster, HTTP, treering, write_file},
-    senders::{remote_write, series},
+    senders::{nanos, remote_write, series},
 };
 
 const DROP_USERS: &str = "limits: {drop_labels: [user]}";
@@ -88,4 +88,39 @@ fn counters_that_a_dropped_label_makes_equal_are_refused_by_name_and_counted() {
     assert_eq!(sums(&shop), json!({"": "12"}));
     let listed = treering(&["tenants", "--url", shop.url]);
     assert!(listed.contains("4 records of metrics refused as collision"), "{listed}");
+}
+
+#[test]
+fn an_exemplar_that_is_dated_after_every_sample_keeps_its_labels_when_it_is_resent() {
+    let cluster = Cluster::start(1, &[]);
+    let shop = shop(&cluster);
+    let point = json!({
+        "timeUnixNano": nanos(shop.now - 30_000),
+        "asInt": 1,
+        "attributes": [{"key": "user", "value": {"stringValue": "ann"}}],
+        "exemplars": [{"timeUnixNano": nanos(shop.now), "asInt": 1, "traceId": "a".repeat(32)}],
+    });
+    let metrics = json!([{"name": "load", "gauge": {"dataPoints": [point]}}]);
+    let body = json!({"resourceMetrics": [{"scopeMetrics": [{"metrics": metrics}]}]});
+    let export = || shop.send(HTTP.post(format!("{}/v1/metrics", shop.url)).json(&body)).0;
+    let exemplars = || shop.get("/api/v1/query_exemplars", &[("query", "load")])["data"].take();
+    assert_eq!(export(), 200);
+    let stored = exemplars();
+    assert_eq!(stored[0]["seriesLabels"]["user"], "ann");
+
+    assert_eq!(load_limits(&shop, DROP_USERS).0, 204);
+    assert_eq!(export(), 200);
+    assert_eq!(exemplars(), stored);
+}
+
+#[test]
+fn rules_hold_for_all_times_in_a_cluster_that_has_lines_but_no_samples() {
+    let cluster = Cluster::start(1, &[]);
+    let shop = shop(&cluster);
+    let streams = json!([{"stream": {"app": "shop"}, "values": [[nanos(shop.now), "started"]]}]);
+    let push = HTTP.post(format!("{}/loki/api/v1/push", shop.url));
+    assert_eq!(shop.send(push.json(&json!({"streams": streams}))).0, 204);
+    assert_eq!(load_limits(&shop, DROP_USERS).0, 204);
+    assert_eq!(send(&shop, &[("ann", &[(60_000, 10.0)])]).0, 204);
+    assert_eq!(sums(&shop), json!({"": "10"}));
 }

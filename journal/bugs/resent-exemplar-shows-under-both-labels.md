@@ -1,0 +1,21 @@
+# An exemplar that was resent across a change of rules showed under both labels
+
+**Found by** reading.
+
+**How it showed.** A point had an exemplar dated 30 s after it. A rule then dropped `user`, and the request was sent again. `query_exemplars` gave the exemplar with `user` and without.
+
+**Cause.** [New rules start after the newest stored sample](../relabelling-by-time.md). An exemplar is relabelled by its own time, but is stored as a line, which that search did not see. The fence and the wait covered it already.
+
+**Fix.** The search also reads each database's account of its lines, if the cluster has any sample.
+
+| Weighed | Verdict |
+| --- | --- |
+| Relabel an exemplar by its sample's time | Remote write can send it in another request than its sample |
+| Search only exemplars | The account of changes has no tenants, and no list names all tenants for a query |
+| Search lines even where there are no samples | Exact. But a cluster that has only logs, loads rules and then imports its metrics would get none of them relabelled. That is far likelier than what it cures |
+
+**Cost.** A sender of lines with a fast clock now delays the start by its lead, as one of samples does, up to the horizon. A change asks each database twice.
+
+**What stays,** by reading. In a cluster that has stored an exemplar and never a sample, of any tenant, new rules hold for all times, so that exemplar's resend can show under both labels.
+
+**Tests.** `an_exemplar_that_is_dated_after_every_sample_keeps_its_labels_when_it_is_resent` failed before. `rules_hold_for_all_times_in_a_cluster_that_has_lines_but_no_samples` pins the exception.
