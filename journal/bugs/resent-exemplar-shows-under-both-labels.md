@@ -16,6 +16,7 @@
 
 **Cost.** A sender of lines with a fast clock now delays the start by its lead, as one of samples does, up to the horizon. A change asks each database twice.
 
-**What stays,** by reading. In a cluster that has stored an exemplar and never a sample, of any tenant, new rules hold for all times, so that exemplar's resend can show under both labels.
+**What stays.** In a cluster that has stored an exemplar and never a sample, of any tenant, new rules hold for all times, so that exemplar's resend can show under both labels.
 
-**Tests.** `an_exemplar_that_is_dated_after_every_sample_keeps_its_labels_when_it_is_resent` failed before. `rules_hold_for_all_times_in_a_cluster_that_has_lines_but_no_samples` pins the exception.
+**Tests.** `an_exemplar_that_is_dated_after_every_sample_keeps_its_labels_when_it_is_resent` failed before. `rules_hold_for_all_times_in_a_cluster_that_has_lines_but_no_samples` pins the exception,
+and `known_issue_a_resent_exemplar_keeps_its_labels_in_a_cluster_that_has_no_samples` shows its price.

@@ -90,12 +90,12 @@ fn counters_that_a_dropped_label_makes_equal_are_refused_by_name_and_counted() {
     assert!(listed.contains("4 records of metrics refused as collision"), "{listed}");
 }
 
-#[test]
-fn an_exemplar_that_is_dated_after_every_sample_keeps_its_labels_when_it_is_resent() {
+/// Sends a point with an exemplar of the present, before and after a label is dropped.
+fn resend_an_exemplar(point_age_ms: i64) {
     let cluster = Cluster::start(1, &[]);
     let shop = shop(&cluster);
     let point = json!({
-        "timeUnixNano": nanos(shop.now - 30_000),
+        "timeUnixNano": nanos(shop.now - point_age_ms),
         "asInt": 1,
         "attributes": [{"key": "user", "value": {"stringValue": "ann"}}],
         "exemplars": [{"timeUnixNano": nanos(shop.now), "asInt": 1, "traceId": "a".repeat(32)}],
@@ -110,7 +110,19 @@ fn an_exemplar_that_is_dated_after_every_sample_keeps_its_labels_when_it_is_rese
 
     assert_eq!(load_limits(&shop, DROP_USERS).0, 204);
     assert_eq!(export(), 200);
-    assert_eq!(exemplars(), stored);
+    assert_eq!(exemplars(), stored, "the exemplar shows under both labels");
+}
+
+#[test]
+fn an_exemplar_that_is_dated_after_every_sample_keeps_its_labels_when_it_is_resent() {
+    resend_an_exemplar(30_000);
+}
+
+#[test]
+#[should_panic = "the exemplar shows under both labels"]
+fn known_issue_a_resent_exemplar_keeps_its_labels_in_a_cluster_that_has_no_samples() {
+    // The point is refused as too old.
+    resend_an_exemplar(10 * 365 * 86_400_000);
 }
 
 #[test]
