@@ -59,6 +59,9 @@ In the last trial one of three old nodes is paused, and one new node starts. The
 | 1a51bcd1 | 283 | 520 | 440 | 4.8 s |
 | a3b33d0d | 277 | [One delta twice](bugs/restored-delta-lacks-its-claim.md), with no part of the upgrade in it | 426 | 4.7 s |
 
+A second run, with the other changes of version 5, passed every trial, and one in which the old nodes are stopped in turn. Its pauses were 5.5, 5.1, 4.9 and 4.8 s.
+The outside checker found every promise kept in one run each of `upgrade`, with all probes, and `rolling-upgrade`, from a3b33d0d. Writes paused for 6.7 s in the second.
+
 In simulation, with the first new node killed at a random step, the longest wait was 8.8 s from versions 3 and 4, and 10.9 s from 0.4.0.
 
 ## What went

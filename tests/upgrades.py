@@ -216,6 +216,25 @@ def restored(lab: Lab, new: str) -> str:
     return outcome
 
 
+def backup_continued(lab: Lab, new: str) -> str:
+    """After the upgrade, the new release updates the old one's backup."""
+    load = Load([], kinds_of(lab.binary))
+    for binary in [lab.binary, new]:
+        lab.binary = binary
+        load.ports = lab.start_nodes(1, *FLAGS)
+        with load.running():
+            time.sleep(5)
+        lab.processes[load.ports[0]].terminate()
+        lab.processes[load.ports[0]].wait(120)
+        lab.run("backup", STORE_URL, f"{STORE_URL}-backup")
+    assert len(list(lab.folder.glob("bucket/**/*-backup/spare/*"))) == 1
+    lab.store_url = f"{STORE_URL}-restored"
+    lab.run("restore", f"{STORE_URL}-backup", lab.store_url)
+    load.ports = lab.start_nodes(1)
+    load.check(load.acknowledged)
+    return load.resend_and_check(lab)
+
+
 def push_probe(port: int) -> bool:
     stream = {"stream": {"app": "probe"}, "values": [[str(time.time_ns() | 1), "probe"]]}
     return call(port, "/loki/api/v1/push", {"streams": [stream]})[0] == 204
@@ -296,7 +315,7 @@ def replaced_under_load(lab: Lab, new: str) -> str:
 
 def main(new: str, *olds: str) -> None:
     for old in olds:
-        backups = [restored] if makes_backups(old) else []
+        backups = [restored, backup_continued] if makes_backups(old) else []
         for trial in [killed_under_load, stopped_in_turn, *backups, replaced_under_load]:
             with new_lab(old) as lab:
                 print(f"{Path(old).name}, {trial.__name__}: {trial(lab, new)}", flush=True)

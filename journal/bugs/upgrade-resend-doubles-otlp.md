@@ -15,6 +15,9 @@ delta, and two of its three lines. A later test of those tools saw 36 Loki pushe
 
 The bucket and the request are the same in both. A line whose resource's `host.name` was overwritten is the same case. What was sent once is never lost, so both are kept.
 
+A check on a real node of c2538e2 showed that `target_info` keeps the pod's name, which this proof had overlooked. It still holds if both pods sent something at that millisecond:
+A's `orders` and B's `refunds` gave the same four series as A's `refunds` and B's `orders`.
+
 So it is with a Loki name that is not ASCII. c2538e2 was sent `größe` and `grüße`, and stored both as `gr__e`. A line with `größe` that comes after the upgrade is a resend if the stored one had that name, and new if it had the other.
 
 **The proof does not cover an empty name.** c2538e2 stored it as it was, and 0.3.0 stores `key_`, so nothing was dropped. Restoring the older spelling was tried, and undone.

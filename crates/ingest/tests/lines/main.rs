@@ -27,8 +27,7 @@ const OTLP: &str = "/v1/logs";
 struct Cluster {
     local: Local,
     switch: Timestamp,
-    /// When finer identities start, as the gateway knows it now and after its next write.
-    finer: Mutex<[Timestamp; 2]>,
+    finer_from: Mutex<Timestamp>,
     version_5_from: Mutex<Timestamp>,
     /// Each row that was written, as a part of its own.
     rows: Mutex<Vec<(Timestamp, Bytes)>>,
@@ -37,7 +36,6 @@ struct Cluster {
 #[async_trait]
 impl Sink for Cluster {
     async fn write(&self, batch: Arc<dyn Batch>) -> Result<Refusals> {
-        self.finer.lock().copy_within(1.., 0);
         batch.hold(0)?;
         let rows = (0..).zip(batch.places()).map(|(row, own)| (own.1, batch.encode(&[row], &[])));
         self.rows.lock().extend(rows);
@@ -49,7 +47,7 @@ impl Sink for Cluster {
     }
 
     fn finer_identity_from(&self) -> Timestamp {
-        self.finer.lock()[0]
+        *self.finer_from.lock()
     }
 
     fn version_5_from(&self) -> Timestamp {
@@ -63,7 +61,7 @@ impl Cluster {
         Arc::new(Self {
             local,
             switch,
-            finer: Mutex::new([Timestamp::MIN; 2]),
+            finer_from: Mutex::new(Timestamp::MIN),
             version_5_from: Mutex::new(Timestamp::MIN),
             rows: Mutex::default(),
         })

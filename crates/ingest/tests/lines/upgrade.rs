@@ -126,10 +126,10 @@ async fn a_resend_counts_once_on_either_side_of_the_start_of_finer_identities() 
     let gateway = cluster.gateway(SWITCH);
     let [early, late] = [START + 1, SWITCH.0 + 1]
         .map(|time| loki(json!({"app": "a"}), json!([[time.to_string(), "x", {"user": ""}]])).1);
-    *cluster.finer.lock() = [Timestamp::MAX; 2];
+    *cluster.finer_from.lock() = Timestamp::MAX;
     post(&gateway, LOKI, &early, None).await;
 
-    *cluster.finer.lock() = [SWITCH; 2];
+    *cluster.finer_from.lock() = SWITCH;
     for body in [&early, &late, &late] {
         post(&gateway, LOKI, body, None).await;
     }
