@@ -501,21 +501,21 @@ impl SeriesLimit {
     fn room_to_supersede(&self, epoch: u32, tenant: &str, claim: Claim) -> usize {
         let counts = self.counts.lock();
         let pool = counts.get(&Pool { epoch, standing: Standing::Superseded });
-        let [all, own] =
+        let [all, of_tenant] =
             [pool.map(|all| &all.total), pool.and_then(|all| all.by_tenant.get(tenant))]
                 .map(|census| census.map_or(0, |census| census.peak(Some(claim))));
         let limits = self.overrides.of(seed_of(tenant));
         let limit = limits.series.unwrap_or(self.per_tenant());
         let limit = limits.global_series.map_or(limit, |global| global.min(limit));
-        let shared = self.affordable().saturating_sub((2 * all + own).div_ceil(3));
-        shared.min(limit.saturating_mul(SUPERSEDED_PER_PLACE).saturating_sub(own))
+        let shared = self.affordable().saturating_sub((2 * all + of_tenant).div_ceil(3));
+        shared.min(limit.saturating_mul(SUPERSEDED_PER_PLACE).saturating_sub(of_tenant))
     }
 
     /// How many of some tenants' series would have had room as new ones, the largest tenant's first.
     fn due(&self, tenants: impl Iterator<Item = usize>) -> usize {
         let largest_first = tenants.sorted_unstable().rev();
-        largest_first.fold(0, |all, own| {
-            all + own.min(self.affordable().saturating_sub((2 * all).div_ceil(3)))
+        largest_first.fold(0, |all, series| {
+            all + series.min(self.affordable().saturating_sub((2 * all).div_ceil(3)))
         })
     }
 }
