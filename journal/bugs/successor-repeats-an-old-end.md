@@ -19,6 +19,4 @@ Waiting only for the rule's last due time was dropped on paper. In seed 63 the r
 the checkpoint's pending alert, and sent an end. It now counts as found when it fired. `an_alert_that_fired_with_no_checkpoint_outlasts_the_settling_of_earlier_times` failed before, and the seed then passed 25 times.
 After both fixes, 389 of 390 seeds pass for recorded series, and all 390 for senders' series.
 
-**Seed 42 still fails,** for another reason. An edit moved a recording rule from 2 s to 10 s, five seconds before its condition ended. The old evaluator had yet to learn of it, and recorded the end, on which the alert resolved.
-Those samples were then withdrawn, and the new rule's last sample was from before the end. So the alert fired once more, until that rule's next time. Each answer is right for the definition that the node knew, and the manual now says so.
-To avoid it, an alert would have to read the catalog and wait for every former rule before each change. That was not tried.
+Seed 42 had [another cause](edit-takes-an-alerts-input-back.md).

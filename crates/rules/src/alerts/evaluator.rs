@@ -291,6 +291,9 @@ impl Evaluator {
             self.is_changing = true;
             return Ok(None);
         }
+        if self.awaits_newer_input(&outcomes, unsettled, time).await {
+            return Ok(None);
+        }
         let firing = before.about_to_fire(self.alerting, &outcomes, time);
         let returns = self.returns(firing, unsettled, time).await?;
         let before = self.shared.state(id);
@@ -306,6 +309,39 @@ impl Evaluator {
         let is_slow = took.as_millis() as i64 > self.interval_ms();
         self.overruns = if is_slow { self.overruns.saturating_add(1) } else { 0 };
         Ok((self.overruns != 1).then_some(outcomes))
+    }
+
+    /// Keeps alerts from changing because an edit has withdrawn the recorded samples that they last read.
+    /// Such a time is skipped.
+    async fn awaits_newer_input(
+        &mut self,
+        outcomes: &[Outcome],
+        unsettled: i64,
+        time: i64,
+    ) -> bool {
+        let Some(last) = self.shared.last_reading(self.member.id) else { return false };
+        if last.agrees_with(outcomes) || !self.inputs(true).has_recorded_series() {
+            return false;
+        }
+        let turn = self.turns.acquire().await;
+        let again = self.ask(last.time_ms, 1).await;
+        drop(turn);
+        if !matches!(again.as_deref(), Ok([Found::All(found)]) if !last.agrees_with(found)) {
+            return false;
+        }
+        // Samples are withdrawn only once an edit is stored, so a look after the queries finds it.
+        let now = self.ruler.now_millis();
+        _ = self.ruler.catalog.check_since(now, now).await;
+        if self.inputs.0 != self.ruler.catalog.revision() {
+            self.is_changing = true;
+            return true;
+        }
+        let is_rewound =
+            self.inputs(true).may_be_rewound(&self.ruler, &self.member, last.time_ms, time);
+        if is_rewound {
+            self.skip(unsettled, time);
+        }
+        is_rewound
     }
 
     /// Looks for a lapse in the `for` of some alerts, at the times that are not settled. For each that

@@ -199,6 +199,36 @@ impl Inputs {
         starts.filter(|own| time < own.0 && !was_recorded(&own.1.record)).map(|own| own.0).max()
     }
 
+    pub fn has_recorded_series(&self) -> bool {
+        self.0.iter().any(|producer| producer.is_selected && producer.alert.is_none())
+    }
+
+    /// Whether the reader's input at `time` may be older than what it read at `read_ms`.
+    ///
+    /// A former rule records until its evaluator learns of the edit, and those samples are then
+    /// withdrawn. Nothing as new replaces them until the present rule's next time.
+    pub fn may_be_rewound(&self, ruler: &Ruler, reader: &Member, read_ms: i64, time: i64) -> bool {
+        self.0.iter().filter(|producer| producer.is_selected).any(|producer| {
+            let Stored { key, group, .. } = &*producer.stored;
+            let behind_ms =
+                (reader.stored.group.query_offset_ms() - group.query_offset_ms()).max(0);
+            let read_ms = read_ms - behind_ms;
+            let time = time - behind_ms;
+            if group.time_at(key.id(), time) >= read_ms {
+                return false;
+            }
+            let is_input = |rule: &Definition| {
+                producer.records.iter().any(|(place, _)| group.rules[*place].record == rule.record)
+            };
+            let known = ruler.catalog.with_deleted(|stored| stored.key.tenant == key.tenant);
+            known.iter().flat_map(|stored| &stored.former).any(|former| {
+                former.until_ms <= read_ms
+                    && time < former.until_ms + LOOKBACK_MS
+                    && former.group.rules.iter().any(is_input)
+            })
+        })
+    }
+
     pub async fn progress(self: Arc<Self>, ruler: Arc<Ruler>, query: Query) -> Result<Progress> {
         let (backend, now) = (&*ruler.config.backend, ruler.now_millis());
         let [groups, names] = [false, true].map(|of_alerts| {

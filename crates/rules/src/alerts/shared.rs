@@ -6,7 +6,7 @@ use std::{
     time::Duration,
 };
 
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 use treering_core::{Error, Labels, Result, Timestamp};
@@ -35,6 +35,20 @@ const LONGEST_MOVE_MS: i64 = 300_000;
 const SMALL_ALERTS_BYTES: usize = 64 << 10;
 /// Alerts that only Alertmanagers knew of are kept as those of a removed rule with this id.
 const STRAYS: u64 = 0;
+
+/// What a rule found at the newest time that it evaluated.
+pub struct Reading {
+    pub time_ms: i64,
+    /// The alerts whose condition held.
+    held: HashSet<Labels>,
+}
+
+impl Reading {
+    pub fn agrees_with(&self, outcomes: &[Outcome]) -> bool {
+        outcomes.len() == self.held.len()
+            && outcomes.iter().all(|outcome| self.held.contains(&outcome.labels))
+    }
+}
 
 pub struct Shared {
     pub ruler: Arc<Ruler>,
@@ -156,6 +170,20 @@ impl Shared {
 
     pub fn state(&self, id: u64) -> RuleState {
         self.inner.lock().rules.get(&id).cloned().unwrap_or_default()
+    }
+
+    /// Until a rule has been evaluated, the removed rules that it may replace count as well.
+    pub fn last_reading(&self, id: u64) -> Option<Reading> {
+        let inner = self.inner.lock();
+        let state = inner.rules.get(&id)?;
+        let replaced = inner.removed.iter().filter(|_| state.evaluated_ms.is_none());
+        let states = Vec::from_iter(replaced.map(|id| &inner.rules[id]).chain([state]));
+        let time_ms = states.iter().filter_map(|state| state.evaluated_ms).max()?;
+        let held = states.iter().flat_map(|state| {
+            let last_ms = state.evaluated_ms.unwrap_or(time_ms);
+            state.alerts().filter(move |(_, alert)| alert.found_at >= last_ms)
+        });
+        Some(Reading { time_ms, held: held.map(|(labels, _)| labels.clone()).collect() })
     }
 
     /// Gives a rule the removed rules' alerts that it has found. A new rule also goes on from its

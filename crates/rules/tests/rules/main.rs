@@ -15,6 +15,7 @@ mod order;
 mod outages;
 mod removals;
 mod revisions;
+mod rewinds;
 mod rows;
 mod series;
 mod stand_ins;
