@@ -223,3 +223,55 @@ A reader who wrote none of these judged them, by reading.
 | `many_lost_slots_are_given_up_in_one_command` | Another command: it gives `log/all`, and the bare folder must be refused. Otherwise stricter |
 | `and_no_later_owner_replays…` | The same bound, with eight seeds and a clean `fsck`. Nodes now restart before the faults end, so it **no longer covers** a flush that lands in flight. It still has no lower bound. **Since restored,** with [both](bugs/slot-in-lost-seals-place.md#if-the-backup-is-lost-too) |
 | `a_delta_moves_for_the_stale_marker_of_a_merged_series` | **Narrower** than the expected failure that it replaces. A marker with no pod that is sent after the rules had no test. It has one again, `a_merged_delta_moves_for_a_stale_marker_that_lacks_the_dropped_label` |
+
+## With the upgrade at one point, fenced imports and relabelling by time
+
+A reader who wrote none of these compared every test, checker and model that changed after `a3b33d0d` with its earlier form. Those that are not listed were as strict or stricter, or only follow a signature.
+
+### Weaker without need, and restored
+
+| Test | What it had lost | Now |
+| --- | --- | --- |
+| `deltas_that_the_targets_rules_merge_…` | Senders that were split between the clusters. That case was exact with no flag | `equal_merged_deltas_of_senders_that_were_split_…` has the old input. The import names them, and with `--distinct-deltas` every total is exact. **The product is worse here,** [on purpose](fenced-imports.md), but not silently |
+| `an_import_brings_new_deltas_of_lost_times` | As an expected failure it imported a delta equal to the lost ones. It became ordinary with another value | The old input is a test again, and passes |
+| `no_stale_marker_of_either_cluster_…` | The source's marker that lacks the dropped label | Back, and passes |
+| `a_delta_counts_at_the_time_of_a_marker_from_before_the_rules` | It passes because the rules no longer reach that time. The refusal remains with `--relabel-older`, and had no test | An expected failure again |
+| `a_large_deleted_group_ends_its_series` | The catalog now keeps any former recording rule, so nothing tested a group that it has no room for. Alerts can still lack room | `a_deleted_group_ends_its_alerts_although_the_catalog_has_no_room_for_them` |
+| `a_disk_cache_outlives_a_crash_…` | In the new layout its damage broke the second entry's header, so only one damaged block of each file was read | It damages every block and spares the headers, and then the headers too |
+| `clocks_that_are_all_a_year_fast_…` | It asked only for the last two days, and no longer for all times | Both must fail by name |
+
+### Changed with the product
+
+| Test | Verdict |
+| --- | --- |
+| `the_loss_of_a_busy_logs_last_three_seconds_is_noticed` | Right. The promise is 3 s, and 11 slots were that only at the longer tick, which still runs. At the default it loses 15, and so **no longer shows that 2.2 s are noticed,** which notes that come 2 s apart cannot ensure |
+| `known_issue_a_note_that_is_put_back_…`, deleted | Right: it asked for what [no reader can do](bugs/restored-note-needs-a-command.md). Its history and its first check live on in `once_a_note_is_back_…`, which ends with the command and all 60 lines. The stall is real, and no test is now expected to fail for it |
+| `a_slot_that_is_lost_as_its_writer_dies_…` | Stricter: eight seeds, each either named or short of exactly that slot. **It asserts a silent loss,** which the manual states and [nothing can notice](bugs/last-slot-lost-unnoticed.md#why-no-fix-is-complete) |
+| The model `lost_seals` | Stricter. Every earlier history is still allowed. Its one excuse, for an unacknowledged slot, needs a lost backup, which it did not have before. Both new safeguards are shown to be needed |
+| `every_answer_is_exact_or_fails_whatever_is_damaged` | Stricter, by the marks and 25 times the seeds in CI. It now also restores a damaged manifest that the cluster has overwritten and still refuses, as an operator would. That could excuse a stall, but no wrong answer. Its `accept-loss` step stays |
+| `an_alert_on_a_recorded_series_keeps_its_state_while_that_is_owed` | Right. The condition of `Lasting` holds for 55 s of the 20 that it needs, so the old form asserted the bug. `Lacking` still may not fire, and `stand_ins` compares starts with a run that has no outage |
+| `replicas_that_date_a_change_over_a_minute_apart_…`, replaced | As exact, for [the opposite choice](ha-by-window.md#one-ending-although-the-clocks-differ). **With right clocks the answer is now worse:** if one replica loses a target and the series ends within 260 s, an instant selector omits the other's samples of that time. The manual says so |
+| `clocks_that_are_all_a_year_fast_…` | Right. A query that was silently short of half the records now fails by name. Nothing is deleted, as before |
+| The tests of rolling upgrades: the planner's and the map's raising of a version, two of `sim::rolls`, an alias that an old owner lacks, an old node's subquery, and `rolled` | Right, since [their mechanism is gone](one-upgrade-path.md). `replaced_under_load` keeps the load, the paused node and the resends, and requires old nodes to be shut out. It runs for every release, but not in CI |
+| `a_repair_by_the_release_before_shows_…` | It went with its code |
+| `but_not_the_manifest_of_an_heir_…`, now three tests | **Looser in one case,** and rightly: a closed manifest whose log is lost too has the bytes of a copy that hides records. It is named, and the command keeps all 20 |
+| `restored`, in `tests/upgrades.py` | **Looser.** It resends deltas in their first order before the reversed one, which steps round [a real wrong answer](bugs/restored-delta-lacks-its-claim.md). That has an expected failure of its own, `restored_delta_counts_twice.py`, and the step must go when the bug does |
+| `a_dropped_label_merges_deltas_but_not_gauges_…`, and the imported gauge of one pod | Right, for [a rule that was changed](bugs/dropped-label-merges-counters.md). The counts are exact |
+| Expected failures that now assert documented behaviour: twins and whole seconds of lines, equal deltas of one pod, a delta that format 1 stored, a histogram's end, a failed scrape, a search across tenants, and two of alerts | The same inputs, with exact counts. **None of these was fixed:** each test now pins what it used to object to. The two deleted ones of lines had the inputs of a test that stays |
+| Prometheus's scripts | They are those of 3.16, and 3.14's no longer run. The eight further exclusions for start timestamps are for new evaluations, and each exclusion must still differ |
+| `known_issue_a_database_opens_although_its_log_…` | It now also fails if the replay passes the bound on memory. A fix must meet both |
+| `a_damaged_disk_gives_right_blocks_or_none` | As strict. Half of its seeds now reach few blocks, since a broken length ends a file, but the others damage blocks throughout |
+| The ledger's `a_rate_is_of_the_last_two_minutes_…` | It rounds rates that were compared exactly, which allows under 1%. Its former expected failure allows 5% where it allowed 10% |
+| The page's tests | Stricter. They only gain steps and cases |
+
+### Older tests that are restored
+
+| Test | Now |
+| --- | --- |
+| The outside check's choice of slots | It spares a log's last 8 for 3 s, as the manual says, and not 11. If their note is damaged too, they are always spared, since the manual then promises nothing. A busy log's last 8 are younger than either bound, so this matters only for slow logs |
+| A failover under load, on real processes | `tests/failover.py` has the old load and the old 3.5 s, and runs in CI |
+| A hot range | [Eight clients again](bugs/replica-test-leaves-fast-core-idle.md), with a dearer query. The old query left the core under the 75% from which a replica is due |
+| A lost standby delays no write | Also on the default layout, where it owns databases too. Writes to the others' databases keep the 500 ms, and took 408 at most in 120 seeds |
+| A standby that is appointed as its owner pauses | Also on the default layout. It must take over just those databases that it follows |
+| Late databases do not tour | Also on the default layout, where they move 7 times and then stay. Lateness there follows the databases, since their standby has others too |
+| Stolen CPU | Also on the default layout, where **it fails** in about one seed of twenty: [an open bug](bugs/second-slow-writer-keeps-its-work.md), with an expected failure. The ordinary test there requires one cordon and no wrong one |

@@ -12,5 +12,6 @@ database. This is from the design, and these runs were not profiled.
 so its script is gone from the known issues.
 
 **Test.** `no_write_waits_over_1_5_s_when_an_owner_is_killed` in the simulation, and `scripts/failover` at the incident's peak.
+The script is back as `tests/failover.py`, an ordinary check in CI. On a development build the write after the kill took 0.2 to 0.3 s in three runs.
 
 **Still open.** A database whose standby is lost too, or is still loading, opens as before. On overloaded nodes at full size that [took 4 to 59 s](../warm-standbys.md#at-full-size).

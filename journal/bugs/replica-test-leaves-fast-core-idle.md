@@ -4,6 +4,6 @@
 
 **Cause.** Its eight clients mostly wait for the store. At 11 ms a query they used 55% of the owner's core, and a replica is due from 75%. Beside other tests the queries queue for that core, which calls for one too.
 
-**Fix.** The test adds a client every 2 s until the replica answers, up to 32. Its checks and time limit are the same.
+**Fix.** The test first added a client every 2 s, up to 32, so it passed however much load a replica took. It has eight again, whose query asks for four quantiles. Its checks and time limit are the same.
 
 **Cost.** None to the product.

@@ -14,7 +14,7 @@
 
 **Cost.** Such a marker takes a second round trip, and a sample of the hidden series.
 
-**Limit.** A marker makes no claim if it is dated before cluster version 4, was stored before the tenant had rules, or came by an import. A delta that meets one is still refused as a `conflict`: `known_issue_a_delta_moves_for_a_marker_from_before_the_rules`.
+**Limit.** A marker makes no claim if it is dated before cluster version 4, was stored before the tenant had rules, or came by an import. A delta that meets one is still refused as a `conflict`: `known_issue_a_delta_moves_for_a_marker_from_before_rules_that_reach_older_samples`.
 
 Rules now [start after the newest stored sample](../relabelling-by-time.md), so a delta no longer meets a marker from before them, unless the operator gives `--relabel-older`.
 

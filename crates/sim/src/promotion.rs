@@ -7,7 +7,7 @@ use tokio::time::{sleep, timeout};
 use treering_context::Config;
 use treering_core::{Databases, KeySet, Query, Signal, TimeRange};
 use treering_map::{
-    Map, MemberId, Roles, Scaling,
+    Holding, Map, MemberId, Roles, Scaling,
     message::{self, Request, Target},
     safeguard::Safeguard,
 };
@@ -39,6 +39,16 @@ impl World {
         let chosen = pairs.iter().find(|pair| Some(pair.0) == coordinator);
         let (owner, standby) = *chosen.unwrap_or(&pairs[self.pick(0..pairs.len() as u64) as usize]);
         (self.machine_of(owner), self.machine_of(standby))
+    }
+
+    /// Each two seeds have another way of losing it.
+    fn lose_standby(&self, seed: u64, owner: usize, standby: usize) {
+        match seed / 2 % 4 {
+            0 => self.hosts()[standby].kill(),
+            1 => self.hosts()[standby].pause(),
+            2 => self.isolate(standby),
+            _ => self.cuts.lock().extend([(owner, standby), (standby, owner)]),
+        }
     }
 
     pub(super) fn isolate(&self, machine: usize) {
@@ -176,17 +186,48 @@ fn a_standby_that_is_lost_or_cannot_reach_its_owner_delays_no_write() {
         let cluster = Cluster::half_owning(seed, 12).await;
         cluster.world.until_map(has_standbys).await;
         let (world, (owner, standby)) = (&cluster.world, cluster.world.pair(seed));
-        let fault = || match seed / 2 % 4 {
-            0 => world.hosts()[standby].kill(),
-            1 => world.hosts()[standby].pause(),
-            2 => world.isolate(standby),
-            _ => world.cuts.lock().extend([(owner, standby), (standby, owner)]),
-        };
+        let fault = || world.lose_standby(seed, owner, standby);
         let wait = cluster.ride(&[standby], seconds(1), fault).await;
         assert_eq!(cluster.total(|counters| counters.promotions), 0, "seed {seed}");
         wait
     };
     assert!(worst_of("a standby is lost", scenario) <= Duration::from_millis(500));
+}
+
+#[test]
+fn a_lost_standby_that_is_also_an_owner_delays_no_write_to_the_databases_of_others() {
+    let scenario = async |seed| {
+        let cluster = Cluster::with_standbys(seed, 12).await;
+        let world = &cluster.world;
+        let (owner, standby) = world.pair(seed);
+        let lost = cluster.node(standby).id();
+        let map = world.store.map().unwrap();
+        let (held, others): (Vec<_>, Vec<_>) =
+            map.databases().partition(|database| database.holding.owner() == Some(lost));
+        assert!(!held.is_empty(), "seed {seed}");
+
+        let write_to_others = async |after: Duration| {
+            sleep(after).await;
+            let mut records = cluster.clients.records(30, 1024, world.now());
+            records.retain(|record| {
+                others.iter().any(|database| database.bounds.keys.contains(record.key))
+            });
+            let began = world.elapsed();
+            cluster.clients.send(Signal::Logs, records).await;
+            world.elapsed() - began
+        };
+        let writes = (1..100).map(|count| write_to_others(Duration::from_millis(97) * count));
+        // An owner that is cut off from its standby cannot pass writes on to it either.
+        let avoided = [standby, owner];
+        let ride =
+            cluster.ride(&avoided, LONGEST_WRITE, || world.lose_standby(seed, owner, standby));
+        let (longest, waits) = futures::join!(ride, futures::future::join_all(writes));
+        assert!(longest <= LONGEST_WRITE, "seed {seed}: {longest:?}");
+        let promotions = cluster.total(|counters| counters.promotions);
+        assert!(promotions <= held.len() as u64, "seed {seed}: {promotions}");
+        waits.into_iter().max().unwrap()
+    };
+    assert!(worst_of("a standby that owns is lost", scenario) <= Duration::from_millis(500));
 }
 
 /// As a task does that asks what has changed, and then reads three selectors.
@@ -469,26 +510,58 @@ fn a_standby_unpacks_lines_that_have_readers_unless_its_cores_are_busy() {
     }
 }
 
+/// Adds a twelfth node, and pauses an owner once the map makes that node its standby.
+async fn pause_an_owner_as_it_gets_a_standby(cluster: &Cluster) -> Takeover {
+    let world = &cluster.world;
+    sleep(seconds(20)).await;
+    let newcomer = world.boot(11);
+    let follows = |holding: &Holding| {
+        let standby = holding.standby().map(|lease| lease.member);
+        newcomer.node().is_some_and(|node| standby == Some(node.id()))
+    };
+    let followed =
+        |map: &Map| map.databases().map(|database| database.holding).find(follows)?.owner();
+    world.until_map(|map| followed(map).is_some()).await;
+    let map = world.store.map().unwrap();
+    let owner = followed(&map).unwrap();
+    world.hosts()[world.machine_of(owner)].pause();
+    sleep(LONGEST_WRITE).await;
+    let holdings = map.databases().map(|database| database.holding);
+    let owned = Vec::from_iter(holdings.filter(|holding| holding.owner() == Some(owner)));
+    Takeover {
+        owned: owned.len() as u64,
+        followed_by_newcomer: owned.into_iter().filter(follows).count() as u64,
+        taken_by_newcomer: newcomer.node().unwrap().counters().promotions,
+    }
+}
+
+/// Counts of a paused owner's databases.
+struct Takeover {
+    owned: u64,
+    followed_by_newcomer: u64,
+    taken_by_newcomer: u64,
+}
+
 #[test]
 fn a_standby_that_is_appointed_just_as_its_owner_pauses_takes_over_by_itself() {
     for seed in 0..6 {
         simulate(async {
             let cluster = Cluster::half_owning(seed, 11).await;
-            let world = &cluster.world;
-            sleep(seconds(20)).await;
-            let newcomer = world.boot(11);
-            let followed = |map: &Map| {
-                let id = newcomer.node()?.id();
-                let mut holdings = map.databases().map(|own| own.holding);
-                holdings.find(|own| own.standby().is_some_and(|lease| lease.member == id))?.owner()
-            };
-            world.until_map(|map| followed(map).is_some()).await;
-            let map = world.store.map().unwrap();
-            let owner = followed(&map).unwrap();
-            world.hosts()[world.machine_of(owner)].pause();
-            sleep(LONGEST_WRITE).await;
-            let owned = map.databases().filter(|own| own.holding.owner() == Some(owner)).count();
-            assert_eq!(newcomer.node().unwrap().counters().promotions, owned as u64, "seed {seed}");
+            let takeover = pause_an_owner_as_it_gets_a_standby(&cluster).await;
+            assert_eq!(takeover.taken_by_newcomer, takeover.owned, "seed {seed}");
+        });
+    }
+}
+
+/// The new node is appointed for a handoff, so it follows only some of the owner's databases.
+#[test]
+fn where_all_own_a_new_node_takes_over_by_itself_what_a_paused_owner_was_handing_to_it() {
+    for seed in 0..6 {
+        simulate(async {
+            let cluster = Cluster::usual(seed, 11).await;
+            let takeover = pause_an_owner_as_it_gets_a_standby(&cluster).await;
+            assert_eq!(takeover.taken_by_newcomer, takeover.followed_by_newcomer, "seed {seed}");
+            assert!(cluster.total(|counters| counters.promotions) >= takeover.owned, "seed {seed}");
         });
     }
 }

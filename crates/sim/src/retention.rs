@@ -299,7 +299,9 @@ fn clocks_that_are_all_a_year_fast_delete_nothing_and_fail_the_queries_of_the_tr
             sleep(seconds(600)).await;
         };
         restart_with_clocks_ahead(365 * DAY).await;
-        assert_names_the_command(&cluster, cluster.ago(2 * DAY)).await;
+        for start in [Timestamp::MIN, cluster.ago(2 * DAY)] {
+            assert_names_the_command(&cluster, start).await;
+        }
         restart_with_clocks_ahead(Duration::ZERO).await;
         assert_eq!(cluster.clients.audit(&cluster.world.any_host()).await, 20);
     });

@@ -10,7 +10,7 @@ use treering_map::Cordon;
 use super::{
     cluster::{Cluster, seconds},
     cpu::SAMPLES_PER_RECORD,
-    number_from, simulate,
+    first_failing_seed, number_from, simulate,
     world::Host,
 };
 
@@ -212,22 +212,50 @@ fn one_whose_tables_are_behind_while_it_has_all_of_its_cpu_is_left_alone() {
     });
 }
 
-#[test]
-fn unless_its_hypervisor_takes_much_of_its_cpu_and_not_of_its_standbys() {
-    simulate(async {
-        let cluster = Cluster::half_owning(8, 24).await;
-        let owners = cluster.owners();
-        cluster.world.hosts().iter().for_each(|host| *host.busy_cores.lock() = 0.5);
-        for host in owners[..3].iter().chain([&cluster.standby_of(&owners[2])]) {
-            *host.steal.lock() = Some((Instant::now(), 0.315));
+/// Three owners lose CPU to their hypervisors, and so does the third's standby. Returns how many of
+/// the first two are cordoned within 5 s of becoming late. No other may be.
+async fn cordons_for_stolen_cpu(cluster: Cluster) -> usize {
+    let mut pairs = Vec::<[Arc<Host>; 2]>::new();
+    for owner in cluster.owners() {
+        let pair = [owner.clone(), cluster.standby_of(&owner)];
+        let is_taken =
+            |host: &Arc<Host>| pairs.iter().flatten().any(|taken| taken.machine == host.machine);
+        if pairs.len() < 3 && !pair.iter().any(is_taken) {
+            pairs.push(pair);
         }
-        cluster.last_late_write(seconds(20)).await;
-        assert_eq!(cluster.cordons(), [], "they keep up");
-        owners[..3].iter().for_each(|host| *host.write_delay.lock() = seconds(1));
-        cluster.last_late_write(seconds(5)).await;
-        let cordoned = BTreeSet::from_iter(cluster.cordons().into_iter().map(|own| own.0));
-        assert_eq!(cordoned, owners[..2].iter().map(|host| host.machine).collect());
+    }
+    let owners = Vec::from_iter(pairs.iter().map(|[owner, _]| owner));
+    cluster.world.hosts().iter().for_each(|host| *host.busy_cores.lock() = 0.5);
+    for host in owners.iter().copied().chain([&pairs[2][1]]) {
+        *host.steal.lock() = Some((Instant::now(), 0.315));
+    }
+    cluster.last_late_write(seconds(20)).await;
+    assert_eq!(cluster.cordons(), [], "they keep up");
+    owners.iter().for_each(|host| *host.write_delay.lock() = seconds(1));
+    cluster.last_late_write(seconds(5)).await;
+    let cordoned = BTreeSet::from_iter(cluster.cordons().into_iter().map(|(machine, _)| machine));
+    let relievable = BTreeSet::from_iter(owners[..2].iter().map(|host| host.machine));
+    assert!(cordoned.is_subset(&relievable), "{cordoned:?} are cordoned");
+    cordoned.len()
+}
+
+#[test]
+fn a_late_writer_is_cordoned_if_its_hypervisor_takes_much_of_its_cpu_and_not_of_its_standbys() {
+    let half_own = async { cordons_for_stolen_cpu(Cluster::half_owning(8, 24).await).await };
+    assert_eq!(simulate(half_own), 2);
+    let all_own = async { cordons_for_stolen_cpu(Cluster::usual(8, 24).await).await };
+    assert!(simulate(all_own) > 0);
+}
+
+/// About one seed in twenty shows it, and the search ends at the first.
+#[test]
+#[should_panic = "a late writer keeps its databases"]
+fn known_issue_each_of_two_late_writers_that_lose_cpu_is_cordoned_within_5_s() {
+    let miss = first_failing_seed(8..160, |seed| {
+        let scenario = async { cordons_for_stolen_cpu(Cluster::usual(seed, 24).await).await };
+        Some(simulate(scenario)).filter(|&cordons| cordons < 2)
     });
+    assert_eq!(miss, None, "a late writer keeps its databases");
 }
 
 #[test]
@@ -267,6 +295,55 @@ fn nothing_moves_while_all_are_late_and_databases_that_make_anyone_late_do_not_t
         assert_eq!(openings(), before + 8);
         cluster.last_late_write(seconds(60)).await;
         assert_eq!((openings(), cluster.cordons().len()), (before + 8, 1), "it is still starved");
+
+        hosts.iter().for_each(|host| *host.write_delay.lock() = Duration::ZERO);
+        assert!(cluster.last_late_write(seconds(25)).await < seconds(1));
+        assert_eq!(cluster.cordons(), []);
+        cluster.audit(starved).await;
+    });
+}
+
+/// Every node has databases here, so a node is late only while it has one of the starved node's.
+#[test]
+fn where_all_own_nothing_moves_while_all_are_late_and_no_databases_tour() {
+    simulate(async {
+        let cluster = Cluster::usual(8, 12).await;
+        let world = &cluster.world;
+        let hosts = world.hosts();
+        let openings = || cluster.total(|counters| counters.handoffs + counters.takeovers);
+        let before = openings();
+        hosts.iter().for_each(|host| *host.write_delay.lock() = GATE);
+        cluster.last_late_write(seconds(20)).await;
+        assert_eq!((openings(), cluster.cordons()), (before, Vec::new()));
+
+        let starved = cluster.owners()[0].machine;
+        let member = |machine| Some(cluster.node(machine).id());
+        let map = world.store.map().unwrap();
+        let heavy = map.databases().filter(|database| database.holding.owner() == member(starved));
+        let heavy = Vec::from_iter(heavy.map(|database| database.id));
+        let delay_their_owners = async || loop {
+            let map = world.store.map().unwrap();
+            let owners = Vec::from_iter(heavy.iter().map(|&id| map.holding(id).unwrap().owner()));
+            for host in &hosts {
+                let is_late = host.machine == starved || owners.contains(&member(host.machine));
+                *host.write_delay.lock() = GATE * u32::from(is_late);
+            }
+            sleep(GAP).await;
+        };
+        let run_for = async |length| {
+            _ = futures::join!(
+                timeout(length, delay_their_owners()),
+                cluster.last_late_write(length)
+            );
+        };
+        cluster.clients.avoided.lock().insert(starved);
+        run_for(seconds(22)).await;
+        // The standby takes them, and then hands on all but one of those that it has too many.
+        let moved = 2 * heavy.len() as u64 - 1;
+        assert_eq!(openings(), before + moved);
+        run_for(seconds(60)).await;
+        assert_eq!(openings(), before + moved);
+        assert!(matches!(cluster.cordons()[..], [(machine, _)] if machine == starved));
 
         hosts.iter().for_each(|host| *host.write_delay.lock() = Duration::ZERO);
         assert!(cluster.last_late_write(seconds(25)).await < seconds(1));

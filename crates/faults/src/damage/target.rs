@@ -11,7 +11,7 @@ use crate::history::{Database, Status};
 /// So many slots may be in flight together, and none of them need say that an earlier one was stored.
 const SLOTS_IN_FLIGHT: usize = 8;
 /// A log's end is noted within this.
-const NOTED_WITHIN_MS: i64 = 11_000;
+const NOTED_WITHIN_MS: i64 = 3000;
 /// A seal is an empty frame.
 const SEAL_BYTES: u64 = 12;
 /// The slots that are likeliest not to have been flushed.
@@ -143,16 +143,16 @@ impl Aim {
         Ok(files.into_iter().filter(is_listed).collect())
     }
 
-    /// Any slot may be cut short. The deletion of the last ones can go unnoticed, if they were stored just before a crash.
+    /// Any slot may be cut short. The deletion of the last ones can go unnoticed, if they were stored just before a crash or their note goes too.
     async fn slots(&self, bucket: &dyn ObjectStore, since_ms: i64) -> Result<Vec<Path>> {
         let slots = list(bucket, &self.folder).await?;
         let vouched = slots.len().saturating_sub(SLOTS_IN_FLIGHT);
         let is_fair = |(index, slot): &(usize, ObjectMeta)| {
             // A listing may give whole seconds.
             let stored_ms = slot.last_modified.timestamp_millis() + 1000;
-            self.manner == Manner::CutShort
-                || *index < vouched
-                || stored_ms < since_ms - NOTED_WITHIN_MS
+            let is_noted =
+                self.target != Target::SlotAndEnd && stored_ms < since_ms - NOTED_WITHIN_MS;
+            self.manner == Manner::CutShort || *index < vouched || is_noted
         };
         Ok(paths(slots.into_iter().enumerate().filter(is_fair).map(|(_, slot)| slot)))
     }

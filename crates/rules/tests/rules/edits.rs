@@ -375,6 +375,21 @@ async fn a_large_deleted_group_ends_its_series() {
     assert_eq!(cluster.now("r0").await, 0);
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_deleted_group_ends_its_alerts_although_the_catalog_has_no_room_for_them() {
+    let cluster = Cluster::start(1).await;
+    let expr = format!("vector(1){}", " ".repeat(10_000));
+    let rules =
+        Value::from_iter((0..30).map(|at| json!({"alert": format!("A{at}"), "expr": expr})));
+    cluster.store("ns", &group("g", "5s", rules).to_string()).await;
+    cluster.wait(30).await;
+    assert_eq!(cluster.now("ALERTS").await, 30);
+    cluster.call("DELETE", "/config/v1/rules/ns", "").await;
+    cluster.wait(40).await;
+    assert_eq!(cluster.alertmanager.ended().len(), 30);
+    assert_eq!(cluster.now("ALERTS").await, 0);
+}
+
 /// A group with one running total, of all series of its metric.
 fn total_of_team(at: u32, name: &str, interval: &str, team: &str) -> Value {
     let mut rule = record(&format!("t{at}"), &format!("(sum(t{at}) or vector(0)) + 1"));

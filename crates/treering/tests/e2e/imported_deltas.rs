@@ -144,6 +144,26 @@ fn deltas_that_the_targets_rules_merge_count_once_whenever_their_senders_come() 
 }
 
 #[test]
+fn equal_merged_deltas_of_senders_that_were_split_between_the_clusters_all_count_with_the_flag() {
+    let [old, new] = two_clusters();
+    load_limits(&new, DROP_PODS);
+    let start = past_second();
+    for kind in [SUM, ["h", "histogram", "count"], ["e", "exponentialHistogram", "count"]] {
+        send_of_pods(&old, start, kind, &Vec::from_iter(1..10));
+        send_of_pods(&new, start, kind, &[0, 7]);
+    }
+    let said = import_around(old.url(0), &new, start, &[]).unwrap_err();
+    assert!(said.contains("left out") && said.contains("--distinct-deltas"), "{said}");
+    for flags in [&["--distinct-deltas"][..], &[]] {
+        assert_eq!(import_around(old.url(0), &new, start, flags), Ok(()));
+        let sums = ["d", "h_count", "h_sum", "h_bucket"].map(|name| sum(&new, name, start));
+        assert_eq!(sums, [50.0; 4]);
+        let count = promql(new.url(0), "histogram_count(sum_over_time(e[1m]))", start);
+        assert_eq!(only_value(&count), 50.0);
+    }
+}
+
+#[test]
 fn deltas_that_both_clusters_have_under_other_rules_count_once() {
     let [old, new] = two_clusters();
     let start = past_second();
@@ -405,13 +425,23 @@ fn a_delta_counts_at_the_time_of_a_marker_from_before_the_rules() {
 }
 
 #[test]
+#[should_panic = "1 conflict: the value 5"]
+fn known_issue_a_delta_moves_for_a_marker_from_before_rules_that_reach_older_samples() {
+    let cluster = Cluster::start(1, &[]);
+    let start = past_second();
+    export(&cluster, ["d", "sum"], &[json!({"timeUnixNano": start * 1_000_000, "flags": 1})]);
+    load_limits(&cluster, DROP_PODS);
+    send_of_pods(&cluster, start, SUM, &[1]);
+}
+
+#[test]
 fn no_stale_marker_of_either_cluster_is_in_the_way_of_an_imported_delta() {
     let [old, new] = two_clusters();
     let start = past_second();
-    let unlabelled = json!({"timeUnixNano": (start - 2000) * 1_000_000, "flags": 1});
-    export(&new, ["d", "sum"], &[unlabelled]);
+    let unlabelled = |millis: i64| json!({"timeUnixNano": millis * 1_000_000, "flags": 1});
+    export(&new, ["d", "sum"], &[unlabelled(start - 2000)]);
     load_limits(&new, DROP_PODS);
-    export(&old, ["d", "sum"], &[marker(start, 7), marker(start + 1000, 1)]);
+    export(&old, ["d", "sum"], &[unlabelled(start), marker(start, 7), marker(start + 1000, 1)]);
     send_of_pods(&old, start - 2000, SUM, &[1]);
     send_of_pods(&old, start, SUM, &[1]);
     assert_eq!([(); 2].map(|()| sum_after_import(&old, &new, start)), [10.0; 2]);

@@ -152,6 +152,16 @@ fn an_import_brings_new_deltas_of_lost_times() {
 }
 
 #[test]
+fn an_import_brings_a_new_delta_that_equals_the_lost_ones_of_its_millisecond() {
+    let source = Cluster::start(1, &[]);
+    let (cluster, at) = without_a_slot();
+    let before = total(cluster.url(0), at);
+    assert_eq!(send(source.url(0), at, 300), json!({}));
+    import(&source, &cluster, "metrics", [at - 5000, at + 5000]);
+    assert_eq!(total(cluster.url(0), at), before + 1.0);
+}
+
+#[test]
 fn after_a_manifest_is_given_up_the_deltas_of_its_times_are_refused() {
     let (cluster, at) = (Cluster::start(1, &[]), now_millis() - DAY_MS);
     check_accepted(cluster.url(0), at);

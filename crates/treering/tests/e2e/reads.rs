@@ -82,13 +82,27 @@ fn a_disk_cache_outlives_a_crash_and_its_damage_changes_no_answer() {
     };
     let undamaged_hits = hits_after_restart();
 
-    for path in regions() {
-        let mut bytes = fs::read(&path).unwrap();
-        // The first entry's header is spared, so that the entry is read.
-        bytes.iter_mut().skip(36).step_by(7).for_each(|byte| *byte ^= 1);
-        fs::write(path, bytes).unwrap();
+    for spares_headers in [true, false] {
+        for path in regions() {
+            let mut bytes = fs::read(&path).unwrap();
+            match spares_headers {
+                true => damage_each_block(&mut bytes),
+                false => bytes.iter_mut().step_by(7).for_each(|byte| *byte ^= 2),
+            }
+            fs::write(path, bytes).unwrap();
+        }
+        assert!(hits_after_restart() < undamaged_hits);
     }
-    assert!(hits_after_restart() < undamaged_hits);
+}
+
+/// Spares the headers in a file of the disk cache, so that each of its entries is found and read.
+fn damage_each_block(mut region: &mut [u8]) {
+    while let Some((header, rest)) = region.split_first_chunk_mut::<36>() {
+        let length = u32::from_le_bytes(*header.last_chunk().unwrap()) as usize;
+        let Some((block, later)) = rest.split_at_mut_checked(length) else { return };
+        block.iter_mut().step_by(7).for_each(|byte| *byte ^= 1);
+        region = later;
+    }
 }
 
 #[test]

@@ -4,7 +4,6 @@ use std::{
     process::Command,
     sync::atomic::{AtomicBool, Ordering::Relaxed},
     thread,
-    time::Instant,
 };
 
 use crate::{
@@ -38,24 +37,20 @@ fn a_hot_range_gets_a_replica_that_has_each_acknowledged_record_through_flushes(
     let is_done = AtomicBool::new(false);
     thread::scope(|scope| {
         let _ends_the_load = scopeguard::guard((), |()| is_done.store(true, Relaxed));
-        let add_client = || {
-            scope.spawn(|| {
-                let url =
-                    format!("{owner}/api/v1/query?query=sum(quantile_over_time(0.5,hot[10m]))");
+        // A client mostly waits for the store, so with one quantile eight do not fill a fast core.
+        let quantile = |rank| format!("sum(quantile_over_time({rank}, hot[10m]))");
+        let query = [0.2, 0.4, 0.6, 0.8].map(quantile).join(" + ");
+        for _ in 0..8 {
+            let request = HTTP.get(format!("{owner}/api/v1/query")).query(&[("query", &query)]);
+            let request = request.header("Cache-Control", "no-store");
+            let is_done = &is_done;
+            scope.spawn(move || {
                 while !is_done.load(Relaxed) {
-                    let _ = HTTP.get(&url).header("Cache-Control", "no-store").send();
+                    let _ = request.try_clone().unwrap().send();
                 }
             });
-        };
-        // Each mostly waits for the store, so eight do not fill a fast core.
-        let (began, mut clients) = (Instant::now(), 0);
-        eventually("a replica", || {
-            while clients < (8 + began.elapsed().as_secs() / 2).min(32) {
-                add_client();
-                clients += 1;
-            }
-            (counter(&replica, FOLLOWER_READS) > 0).then_some(())
-        });
+        }
+        eventually("a replica", || (counter(&replica, FOLLOWER_READS) > 0).then_some(()));
         for round in 1..=12 {
             let now = now_millis();
             write_all_signals(owner, (round - 1) * 20..round * 20, now - 1000);
