@@ -14,7 +14,7 @@ use serde_json::{Value, json};
 use crate::{
     harness::{
         Cluster, HTTP, Process, Running, TREERING, await_ready, counter, eventually, free_ports,
-        now_millis, only_value, promql, treering,
+        now_millis, only_value, treering,
     },
     senders::{deliver, loki_push, nanos, otlp_spans, remote_write, series, span},
 };
@@ -425,6 +425,11 @@ fn one_sample_each_of_many_series_does_not_wait_for_the_timed_flush() {
             assert_eq!(deliver(remote_write(url, (first..first + 5000).map(one).collect())).0, 204);
         }
     }
-    let samples = promql(url, "sum(count_over_time(m7[1m]))", start_ms + 1000);
-    assert_eq!(only_value(&samples), f64::from(2 * SERIES / 50));
+    // Until its next flush the node may be near its memory, and then refuses queries with 503.
+    let time = format!("{}", (start_ms + 1000) as f64 / 1000.0);
+    let query = [("query", "sum(count_over_time(m7[1m]))"), ("time", &time)];
+    let (status, body) = deliver(HTTP.get(format!("{url}/api/v1/query")).query(&query));
+    assert_eq!(status, 200, "{body}");
+    let answer: Value = serde_json::from_str(&body).unwrap();
+    assert_eq!(only_value(&answer["data"]["result"]), f64::from(2 * SERIES / 50));
 }
