@@ -68,6 +68,7 @@ Each entry records one design decision: the problem, the options with their meas
 - [resident-memory](resident-memory.md): Why a node held more memory than it counted, and what bounds that.
 - [early-flushes](early-flushes.md): A writer that is short of memory flushes only its largest tables.
 - [query-memory](query-memory.md): A query holds groups and hashes, and makes several passes if it must.
+- [room-for-standbys](room-for-standbys.md): A writer with peers takes half as many series, so that a loss needs no new memory.
 
 ## Running queries
 
