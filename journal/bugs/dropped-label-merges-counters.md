@@ -35,6 +35,11 @@ made every respelling of an OTLP name a collision.
 
 **Deltas and `target_info` have no source,** since merging leaves them right. **An import's series collide only with each other.** Its source may have relabelled them already, so they would otherwise be refused beside the live series that they continue.
 
+**A label that changes within a target.** An [outside check](../outside-check-version-5.md) ran a real Prometheus on a series whose dropped label changed every 8 s. The series was absent for one scrape at 7 of 7 changes, where a3b33d0d had no gap.
+Prometheus gives the new series' sample and the old one's stale marker the same time, and sends the sample first. So the sample was refused, and the marker stored. A source now makes way at a time at which the same part has its marker.
+That marker then finds its time taken and is refused, as it was before there were sources, so a source also counts as ended once another has a later sample.
+`a_series_whose_dropped_label_changes_in_a_scrape_misses_no_sample` failed before. A sample that comes in an earlier request than the marker looks like any collision, and is still refused.
+
 ## What it costs, and what stays
 
 - A series that follows another with no stale marker, as after a restart of an OTLP sender whose `instance` is dropped, is refused for up to five minutes. It was accepted before.

@@ -5,7 +5,7 @@ use treering_core::{Error, Labels, Reason, Refusals, Timestamp};
 
 use super::{
     Staged, State, WARM_AT_ONCE,
-    collisions::{self, Sender},
+    collisions::{self, Markers, Sender},
     findings::{Findings, Verdict},
     generation::Generations,
     limit::{Bound, Claim, Claims, Life, Room},
@@ -33,6 +33,7 @@ pub struct Admission {
     slots: Vec<Option<u32>>,
     /// See [`Survey::taken`].
     taken: Vec<u32>,
+    markers: Markers,
     /// An earlier sample has no source even if it was relabelled, and so is never a collision.
     sources_from: Timestamp,
     claims: Claims,
@@ -155,6 +156,7 @@ impl State {
             met_unflushed: !survey.repeats.is_empty(),
             slots: survey.slots,
             taken: survey.taken,
+            markers: Markers::new(),
             sources_from,
             claims: Claims::default(),
             refused: HashMap::default(),
@@ -278,7 +280,11 @@ impl State {
             time_ms <= self.series.hot(slot).newest_ms()
                 && !self.held(&[Late { slot, time_ms, row }], generations).is_empty()
         };
-        let collides = (was_taken || self.is_taken(sender, time_ms))
+        let ends_then = |rival| {
+            let markers = out.markers.get_or_init(|| self.markers_of(part, &out.slots));
+            markers.contains(&(rival, time_ms))
+        };
+        let collides = (was_taken || self.is_taken(sender, time_ms, ends_then))
             && !self.other_forms(sender, time_ms).chain(sender.slot).any(has_sample);
         if collides {
             out.met_unflushed = true;

@@ -4,6 +4,9 @@
 //! millisecond. So a stored series has one [`Source`] at a time: for as long as a query would have
 //! shown that source's series, had it kept its labels. Another source may follow it.
 
+use std::cell::OnceCell;
+
+use foldhash::HashSet;
 use treering_core::{Reason, Refusals};
 
 use super::{State, series::Hot};
@@ -17,6 +20,9 @@ pub struct Sender {
     /// Unless it is new to the table.
     pub slot: Option<u32>,
 }
+
+/// A part's stale markers, by series and time. They are collected only if one of its rows would collide.
+pub type Markers = OnceCell<HashSet<(ShortHash, i64)>>;
 
 impl State {
     /// `slots` are those of the part's series. One that has none must have come with its labels.
@@ -45,14 +51,37 @@ impl State {
     }
 
     /// Whether another source that the table still holds has the sender's stored series at this time.
-    pub fn is_taken(&self, sender: Sender, time_ms: i64) -> bool {
+    ///
+    /// A source that `ends_then` does not. When a label changes, Prometheus gives the new series'
+    /// sample and the old one's stale marker the same time, and sends the sample first.
+    pub fn is_taken(
+        &self,
+        sender: Sender,
+        time_ms: i64,
+        ends_then: impl Fn(ShortHash) -> bool,
+    ) -> bool {
         self.series.variants(sender.hash).any(|rival| {
             sender.source.collides_with(self.series.source(rival))
-                && self.excludes(rival, sender, time_ms)
+                && self.excludes(rival, sender, time_ms, &ends_then)
         })
     }
 
-    fn excludes(&self, rival: u32, sender: Sender, time_ms: i64) -> bool {
+    pub fn markers_of(
+        &self,
+        part: &ParsedPart<'_>,
+        slots: &[Option<u32>],
+    ) -> HashSet<(ShortHash, i64)> {
+        let markers = part.rows.iter().filter(|row| row.sample.is_stale());
+        markers.map(|row| (self.sender(part, row.series, slots).hash, row.time_ms)).collect()
+    }
+
+    fn excludes(
+        &self,
+        rival: u32,
+        sender: Sender,
+        time_ms: i64,
+        ends_then: impl Fn(ShortHash) -> bool,
+    ) -> bool {
         let hot = self.series.hot(rival);
         let first = self.series.cold(rival).first;
         // A series that no rule has changed may be the rival itself, before it gained a dropped label.
@@ -74,7 +103,21 @@ impl State {
             sender.slot.is_some_and(|slot| self.series.hot(slot).newest_ms() > hot.newest_ms());
         let gives_way = self.series.source(rival) == Source::AS_SENT;
         let has_ended = is_stale(hot.newest_float) || time_ms >= hot.newest_ms() + LOOKBACK_MS;
-        !(has_succeeded || gives_way || has_ended)
+        !(has_succeeded
+            || gives_way
+            || has_ended
+            || self.was_succeeded(rival, sender.hash)
+            || ends_then(ShortHash { check: hot.check, ..sender.hash }))
+    }
+
+    /// Whether another source has a later sample. That sample may have taken the place of the rival's marker.
+    fn was_succeeded(&self, rival: u32, hash: ShortHash) -> bool {
+        self.series.variants(hash).any(|other| {
+            let hot = self.series.hot(other);
+            self.series.source(rival).collides_with(self.series.source(other))
+                && hot.has(Hot::SAMPLED)
+                && hot.newest_ms() > self.series.hot(rival).newest_ms()
+        })
     }
 }
 

@@ -141,6 +141,30 @@ async fn a_source_follows_another_once_a_query_would_no_longer_show_that() {
     }
 }
 
+/// Prometheus sends a scrape's samples, and then the markers of the series that it no longer had.
+#[tokio::test]
+async fn a_series_whose_dropped_label_changes_in_a_scrape_misses_no_sample() {
+    let sources = [Variant::NONE, of_user(1), of_user(2), of_user(3), of_user(1), of_user(2)];
+    for stage in [Stage::InMemory, Stage::Flushed, Stage::Replayed, Stage::Reopened] {
+        let local = local().await;
+        local.promote().await.unwrap();
+        send(&local, &[(sources[0], START, 1.0)]).await;
+        let mut times = vec![START];
+        for (change, pair) in (1..).zip(sources.windows(2)) {
+            stage.reach(&local).await;
+            let time_ms = START + change * MINUTE;
+            let scrape = [(pair[1], time_ms, 1.0), (pair[0], time_ms, STALE_NAN)];
+            for _ in 0..2 {
+                assert_eq!(send(&local, &scrape).await, [1], "{stage:?}, change {change}");
+            }
+            let next = [(of_user(9), time_ms + 1, 1.0), (pair[1], time_ms + 2, 1.0)];
+            assert_eq!(send(&local, &next).await, [0], "{stage:?}, change {change}");
+            times.extend([time_ms, time_ms + 2]);
+        }
+        assert_eq!(stored_times(&local).await, times, "{stage:?}");
+    }
+}
+
 #[tokio::test]
 async fn a_stale_histogram_makes_room_for_another_source() {
     for (sum, refused) in [(0.0, 1), (STALE_NAN, 0)] {
