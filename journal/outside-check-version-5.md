@@ -60,6 +60,8 @@ The stored series changed its source 8 times in run 10, of which 4 came at one t
 | `damage`, seed 5712 | C | 13,228 records, 4 objects | Held |
 | `frozen`, seed 5712 | C | 12,873 records, 10 faults | Held |
 | `rolling-upgrade` from a3b33d0d, seed 5713 | C | 27,905 records, 16 faults | Held. Writes paused for 6.4 s |
+| `mixed`, seed 5714 | D | 12,208 records, 14 faults | Held |
+| `upgrade` from 1a51bcd1 with split roles, seed 5715 | D | 10,587 records, 10 faults | Held |
 | Both manifests rolled back just after a write of the map, and the owner killed | B | 10 clusters | No answer lacked a line |
 | a3b33d0d's limits, relabelling, seven deletions and three rules, across a kill and an upgrade | B | | Equal answers, also after a resend. The recorded series had no gap, and the alert kept its start |
 | Backups of that bucket by both releases, before and after the upgrade | B | 4 restores | Equal answers. The new `fsck` and `backup` left the old bucket readable by the old release |
@@ -87,5 +89,5 @@ These are not fixed. The refusals are explicit, and a3b33d0d has no such refusal
 
 ## Not tried
 
-Real GCS, R2, Azure or MinIO; release builds, heavy load and the recovery times; nodes with different roles in an upgrade; backups of 0.5.0; imports beside relabelling; `--relabel-older`; native histograms and exemplars across a change of rules;
+Real GCS, R2, Azure or MinIO; release builds, heavy load and the recovery times; backups of 0.5.0; imports beside relabelling; `--relabel-older`; native histograms and exemplars across a change of rules;
 a Prometheus with several shards; a stuck cache disk; and filters on `detected_level` across the upgrade, since lines were only counted. Clocks were wrong only in the recorder's and `treering-faults`' runs.
