@@ -5,10 +5,13 @@
 //!
 //! A request's head may end with the id of the member that it is for.
 
-use std::time::Duration;
+use std::{fmt, time::Duration};
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use serde::{
+    Deserialize, Deserializer, Serialize,
+    de::{DeserializeOwned, EnumAccess, Visitor},
+};
 use treering_core::{
     DatabaseId, Error, Job, Key, Outcome, Result, Selection, Signal, Timestamp, quota, throttle,
     wire,
@@ -380,6 +383,33 @@ pub fn split_request(message: Bytes) -> Result<(Request, Option<MemberId>, Bytes
     Ok((request, addressee, tail))
 }
 
+/// The name of a message's [`Request`]. None of its fields is decoded.
+pub fn kind_of(message: Bytes) -> Result<String> {
+    split(message).map(|(VariantName(name), _)| name)
+}
+
+struct VariantName(String);
+
+impl<'de> Deserialize<'de> for VariantName {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        deserializer.deserialize_enum("Request", &[], VariantVisitor)
+    }
+}
+
+struct VariantVisitor;
+
+impl<'de> Visitor<'de> for VariantVisitor {
+    type Value = VariantName;
+
+    fn expecting(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        formatter.write_str("a request")
+    }
+
+    fn visit_enum<A: EnumAccess<'de>>(self, access: A) -> Result<VariantName, A::Error> {
+        access.variant().map(|(name, _fields)| VariantName(name))
+    }
+}
+
 fn cut(message: Bytes) -> Result<(Bytes, Bytes)> {
     let Some(([VERSION, length @ ..], rest)) = message.split_first_chunk::<PREFIX_BYTES>() else {
         return Err(unreadable());
@@ -405,6 +435,20 @@ pub struct Staged {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_message_tells_the_kind_of_its_request() {
+        for (request, kind) in [
+            (Request::Ping, "Ping"),
+            (Request::EndEpoch(3), "EndEpoch"),
+            (Request::Write(Vec::new(), Vec::new()), "Write"),
+            (Request::Await { ticket: 7 }, "Await"),
+        ] {
+            assert_eq!(kind_of(head(&request)).unwrap(), kind);
+            assert_eq!(kind_of(addressed_head(&request, Some(MemberId(9)))).unwrap(), kind);
+        }
+        assert!(kind_of(Bytes::new()).is_err());
+    }
 
     #[test]
     fn a_request_may_name_its_addressee() {

@@ -82,7 +82,7 @@ impl Assignment {
             }
         };
         let request = wire::encode_tagged(&Self { addressee: Some(worker), ..self.clone() });
-        let call = peers.call(&address, Channel::Tasks, vec![request], query);
+        let call = peers.call(&address, Channel::Tasks, "Task", vec![request], query);
         let reply = tokio::select! { biased; reply = call => reply, lost = is_lost => lost };
         let located = |error| match error {
             Error::Overloaded(cause) => Error::Overloaded(format!("{cause} (a task on {address})")),

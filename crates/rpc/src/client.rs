@@ -59,13 +59,16 @@ impl Client {
     }
 
     /// Sends the chunks as one request, on behalf of `query`, which a large reply counts against.
+    /// The node's metrics count the call under `kind`.
     pub async fn call(
         &self,
         address: &str,
         channel: Channel,
+        kind: impl Into<metrics::SharedString>,
         mut request: Vec<Bytes>,
         query: &Query,
     ) -> Result<Bytes> {
+        metrics::counter!("treering_peer_calls_total", "kind" => kind.into()).increment(1);
         if channel.is_for_queries() {
             request.insert(0, crate::put_rank(query.rank()));
         }
@@ -85,7 +88,7 @@ impl Client {
     /// The time that a peer takes to answer an empty request.
     pub async fn ping(&self, address: &str) -> Result<Duration> {
         let started = Instant::now();
-        self.call(address, Channel::Control, Vec::new(), &Query::default()).await?;
+        self.call(address, Channel::Control, "RoundTrip", Vec::new(), &Query::default()).await?;
         Ok(started.elapsed())
     }
 

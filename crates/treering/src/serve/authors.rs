@@ -79,8 +79,10 @@ impl Authors for Members {
         }
         let request = message::addressed_head(&Request::ReadFile { file, range }, Some(id));
         let ask = async {
-            let reply =
-                self.client.call(&address, Channel::Reads, vec![request], &Query::guest()).await?;
+            let reply = self
+                .client
+                .call(&address, Channel::Reads, "ReadFile", vec![request], &Query::guest())
+                .await?;
             let (checksum, bytes) = message::split::<Result<Option<u64>>>(reply)?;
             Result::Ok(checksum?.filter(|&own| own == xxh3_64(&bytes)).map(|_| bytes))
         };

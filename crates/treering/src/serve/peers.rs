@@ -6,6 +6,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use treering_context::Transport;
 use treering_core::{Query, Result};
+use treering_map::message;
 use treering_node::Node;
 use treering_query::Worker;
 use treering_rpc::{Channel, Client, Handler};
@@ -24,17 +25,23 @@ impl Outgoing {
     }
 }
 
+/// Only a relay, which passes a message on as it came, may be unable to tell.
+fn kind_of(request: &[Bytes]) -> String {
+    let head = request.first().cloned().unwrap_or_default();
+    message::kind_of(head).unwrap_or_else(|_| "Unknown".into())
+}
+
 #[async_trait]
 impl Transport for Outgoing {
     async fn call(&self, address: &str, request: Vec<Bytes>) -> Result<Bytes> {
         let query = Query::guest();
         let channel = if query.has_account() { Channel::Reads } else { Channel::Control };
-        self.client.call(address, channel, request, &query).await
+        self.client.call(address, channel, kind_of(&request), request, &query).await
     }
 
     async fn call_writer(&self, address: &str, request: Vec<Bytes>) -> Result<Bytes> {
         self.write_messages.increment(1);
-        self.client.call(address, Channel::Writes, request, &self.nobody).await
+        self.client.call(address, Channel::Writes, kind_of(&request), request, &self.nobody).await
     }
 }
 

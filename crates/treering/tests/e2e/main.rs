@@ -7,6 +7,7 @@ mod clients;
 mod commands;
 mod coordination;
 mod copies;
+mod costs;
 mod cutovers;
 mod damage;
 mod deletion_requests;

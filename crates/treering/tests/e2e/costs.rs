@@ -1,0 +1,28 @@
+//! What `/metrics` tells of the cost of writes and queries.
+
+use crate::{
+    harness::{Cluster, counter, eventually, now_millis},
+    senders::{count_all_signals, write_all_signals},
+};
+
+const NODES: usize = 3;
+
+fn total(cluster: &Cluster, series: &str) -> u64 {
+    (0..NODES).map(|node| counter(cluster.url(node), series)).sum()
+}
+
+#[test]
+fn calls_between_nodes_are_counted_by_kind() {
+    let cluster = Cluster::start(NODES as u16, &[]);
+    let calls = |kind| total(&cluster, &format!("treering_peer_calls_total{{kind={kind:?}}}"));
+    eventually("a heartbeat", || (calls("Heartbeat") > 0).then_some(()));
+    assert_eq!([calls("Write"), calls("Task")], [0, 0]);
+
+    (0..NODES).for_each(|node| write_all_signals(cluster.url(node), 0..100, now_millis()));
+    assert!(calls("Write") > 0);
+    assert_eq!(calls("Task"), 0);
+
+    (0..NODES).for_each(|node| _ = count_all_signals(cluster.url(node), now_millis()));
+    assert!(calls("Task") > 0);
+    assert_eq!(calls("Unknown"), 0);
+}
