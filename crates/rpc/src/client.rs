@@ -104,7 +104,8 @@ impl Client {
             .header(VERSION_HEADER, VERSION)
             .header(header::CONNECTION, "upgrade")
             .header(header::UPGRADE, PROTOCOL);
-        let pipe = Arc::new(Pipe::open(self.runtimes.of(channel), address.to_owned(), async {
+        let runtime = self.runtimes.of(channel);
+        let pipe = Arc::new(Pipe::open(runtime, address.to_owned(), channel, async {
             let response = request.send().await.map_err(reqwest::Error::without_url)?;
             let status = response.status();
             ensure!(

@@ -17,6 +17,8 @@ use tokio::{
 };
 use tokio_util::codec::LengthDelimitedCodec;
 
+use crate::Channel;
+
 const HEAD_BYTES: usize = 17;
 const MAX_BODY_BYTES: usize = 128 << 10;
 
@@ -81,9 +83,11 @@ impl Message {
 /// It fails if one packet is not taken within `max_stall`.
 pub async fn send(
     mut writer: impl AsyncWrite + Unpin,
+    channel: Channel,
     mut orders: UnboundedReceiver<Order>,
     max_stall: Duration,
 ) -> io::Result<()> {
+    let sent = metrics::counter!("treering_peer_sent_bytes_total", "channel" => channel.name());
     // Only one message is begun at a time, so that of many large ones each is soon complete.
     let (mut small, mut large) = (VecDeque::<Message>::new(), VecDeque::<Message>::new());
     loop {
@@ -112,7 +116,7 @@ pub async fn send(
             message.put_frame(&mut out);
         }
         large.pop_front_if(|message| message.put_frame(&mut out));
-        metrics::counter!("treering_peer_sent_bytes_total").increment(out.len() as u64);
+        sent.increment(out.len() as u64);
         let write = async {
             writer.write_all(&out).await?;
             writer.flush().await

@@ -36,8 +36,12 @@ pub enum Channel {
 impl Channel {
     const ALL: [Self; 4] = [Self::Control, Self::Writes, Self::Reads, Self::Tasks];
 
+    fn name(self) -> &'static str {
+        ["control", "writes", "reads", "tasks"][self as usize]
+    }
+
     fn path(self) -> String {
-        format!("{PATH}/{}", ["control", "writes", "reads", "tasks"][self as usize])
+        format!("{PATH}/{}", self.name())
     }
 
     /// Whether its requests start with their query's [`Rank`], and are answered on its account.

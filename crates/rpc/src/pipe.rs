@@ -23,7 +23,10 @@ use tokio::{
 use tokio_util::task::AbortOnDropHandle;
 use treering_core::{Charge, Error, Query, Result, wire};
 
-use crate::frame::{self, Frame, Kind, Order};
+use crate::{
+    Channel,
+    frame::{self, Frame, Kind, Order},
+};
 
 /// A pipe that has owed a reply this long is sent a ping. If that has no answer either after as
 /// long, the pipe takes no new calls. The kernel ends a broken connection sooner, but cannot see past a
@@ -63,6 +66,7 @@ impl Pipe {
     pub fn open<C: AsyncRead + AsyncWrite + Send>(
         runtime: &Handle,
         peer: String,
+        channel: Channel,
         connection: impl Future<Output = anyhow::Result<C>> + Send + 'static,
     ) -> Self {
         let (calls, (orders, queued)) = (Arc::<Mutex<Calls>>::default(), mpsc::unbounded_channel());
@@ -72,7 +76,7 @@ impl Pipe {
                 let (reader, writer) = tokio::io::split(connection.await?);
                 let take = async |frame| shared.lock().take(frame, &cancels);
                 tokio::select! {
-                    sent = frame::send(writer, queued, Duration::MAX) => sent?,
+                    sent = frame::send(writer, channel, queued, Duration::MAX) => sent?,
                     received = frame::receive(reader).try_for_each(take) => received?,
                 }
                 anyhow::Ok("the connection was closed".to_owned())
@@ -163,6 +167,7 @@ impl Calls {
 /// Answers calls until the caller closes the connection, or takes no reply for `max_stall`.
 pub async fn serve<F: Future<Output = Result<Bytes>>>(
     connection: impl AsyncRead + AsyncWrite,
+    channel: Channel,
     max_stall: Duration,
     answer: impl Fn(Bytes) -> F,
 ) -> io::Result<()> {
@@ -210,7 +215,7 @@ pub async fn serve<F: Future<Output = Result<Bytes>>>(
             }
         }
     };
-    tokio::select! { biased; ended = answering => ended, sent = frame::send(writer, queued, max_stall) => sent }
+    tokio::select! { biased; ended = answering => ended, sent = frame::send(writer, channel, queued, max_stall) => sent }
 }
 
 #[cfg(test)]
@@ -227,14 +232,14 @@ mod tests {
 
     fn pipe() -> (Pipe, DuplexStream) {
         let (near, far) = duplex(1000);
-        (Pipe::open(&Handle::current(), "peer".into(), ready(Ok(near))), far)
+        (Pipe::open(&Handle::current(), "peer".into(), Channel::Control, ready(Ok(near))), far)
     }
 
     /// Echoes requests, fails short ones, and never answers empty ones, for which it holds a token.
     fn echo() -> (Pipe, Arc<()>) {
         let ((pipe, far), tokens) = (pipe(), Arc::new(()));
         let shared = Arc::downgrade(&tokens);
-        tokio::spawn(serve(far, Duration::MAX, move |request: Bytes| {
+        tokio::spawn(serve(far, Channel::Control, Duration::MAX, move |request: Bytes| {
             let token = shared.upgrade();
             async move {
                 let _token = token;
@@ -303,9 +308,10 @@ mod tests {
     async fn the_replies_of_a_caller_that_stops_reading_are_dropped() {
         let ((near, far), (orders, queued)) = (duplex(1000), mpsc::unbounded_channel());
         _ = orders.send(Order::send(Kind::Data, 1, vec!["call".into()]));
-        tokio::spawn(frame::send(near, queued, Duration::MAX));
+        tokio::spawn(frame::send(near, Channel::Control, queued, Duration::MAX));
         let reply = Bytes::from(vec![0; 1 << 20]);
-        let served = serve(far, Duration::from_millis(50), |_| ready(Ok(reply.clone())));
+        let served =
+            serve(far, Channel::Control, Duration::from_millis(50), |_| ready(Ok(reply.clone())));
         let ended = timeout(Duration::from_secs(20), served).await.expect("it kept the reply");
         assert_eq!(ended.unwrap_err().kind(), io::ErrorKind::TimedOut);
         assert!(reply.is_unique());

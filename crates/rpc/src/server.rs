@@ -72,7 +72,7 @@ impl Client {
             let answer = |request| answer(channel, request, &budget, handler.clone());
             let max_stall = if channel.is_for_queries() { MAX_QUERY_STALL } else { Duration::MAX };
             // The caller sees any failure too, and is the one that can act on it.
-            _ = pipe::serve(TokioIo::new(connection), max_stall, answer).await;
+            _ = pipe::serve(TokioIo::new(connection), channel, max_stall, answer).await;
         });
         let headers = [(header::CONNECTION, "upgrade"), (header::UPGRADE, PROTOCOL)];
         (StatusCode::SWITCHING_PROTOCOLS, headers).into_response()

@@ -164,11 +164,18 @@ async fn scrape(client: &reqwest::Client, url: &str) -> reqwest::Result<Option<R
             cpu_ms: (cpu_s * 1000.0).round() as u64,
             memory_bytes: memory_bytes as u64,
             cross_zone_bytes: value("treering_cross_zone_bytes_total").unwrap_or(0.0) as u64,
-            sent_bytes: value("treering_peer_sent_bytes_total").unwrap_or(0.0) as u64,
+            sent_bytes: sum_of(&text, "treering_peer_sent_bytes_total") as u64,
         },
         started_s: value("process_start_time_seconds"),
         at: Instant::now(),
     }))
+}
+
+/// The sum of a metric's series in a page of `/metrics`, whether or not they have labels.
+fn sum_of(page: &str, name: &str) -> f64 {
+    let series = page.lines().filter_map(|line| line.strip_prefix(name));
+    let series = series.filter(|rest| rest.starts_with([' ', '{']));
+    series.filter_map(|rest| rest.rsplit(' ').next()?.parse::<f64>().ok()).sum()
 }
 
 async fn read_status(url: &str, client: &reqwest::Client) -> Option<serde_json::Value> {
@@ -388,4 +395,15 @@ fn directory_bytes(directory: &PathBuf) -> anyhow::Result<u64> {
         .filter_entry(live)
         .filter_map(|entry| entry.ok()?.metadata().ok());
     Ok(files.filter(|file| file.is_file()).map(|file| file.len()).sum())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_metric_is_summed_with_labels_and_without() {
+        let page = "# TYPE a counter\na{channel=\"x\"} 2\na{channel=\"y\"} 3\nab 7\n";
+        assert_eq!(["a", "ab", "c"].map(|name| sum_of(page, name)), [5.0, 7.0, 0.0]);
+    }
 }

@@ -42,7 +42,7 @@ const RECORDED_ELSEWHERE: &[(&str, &str)] = &[
     ("treering_alert_send_failures_total", "Requests to an Alertmanager that failed."),
     ("treering_write_messages_total", "Messages of parts that this gateway sent to other writers."),
     ("treering_peer_calls_total", "Calls that this node made to other nodes, by the kind of request."),
-    ("treering_peer_sent_bytes_total", "Bytes that this node sent to other nodes."),
+    ("treering_peer_sent_bytes_total", "Bytes that this node sent to other nodes, replies included, by channel."),
     ("treering_cross_zone_bytes_total", "Bytes of this node's requests to nodes with another --zone, and of their replies."),
     ("treering_store_requests_total", "Requests to the object store, retries included."),
     ("treering_store_failures_total", "Requests to the object store that failed, were throttled or denied, or became overdue."),

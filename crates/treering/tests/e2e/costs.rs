@@ -26,3 +26,19 @@ fn calls_between_nodes_are_counted_by_kind() {
     assert!(calls("Task") > 0);
     assert_eq!(calls("Unknown"), 0);
 }
+
+#[test]
+fn bytes_between_nodes_are_counted_by_channel() {
+    let cluster = Cluster::start(NODES as u16, &[]);
+    let series = |channel| format!("treering_peer_sent_bytes_total{{channel={channel:?}}}");
+    let bytes = |channel| total(&cluster, &series(channel));
+    eventually("a heartbeat", || (bytes("control") > 0).then_some(()));
+
+    let before = bytes("writes");
+    (0..NODES).for_each(|node| write_all_signals(cluster.url(node), 0..2000, now_millis()));
+    assert!(bytes("writes") > before + 2000);
+    assert_eq!(bytes("tasks"), 0);
+
+    (0..NODES).for_each(|node| _ = count_all_signals(cluster.url(node), now_millis()));
+    assert!(bytes("tasks") > 0);
+}
