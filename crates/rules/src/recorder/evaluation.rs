@@ -87,7 +87,8 @@ impl Evaluation {
         };
         let revisions = reconciler.reconcile(self.times, self.known).await;
         query.confirmed_generation().get().inspect(|&&generation| _ = confirmed.set(generation));
-        let reads = [backend, input].map(|noting| noting.reads(&query, self.times));
-        Evaluated { revisions, reads: reads.into_iter().flatten().collect() }
+        let mut reads = backend.reads(&query, self.times);
+        reads.extend(input.reads(&query, self.version.times_in_span(self.times)));
+        Evaluated { revisions, reads }
     }
 }

@@ -177,8 +177,9 @@ impl Reconciler<'_> {
                 Err(error) => return Err(error),
             };
         let taken_over = self.series_of_predecessors(times.start).await?;
-        let mut results = self.evaluate(times).await?.into_iter();
-        out.inputs = self.inputs(times);
+        let evaluated = version.times_in_span(times);
+        let mut results = self.evaluate(evaluated).await?.into_iter();
+        out.inputs = self.inputs(evaluated);
         // Other nodes may have hidden records by a later time than this one's.
         let now_ms = self.config.host.time().millis() + KNOWN_WITHIN_MS;
         let eroded = (self.removals.zip(version.rule.as_ref()))
@@ -275,10 +276,8 @@ impl Reconciler<'_> {
         self.input.reads(self.query, times).into_iter().map(input).collect()
     }
 
-    /// What the rule gives at those of the times that are in its span. The inner errors are its own.
+    /// What the rule gives at some times of its span. The inner errors are its own.
     async fn evaluate(&self, times: Grid) -> Result<Vec<Result<Vec<(Labels, Value)>>>> {
-        let is_in_span = |step: &i64| times.start + step * times.step < self.version.span.end;
-        let times = Grid { len: (0..times.len as i64).take_while(is_in_span).count(), ..times };
         let Some(rule) = self.version.rule.as_ref().filter(|_| times.len > 0) else {
             return Ok(Vec::new());
         };

@@ -10,6 +10,7 @@ use foldhash::{HashMap, HashSet};
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use treering_core::{Labels, METRIC_NAME};
+use treering_eval::Grid;
 use treering_metrics::{RECORDED_BY, Recorder};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -158,6 +159,12 @@ pub struct Version {
 impl Version {
     pub fn is_current(&self) -> bool {
         self.span.end == i64::MAX
+    }
+
+    /// Those of some times at which it reads its input. At later ones it only ends its series.
+    pub fn times_in_span(&self, times: Grid) -> Grid {
+        let is_in_span = |step: &i64| times.start + step * times.step < self.span.end;
+        Grid { len: (0..times.len as i64).take_while(is_in_span).count(), ..times }
     }
 
     /// Whether it may read any of these metrics.

@@ -371,3 +371,33 @@ async fn a_later_deletion_freezes_no_time_that_was_recorded_after_the_one_that_a
         |second: i64| total.iter().find(|sample| sample.0 >= START_MS + 1000 * second).unwrap().1;
     assert_eq!([at(10), at(30), at(50)], [2.0, 1.0, 3.0]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_former_rules_samples_outlast_a_deletion_that_begins_just_before_them() {
+    for input in ["sum(raw)", "sum(raw offset -1s)", "sum(raw) + 0 * sum(raw @ end())"] {
+        let cluster = Cluster::start(1).await;
+        send(&cluster, "a", -1).await;
+        let store = async |expr| {
+            let rules = json!([record("total", expr)]);
+            cluster.store("ns", &group("g", "2s", rules).to_string()).await;
+        };
+        store(input).await;
+        cluster.wait(61).await;
+        store("vector(5)").await;
+        cluster.wait(120).await;
+        let before = cluster.samples("total").await;
+
+        let mut deletion = deletion(&cluster, ("__name__", "raw"));
+        deletion.time.start = Timestamp::from_millis(START_MS - 1000);
+        let subject = deletion.subjects[0].clone();
+        cluster.databases()[0].hide(Erasure { subject, time: deletion.time });
+        cluster.change_terms(|terms| {
+            terms.deletions.push(Deletion { version: terms.erased_by, ..deletion });
+        });
+        cluster.wait(360).await;
+
+        let total = cluster.samples("total").await;
+        assert!(before.iter().filter(|sample| sample.1 == 1.0).count() >= 30, "{before:?}");
+        assert!(total.starts_with(&before), "{input}: {:?}", &total[..5]);
+    }
+}
