@@ -17,3 +17,8 @@ What matters is that the rule has been over for longer than the deletion reaches
 **Test.** `a_former_rules_samples_outlast_a_deletion_that_begins_just_before_them` failed before, with all of the rule's samples gone.
 
 **Cost.** None is known. Samples that were rewritten stay so.
+
+## Subqueries
+
+**Open.** A subquery reads only at multiples of its step, so the reach that one batch shows can be short by a step at either end. `max_over_time(sum(raw)[2m:1m])`, recorded every 2 s, lost up to 25 samples
+to the deletion of one input sample, also as a current rule. The reach would have to be widened by the steps of the rule's subqueries.
