@@ -275,3 +275,10 @@ A reader who wrote none of these compared every test, checker and model that cha
 | A standby that is appointed as its owner pauses | Also on the default layout. It must take over just those databases that it follows |
 | Late databases do not tour | Also on the default layout, where they move 7 times and then stay. Lateness there follows the databases, since their standby has others too |
 | Stolen CPU | Also on the default layout, where **it fails** in about one seed of twenty: [an open bug](bugs/second-slow-writer-keeps-its-work.md), with an expected failure. The ordinary test there requires one cordon and no wrong one |
+
+### Two that failed in CI
+
+| Test | Verdict |
+| --- | --- |
+| `one_sample_each_of_many_series_…` | Its closing query is now sent again after a 503, which a node near its memory may give. The count must still be exact, and the writes, which are its subject, are judged as before. It does not show how soon that node answers |
+| `new_files_are_read_from_their_writers_disk_…` | The test was wrong: a task goes to the owner, which wrote its files, so a read from a peer happened only by chance. Only a fourth node answers queries now, and the test waits for compactions to end, since a writer forgets their inputs. Before that wait, 13 of 16 runs side by side had misses or other GETs. **Looser in one point,** with no second reader: a slow read may cost two GETs and not one. Two of 32 runs had more GETs than slow reads, which by reading are hedges. With no slow read there may still be no GET |

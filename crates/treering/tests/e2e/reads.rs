@@ -1,14 +1,14 @@
 //! Queries through the caches, and through the loss of a worker.
 
-use std::{fs, thread, time::Duration};
+use std::{fs, process::Command, thread, time::Duration};
 
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
 use crate::{
     harness::{
-        Cluster, HTTP, await_ready, counter, eventually, get_json, now_millis, only_value, promql,
-        signal, treering,
+        Cluster, HTTP, Running, TREERING, await_ready, counter, eventually, free_ports, get_json,
+        now_millis, only_value, promql, signal, treering,
     },
     senders::{count_all_signals, deliver, remote_write, series, write_all_signals},
 };
@@ -107,29 +107,51 @@ fn damage_each_block(mut region: &mut [u8]) {
 
 #[test]
 fn new_files_are_read_from_their_writers_disk_and_from_the_bucket_once_that_lacks_them() {
-    let cluster =
-        Cluster::start(3, &[("TREERING_FLUSH_INTERVAL", "1s"), ("TREERING_QUIET_AFTER", "2s")]);
-    let (nodes, end) = (&cluster.nodes, now_millis());
-    let total = |name| nodes.iter().map(|node| counter(&node.url, name)).sum::<u64>();
+    // A writer that answered queries would read its files itself, so only a fourth node does.
+    let variables = [
+        ("TREERING_FLUSH_INTERVAL", "1s"),
+        ("TREERING_QUIET_AFTER", "2s"),
+        ("TREERING_ROLES", "gateway,writer,compactor,coordinator"),
+    ];
+    let cluster = Cluster::start(3, &variables);
+    let address = format!("127.0.0.1:{}", free_ports(1));
+    let mut serve = Command::new(TREERING);
+    serve.args(["serve", "--store=s3://treering/dev", "--roles=querier", "--listen", &address]);
+    let _node = Running::start(serve.envs(&cluster.nodes[0].env));
+    let querier = format!("http://{address}");
+    await_ready(&format!("{querier}/ready"));
+    let writers = Vec::from_iter(cluster.nodes.iter().map(|node| node.url.as_str()));
+    let urls = [&writers[..], &[&querier]].concat();
+    let end = now_millis();
+    let total = |name| urls.iter().map(|url| counter(url, name)).sum::<u64>();
     for ids in [0..50, 50..100] {
         write_all_signals(cluster.url(0), ids, end - 1000);
-        nodes.iter().for_each(|node| await_flushed(&node.url));
+        writers.iter().for_each(|url| await_flushed(url));
     }
-    eventually("a compaction", || (total("treering_compactions_total") > 0).then_some(()));
+    // A writer forgets a file that it has compacted, so a query that still needs it asks the bucket.
+    eventually("the end of compactions", || {
+        let before = total("treering_compactions_total");
+        thread::sleep(Duration::from_secs(5));
+        (before > 0 && total("treering_compactions_total") == before).then_some(())
+    });
     let gets_after_emptying = |keeps_disk: bool| {
-        for node in nodes {
-            let url = format!("{}/admin/empty-caches?keep_disk={keeps_disk}", node.url);
+        for url in &urls {
+            let url = format!("{url}/admin/empty-caches?keep_disk={keeps_disk}");
             assert_eq!(HTTP.post(url).send().unwrap().status(), 204);
         }
-        nodes.iter().for_each(|node| assert_eq!(count_all_signals(&node.url, end), [100; 3]));
-        let stats = get_json(&nodes[0].env["AWS_ENDPOINT"], "/_stats", &[]);
+        assert_eq!(count_all_signals(&querier, end), [100; 3]);
+        let stats = get_json(&cluster.nodes[0].env["AWS_ENDPOINT"], "/_stats", &[]);
         stats["kinds"]["dev/db/*/segments/*"]["get"].as_u64().unwrap()
     };
     // A writer that takes longer than the bucket would is passed over, as on a busy machine.
     let mut gets = 0;
     eventually("queries that make no GET", || {
         let before = std::mem::replace(&mut gets, gets_after_emptying(true));
-        assert_eq!(gets, total(r#"treering_peer_file_reads_total{outcome="slow"}"#));
+        let misses = total(r#"treering_peer_file_reads_total{outcome="miss"}"#);
+        let slow = total(r#"treering_peer_file_reads_total{outcome="slow"}"#);
+        assert_eq!(misses, 0);
+        // The GET that follows a slow read may be hedged.
+        assert!((slow..=2 * slow).contains(&gets), "{gets} GETs for {slow} slow reads");
         (gets == before).then_some(())
     });
     assert!(total(r#"treering_peer_file_reads_total{outcome="hit"}"#) > 0);
