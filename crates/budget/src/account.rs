@@ -275,6 +275,11 @@ impl Account {
         outcome
     }
 
+    /// Whether a query has been cancelled or shed.
+    pub fn is_refused(&self) -> bool {
+        self.usage().is_some_and(|usage| usage.refusal().is_some())
+    }
+
     /// Stops a query's tasks. Other queries may count at once on the memory that those hold.
     pub fn cancel(&self) {
         if let Some(usage) = self.usage() {

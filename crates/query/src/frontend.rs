@@ -34,7 +34,7 @@ const QUERY_BYTES: usize = 64 << 10;
 /// A client that leaves sooner has only changed its mind, as a dashboard does on every zoom.
 const LEAST_TIMEOUT: Duration = Duration::from_secs(1);
 /// The status that proxies log for a request whose client left.
-const CLIENT_LEFT: u16 = 499;
+pub(crate) const CLIENT_LEFT: u16 = 499;
 
 #[derive(Clone)]
 pub struct Frontend {

@@ -8,7 +8,10 @@ use serde::{Deserialize, Serialize};
 use tokio::{sync::Notify, time::Instant};
 use treering_core::{Query, Tenant};
 
-use crate::texts::{TextCosts, TextLoad};
+use crate::{
+    frontend::CLIENT_LEFT,
+    texts::{TextCosts, TextLoad},
+};
 
 /// Of the costliest, and as many of those that failed last.
 const KEPT: usize = 50;
@@ -90,8 +93,13 @@ impl Running {
     }
 }
 
-fn cpu_seconds(query: &Query) -> f64 {
+pub(crate) fn cpu_seconds(query: &Query) -> f64 {
     (query.rank().used + query.stats().used_elsewhere).as_secs_f64()
+}
+
+pub(crate) fn count_cpu(outcome: &'static str, seconds: f64) {
+    // A histogram's sum is the counter, since the recorder's counters are whole numbers.
+    metrics::histogram!("treering_query_cpu_seconds", "outcome" => outcome).record(seconds);
 }
 
 fn shortened(text: &str) -> String {
@@ -136,6 +144,12 @@ impl Registry {
 
     pub(crate) fn end(&self, running: &Running, status: u16) {
         let (ended, now) = (Listed { status: Some(status), ..running.now() }, Instant::now());
+        let outcome = match status {
+            ..400 => "answered",
+            CLIENT_LEFT => "abandoned",
+            _ => "failed",
+        };
+        count_cpu(outcome, ended.cpu_seconds);
         let has_failed = status == 422 || status >= 500;
         let mut state = self.state.lock();
         state.running.remove(&ended.id);
@@ -166,7 +180,9 @@ impl Registry {
 
     /// Counts an evaluation of rules that has ended. A tenant's rules share one entry among the loads.
     pub fn note_rules(&self, query: &Query) {
-        self.state.lock().texts.add(query.tenant(), RULES_TEXT, cpu_seconds(query));
+        let seconds = cpu_seconds(query);
+        count_cpu("rule", seconds);
+        self.state.lock().texts.add(query.tenant(), RULES_TEXT, seconds);
     }
 
     /// What each text has cost in the last one to two minutes, heaviest first.

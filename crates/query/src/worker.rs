@@ -4,7 +4,7 @@ use std::{future::poll_fn, ops::Range, pin::pin, sync::Arc, task::Poll, time::Du
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use scopeguard::defer;
+use scopeguard::{ScopeGuard, defer, guard};
 use treering_core::{
     Asks, Cache, Databases, Error, Extent, Query, Result, Scope, Selection, Shard, Signal,
     Snapshot, Stats, Survey,
@@ -18,6 +18,7 @@ use xxhash_rust::xxh3::xxh3_128;
 
 use super::{
     choice::USUAL_BACKLOG,
+    registry::{count_cpu, cpu_seconds},
     task::{Answer, Assignment, Reply},
 };
 
@@ -98,8 +99,16 @@ impl Worker {
                     .reading(tenant, assignment.is_member)
                     .on(Account::current());
                 let used_before = query.rank().used;
+                // A task that is cancelled has no reply to tell its querier what it used.
+                let cancelled = guard((), |()| {
+                    count_cpu("cancelled_task", cpu_seconds(&query) - used_before.as_secs_f64());
+                });
                 // Its querier cancels it, unless that is cut off or paused.
                 let result = query.until_deadline(self.run(query.clone(), assignment)).await;
+                // It may notice that and fail before it is dropped, and nobody waits for that reply.
+                if !Account::current().is_some_and(|account| account.is_refused()) {
+                    ScopeGuard::into_inner(cancelled);
+                }
                 let used = query.rank().used.saturating_sub(used_before);
                 query.record(|stats| stats.used_elsewhere += used);
                 Reply { result: result.flatten(), stats: query.stats() }

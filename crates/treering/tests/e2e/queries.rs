@@ -35,10 +35,14 @@ fn heavy(url: &str, start: i64, window: &str) -> RequestBuilder {
 }
 
 fn heavy_seconds(cluster: &Cluster) -> f64 {
+    sum_of_series(cluster, r#"{class="heavy""#)
+}
+
+fn sum_of_series(cluster: &Cluster, part_of_name: &str) -> f64 {
     let of_node = |node| {
         let text =
             HTTP.get(format!("{}/metrics", cluster.url(node))).send().unwrap().text().unwrap();
-        let lines = text.lines().filter(|line| line.contains(r#"{class="heavy""#));
+        let lines = text.lines().filter(|line| line.contains(part_of_name));
         lines.map(|line| line.rsplit(' ').next().unwrap().parse::<f64>().unwrap()).sum::<f64>()
     };
     (0..3).map(of_node).sum()
@@ -85,4 +89,31 @@ fn a_query_stops_everywhere_at_its_deadline() {
         assert!(response.text().unwrap().contains("--query-timeout"));
     }
     assert_work_has_stopped(&cluster);
+}
+
+#[test]
+fn the_cpu_of_queries_is_counted_by_their_outcome() {
+    let (cluster, start) = with_history(&[]);
+    let series =
+        |part, outcome| format!("treering_query_cpu_seconds_{part}{{outcome={outcome:?}}}");
+    let seconds = |outcome| sum_of_series(&cluster, &series("sum", outcome));
+    let count = |outcome| sum_of_series(&cluster, &series("count", outcome));
+    assert_eq!(deliver(heavy(cluster.url(0), start, "10s")).0, 200);
+    assert!(seconds("answered") > 0.0);
+    let failed = count("failed");
+    assert_eq!(heavy(cluster.url(0), start, "no window").send().unwrap().status(), 400);
+    assert_eq!(["answered", "failed", "abandoned"].map(count), [1.0, failed + 1.0, 0.0]);
+
+    // At least two of the three nodes send the task to another.
+    let before = heavy_seconds(&cluster);
+    for (node, window) in ["3h", "4h", "5h"].into_iter().enumerate() {
+        let request = heavy(cluster.url(node), start, window).timeout(Duration::from_secs(2));
+        assert!(request.send().unwrap_err().is_timeout());
+    }
+    eventually("the clients to be missed", || (count("abandoned") == 3.0).then_some(()));
+    eventually("cancelled tasks", || (seconds("cancelled_task") > 0.0).then_some(()));
+    eventually("most of the lost work to be counted", || {
+        let lost = seconds("abandoned") + seconds("cancelled_task");
+        (lost > 0.8 * (heavy_seconds(&cluster) - before)).then_some(())
+    });
 }
