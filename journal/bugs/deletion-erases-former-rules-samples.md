@@ -20,5 +20,8 @@ What matters is that the rule has been over for longer than the deletion reaches
 
 ## Subqueries
 
-**Open.** A subquery reads only at multiples of its step, so the reach that one batch shows can be short by a step at either end. `max_over_time(sum(raw)[2m:1m])`, recorded every 2 s, lost up to 25 samples
-to the deletion of one input sample, also as a current rule. The reach would have to be widened by the steps of the rule's subqueries.
+The same measure had a second fault. A subquery reads only at multiples of its step, so the reach that one batch shows can be short by a step at either end. `max_over_time(sum(raw)[2m:1m])`, recorded every 2 s, lost up to 25 samples
+to the deletion of one input sample, also as a current rule. The reach is now widened by the steps of the rule's nested subqueries, so a removal freezes up to that much more at each end.
+`samples_outlast_the_input_that_a_subquery_read_at_its_steps` fails without that.
+
+Which times a late record revises still goes by the widest reach that the evaluator has seen. By reading, that can be short by a step until it has run for one. That was not tested.

@@ -7,7 +7,7 @@ use treering_eval::SetOp;
 
 use crate::{
     Timing,
-    engine::TARGET_INFO,
+    engine::{DEFAULT_SUBQUERY_STEP_MILLIS, TARGET_INFO},
     functions::Evaluation,
     syntax::{self, Expr, Kind, Link, Operator, Reduction, Type},
 };
@@ -58,6 +58,18 @@ pub fn selectors(text: &str, limits: &QueryLimits) -> Result<Vec<Vec<Matcher>>> 
     let expr = syntax::parse(text, Timing::instant(0), limits)
         .map_err(|error| Error::Invalid(error.to_string()))?;
     Ok(reads(&expr).map(Cow::into_owned).collect())
+}
+
+/// The largest sum of the steps of nested subqueries. They read only at multiples of their steps, so
+/// how far a query reads before and after its time varies by this much. A mistaken query gives 0.
+pub fn subquery_steps_ms(text: &str, limits: &QueryLimits) -> i64 {
+    syntax::parse(text, Timing::instant(0), limits).map_or(0, |expr| nested_steps_ms(&expr))
+}
+
+fn nested_steps_ms(expr: &Expr) -> i64 {
+    let inner_ms = expr.children().into_iter().map(nested_steps_ms).max().unwrap_or(0);
+    let Kind::Subquery(subquery) = &expr.kind else { return inner_ms };
+    inner_ms + subquery.step.as_ref().map_or(DEFAULT_SUBQUERY_STEP_MILLIS, |step| step.millis)
 }
 
 /// Tells whether a series may have the label of some name.

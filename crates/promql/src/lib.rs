@@ -20,7 +20,9 @@ mod values;
 pub use api::{ReplicaNames, TIME, metric_names, router, series_of};
 pub use engine::{Answer, Data, Points, evaluate};
 pub use histogram::Histogram;
-pub use inspect::{MayHave, labels_given, may_select, metrics_read, selector, selectors};
+pub use inspect::{
+    MayHave, labels_given, may_select, metrics_read, selector, selectors, subquery_steps_ms,
+};
 pub use replica_list::hide as hide_replica_lists;
 pub use scan::{Dependence, asked_by, edges_of, hot_selector, with_matchers, work};
 pub use timing::Timing;

@@ -195,6 +195,16 @@ impl Rule {
             || self.labels_given.get_or_init(find)(name)
     }
 
+    /// See [`treering_promql::subquery_steps_ms`].
+    pub fn subquery_steps_ms(&self) -> i64 {
+        match self.language {
+            Language::Promql => {
+                treering_promql::subquery_steps_ms(&self.expr, &QueryLimits::default())
+            }
+            Language::Logql => 0,
+        }
+    }
+
     /// Whether one query for several times may differ from one for each, as with `@ end()`.
     pub fn needs_instants(&self) -> bool {
         let text = String::from_iter(self.expr.to_lowercase().split_whitespace());

@@ -34,7 +34,7 @@ use crate::{
 };
 
 /// The step of a subquery that names none: Prometheus's default evaluation interval.
-const DEFAULT_SUBQUERY_STEP_MILLIS: i64 = 60_000;
+pub(crate) const DEFAULT_SUBQUERY_STEP_MILLIS: i64 = 60_000;
 /// Thirty days at three seconds.
 const MAX_SUBQUERY_STEPS: i64 = 1_000_000;
 /// What a node of the syntax tree is taken to cost beside its steps, in points.

@@ -269,7 +269,9 @@ impl Reconciler<'_> {
     fn inputs(&self, times: Grid) -> Vec<(Source, Reach)> {
         // With `@`, any of the times may have read any of the records.
         let is_pinned = self.version.rule.as_ref().is_some_and(|rule| rule.expr.contains('@'));
-        let more_ms = if is_pinned { last_of(times) - times.start } else { 0 };
+        let pinned_ms = if is_pinned { last_of(times) - times.start } else { 0 };
+        let steps_ms = self.version.rule.as_ref().map_or(0, |rule| rule.subquery_steps_ms());
+        let more_ms = pinned_ms + steps_ms;
         let input = |Read { source, reach: Reach { before_ms, after_ms }, .. }| {
             (source, Reach { before_ms: before_ms + more_ms, after_ms: after_ms + more_ms })
         };

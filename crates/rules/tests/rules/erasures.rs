@@ -56,6 +56,17 @@ fn remove(cluster: &Cluster, removal: Removal, label: (&str, &str)) {
     }
 }
 
+/// Deletes only the millisecond at which [`send`] wrote for this second.
+fn delete_raw_at(cluster: &Cluster, second: i64) {
+    let start = Timestamp::from_millis(START_MS + 1000 * second);
+    let time = TimeRange::new(start, start.plus_nanos(1_000_000));
+    let deletion = deletion(cluster, ("__name__", "raw"));
+    cluster.databases()[0].hide(Erasure { subject: deletion.subjects[0].clone(), time });
+    cluster.change_terms(|terms| {
+        terms.deletions.push(Deletion { version: terms.erased_by, time, ..deletion });
+    });
+}
+
 async fn send(cluster: &Cluster, pod: &str, second: i64) {
     cluster.write(&[("__name__", "raw"), ("pod", pod)], &[(START_MS + 1000 * second, 1.0)]).await;
 }
@@ -387,17 +398,33 @@ async fn a_former_rules_samples_outlast_a_deletion_that_begins_just_before_them(
         cluster.wait(120).await;
         let before = cluster.samples("total").await;
 
-        let mut deletion = deletion(&cluster, ("__name__", "raw"));
-        deletion.time.start = Timestamp::from_millis(START_MS - 1000);
-        let subject = deletion.subjects[0].clone();
-        cluster.databases()[0].hide(Erasure { subject, time: deletion.time });
-        cluster.change_terms(|terms| {
-            terms.deletions.push(Deletion { version: terms.erased_by, ..deletion });
-        });
+        delete_raw_at(&cluster, -1);
         cluster.wait(360).await;
 
         let total = cluster.samples("total").await;
         assert!(before.iter().filter(|sample| sample.1 == 1.0).count() >= 30, "{before:?}");
         assert!(total.starts_with(&before), "{input}: {:?}", &total[..5]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn samples_outlast_the_input_that_a_subquery_read_at_its_steps() {
+    let inputs = [
+        "max_over_time(sum(raw)[2m:1m])",
+        "max_over_time(sum(raw offset 7s)[50s:] offset 3s)",
+        "max_over_time(max_over_time(sum(raw)[1m:1m])[10s:10s])",
+    ];
+    for input in inputs {
+        let cluster = Cluster::start(1).await;
+        send(&cluster, "a", 50).await;
+        cluster.store("ns", &group("g", "2s", json!([record("total", input)])).to_string()).await;
+        cluster.wait(110).await;
+        let before = cluster.samples("total").await;
+
+        delete_raw_at(&cluster, 50);
+        cluster.wait(120).await;
+
+        let total = cluster.samples("total").await;
+        assert!(before.len() >= 20 && total.starts_with(&before), "{input}: {total:?}");
     }
 }
