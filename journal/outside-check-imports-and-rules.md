@@ -46,4 +46,4 @@ Two messages of imports mislead, and were left:
 ## Not tried
 
 A real Grafana, Loki, Tempo, Alertmanager, Prometheus 3 or OpenTelemetry SDK. Prometheus as a sender or as an import's source. Imports of spans, or up to the present. Faults in an import's source.
-Rules that are hours old, and so retired. Live HA pairs under faults. gRPC and TLS. The fixes were not run again on real processes.
+Rules that are hours old, and so retired. Live HA pairs under faults. gRPC and TLS. The fix for subqueries was tested only in the simulated cluster. The other two also passed on a real node at 3a74b32d.
