@@ -194,6 +194,7 @@ Each entry records one design decision: the problem, the options with their meas
 - [against-the-specs](against-the-specs.md): The code, read beside the specifications and run with real clients.
 - [admitted-faults](admitted-faults.md): What became of the faults that 0.3.0 admitted.
 - [weakened-tests](weakened-tests.md): Tests that had been dropped or loosened were put back.
+- [outside-check-version-5](outside-check-version-5.md): An outside check of takeovers, the upgrade and relabelling at cluster version 5.
 - [promql-leads-checked](promql-leads-checked.md): Two leads on PromQL were no bugs.
 - [rules-leads-checked](rules-leads-checked.md): Leads on rules, and what each came to.
 - [span-checks-reviewed](span-checks-reviewed.md): Two doubtful checks of spans, reviewed.
