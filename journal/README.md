@@ -195,6 +195,7 @@ Each entry records one design decision: the problem, the options with their meas
 - [admitted-faults](admitted-faults.md): What became of the faults that 0.3.0 admitted.
 - [weakened-tests](weakened-tests.md): Tests that had been dropped or loosened were put back.
 - [outside-check-version-5](outside-check-version-5.md): An outside check of takeovers, the upgrade and relabelling at cluster version 5.
+- [outside-check-imports-and-rules](outside-check-imports-and-rules.md): An outside check of fenced imports, rules, rights and HA pairs.
 - [promql-leads-checked](promql-leads-checked.md): Two leads on PromQL were no bugs.
 - [rules-leads-checked](rules-leads-checked.md): Leads on rules, and what each came to.
 - [span-checks-reviewed](span-checks-reviewed.md): Two doubtful checks of spans, reviewed.
