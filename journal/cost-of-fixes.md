@@ -100,3 +100,33 @@ The same method compared `1a51bcd1` with `f0a5a4a5`, which had no such fence. It
 | Monthly bill, scaled by load, $ | 11,322 | 11,538 | 11,352 | 11,244 | 11,436 | 11,122 |
 | The same if requests follow writers, $ | 4,657 | 4,699 | 4,618 | 4,542 | 4,663 | 4,645 |
 | CPUs' wait for the shared host, s | 1 | 27 | 102 | 2 | 2 | 47 |
+
+## Steady writes after the later fixes
+
+`a3b33d0d` (old) and `7e49e1b7` (new) ran alternately, three times each, with no warm-up, on an otherwise idle machine of 32 cores on a shared host.
+No run was repeated or left out. There were no faults and no dashboards, and the new binary sent and checked the load for both.
+
+```sh
+cargo build --release --locked -p treering
+BENCH=NEW_BINARY scripts/steady target/release/treering 9400 12 --scale 0.5 --duration 75s --settle 0s \
+  --dashboards 0 --steps send,audit --phase calm=30s..75s
+```
+
+The first five rows cover the 12 nodes from 30 s to 75 s. The others cover the whole run.
+
+| | Old 1 | Old 2 | Old 3 | New 1 | New 2 | New 3 |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: |
+| CPU seconds | 342 | 231 | 269 | 364 | 317 | 342 |
+| Peak memory, MiB | 18,224 | 18,004 | 18,312 | 25,711 | 18,401 | 24,607 |
+| PUTs a second | 70.2 | 68.8 | 68.9 | 77.4 | 71.9 | 75.9 |
+| GETs a second | 146 | 134 | 134 | 80.9 | 140 | 79.8 |
+| Acknowledgment p99, ms | 856 | 414 | 417 | 459 | 705 | 457 |
+| Acknowledgments over 500 ms, % | 9.97 | 7.22 | 4.86 | 3.68 | 8.44 | 3.47 |
+| Audit | exact | exact | exact | exact | exact | exact |
+| CPUs' wait for the shared host, s | 98 | 23 | 30 | 9 | 59 | 10 |
+
+**The new commit costs more here.** By the medians, it takes 27% more CPU, 35% more peak memory and 10% more PUTs, and its p99 is 10% higher.
+The ranges of memory and PUTs do not overlap. Those of CPU and p99 do, and each side's worst p99 came with its longest wait for the host.
+
+The new runs are of two kinds: New 2 is close to the old runs in memory and requests, while New 1 and New 3 hold over 6 GiB more and make about 40% fewer GETs.
+The cause was not traced. The benchmark's verdict accepts none of the six runs, since over 1% of acknowledgments were slow and there were no dashboards.
