@@ -125,8 +125,10 @@ The first five rows cover the 12 nodes from 30 s to 75 s. The others cover the w
 | Audit | exact | exact | exact | exact | exact | exact |
 | CPUs' wait for the shared host, s | 98 | 23 | 30 | 9 | 59 | 10 |
 
-**The new commit costs more here.** By the medians, it takes 27% more CPU, 35% more peak memory and 10% more PUTs, and its p99 is 10% higher.
+**The new commit cost more in these runs.** By the medians, it takes 27% more CPU, 35% more peak memory and 10% more PUTs, and its p99 is 10% higher.
 The ranges of memory and PUTs do not overlap. Those of CPU and p99 do, and each side's worst p99 came with its longest wait for the host.
 
 The new runs are of two kinds: New 2 is close to the old runs in memory and requests, while New 1 and New 3 hold over 6 GiB more and make about 40% fewer GETs.
-The cause was not traced. The benchmark's verdict accepts none of the six runs, since over 1% of acknowledgments were slow and there were no dashboards.
+The cause was not traced. Three earlier runs of `a3b33d0d` with the same command had the same two kinds: 25.3, 24.8 and 17.8 GiB, with 76, 76 and 69 PUTs a second, on 332, 315 and 290 CPU seconds.
+So the kind may be chance, and not the fixes. Within the smaller kind the new run took 317 CPU seconds against 231 to 342, which is too few runs to tell.
+The benchmark's verdict accepts none of the six runs, since over 1% of acknowledgments were slow and there were no dashboards.
