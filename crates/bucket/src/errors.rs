@@ -13,8 +13,8 @@ const THROTTLING: [u16; 2] = [429, 503];
 
 /// An error that another attempt may cure: [`Error::Overloaded`] if the store asks for fewer requests.
 pub(super) fn unavailable(error: StoreError) -> Error {
-    let (status, cause) =
-        (reply(&error).and_then(RetryError::status), format!("object store: {error}"));
+    let status = reply(&error).and_then(RetryError::status);
+    let cause = format!("object store: {error}");
     if status.is_some_and(|own| THROTTLING.contains(&own.as_u16())) || cause.contains("SlowDown") {
         return Error::Overloaded(cause);
     }
@@ -120,7 +120,8 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn not_modified_gives_the_known_object_and_never_means_absent() {
-        let (bucket, path) = (bucket(Always(304, "")), Path::from("a"));
+        let bucket = bucket(Always(304, ""));
+        let path = Path::from("a");
         let version = UpdateVersion { e_tag: Some("tag".into()), version: None };
         let known = Object { bytes: "known".into(), version, modified: Timestamp(7) };
         assert_eq!(bucket.get_again(&path, &known).await.unwrap().unwrap().bytes, known.bytes);
@@ -135,7 +136,8 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn an_error_under_a_status_of_success_is_no_object() {
-        let (bucket, path) = (bucket(Always(200, "<Error></Error>")), Path::from("a"));
+        let bucket = bucket(Always(200, "<Error></Error>"));
+        let path = Path::from("a");
         assert!(matches!(bucket.get(&path).await, Err(Error::Unavailable(_))));
         let files = FileStore::new(&bucket);
         assert!(files.get(&path).await.is_err() && files.head(&path).await.is_err());

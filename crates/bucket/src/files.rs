@@ -24,9 +24,11 @@ pub struct FileStore(Bucket);
 impl FileStore {
     /// It shares `data`'s client and counters, but no connections, hedges or retries that a log may need.
     pub fn new(data: &Bucket) -> Arc<Self> {
-        let (most, seconds) = ((DATA_READS, DATA_WRITES), data.attempt_timeout.as_secs());
+        let most = (DATA_READS, DATA_WRITES);
+        let seconds = data.attempt_timeout.as_secs();
         let bucket = Bucket::new(data.store.clone(), most, seconds, MAX_RETRY_COST);
-        let (effort, writes) = (data.effort.clone(), data.effort.uploads.clone());
+        let effort = data.effort.clone();
+        let writes = data.effort.uploads.clone();
         Arc::new(Self(Bucket { effort, writes, ..bucket }))
     }
 
@@ -78,7 +80,8 @@ impl ObjectStore for FileStore {
             if options.head {
                 return Ok(reply);
             }
-            let (meta, range) = (reply.meta.clone(), reply.range.clone());
+            let meta = reply.meta.clone();
+            let range = reply.range.clone();
             let payload =
                 GetResultPayload::Stream(stream::iter([Ok(reply.bytes().await?)]).boxed());
             let (attributes, extensions) = Default::default();

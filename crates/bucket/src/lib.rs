@@ -182,7 +182,8 @@ impl Bucket {
             reply => reply.map_err(unavailable)?,
         };
         let modified = Timestamp::from_millis(reply.meta.last_modified.timestamp_millis());
-        let (e_tag, version) = (reply.meta.e_tag.clone(), reply.meta.version.clone());
+        let e_tag = reply.meta.e_tag.clone();
+        let version = reply.meta.version.clone();
         let bytes = reply.bytes().await.map_err(unavailable)?;
         Ok(Some(Object { bytes, version: UpdateVersion { e_tag, version }, modified }))
     }

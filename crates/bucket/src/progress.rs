@@ -73,7 +73,8 @@ impl Link {
     }
 
     fn note_upload(&self, bytes: u64, took: Duration) {
-        let (mut uploads, at) = (self.1.lock(), Instant::now());
+        let mut uploads = self.1.lock();
+        let at = Instant::now();
         let seconds = took.saturating_sub(USUAL_LATENCY).as_secs_f64();
         let mut all = Uploads { steps: steps(bytes), seconds, at };
         if let Some(earlier) = *uploads {
@@ -96,7 +97,8 @@ impl Link {
 
     /// A transfer that did not wait shows only that the link is at least so fast.
     fn observe(&self, direction: Direction, speed: f64, has_waited: bool) {
-        let (mut speeds, now) = (self.0[direction as usize].lock(), Instant::now());
+        let mut speeds = self.0[direction as usize].lock();
+        let now = Instant::now();
         let replaces = |(best, at)| speed >= best || has_waited && now - at > FASTEST_LASTS;
         if speeds.fastest.is_none_or(replaces) {
             speeds.fastest = Some((speed, now));
@@ -180,7 +182,8 @@ impl Race {
         limit: Duration,
         attempt: impl Future<Output = T>,
     ) -> (Result<T, Cut>, Option<Instant>) {
-        let (began, outrun) = (Instant::now(), CancellationToken::new());
+        let began = Instant::now();
+        let outrun = CancellationToken::new();
         let (moved_at, bytes, body) = Default::default();
         let entry = Attempt { number, began, moved_at, bytes, body, outrun: outrun.clone() };
         self.attempts.lock().push(entry);
@@ -244,7 +247,8 @@ impl Progress {
 
     /// So many bytes of the body have been handed to the connection, or have come from it.
     pub fn note_bytes(&self, bytes: u64) {
-        let (link, now) = (&self.race.link, Instant::now());
+        let link = &self.race.link;
+        let now = Instant::now();
         let lead = self.with(|own| {
             own.bytes += bytes;
             let body = own.body.as_mut()?;
@@ -257,7 +261,8 @@ impl Progress {
                 return None;
             }
             let pause = now - own.moved_at.map_or(body.began, |at| at.max(body.began));
-            (body.stepped_bytes, own.moved_at) = (body.bytes, Some(now));
+            body.stepped_bytes = body.bytes;
+            own.moved_at = Some(now);
             body.longest_pause = body.longest_pause.max(pause);
             link.observe(body.direction, body.speed(), true);
             (!own.straggles(link)).then_some(own.bytes)
@@ -271,7 +276,8 @@ impl Progress {
     /// The whole body has arrived at its other end.
     pub fn end_body(&self) {
         self.with(|own| {
-            let (body, now) = (own.body.take()?, Instant::now());
+            let body = own.body.take()?;
+            let now = Instant::now();
             let seconds = (now - own.began).max(BURST).as_secs_f64();
             let speed = (body.burst_bytes + body.bytes) as f64 / seconds;
             self.race.link.observe(body.direction, speed, false);

@@ -64,7 +64,8 @@ pub struct Effort {
 
 impl Effort {
     pub(super) fn new() -> Self {
-        let (slots, uploads) = (Class::of_writes(SLOT_WRITES), Class::of_writes(DATA_WRITES));
+        let slots = Class::of_writes(SLOT_WRITES);
+        let uploads = Class::of_writes(DATA_WRITES);
         let (hedges, retries, link, conditional_writes, listings, jitter) = Default::default();
         let looks = Class::of_reads(CONTROL_REQUESTS);
         Self { hedges, retries, slots, looks, uploads, link, conditional_writes, listings, jitter }
@@ -78,7 +79,8 @@ pub(super) struct UnderWay(Mutex<VecDeque<Weak<Instant>>>);
 impl UnderWay {
     /// It is under way until the result is dropped.
     pub fn begin(&self) -> Arc<Instant> {
-        let (mut all, began) = (self.0.lock(), Arc::new(Instant::now()));
+        let mut all = self.0.lock();
+        let began = Arc::new(Instant::now());
         all.retain(|other| other.strong_count() > 0);
         all.push_back(Arc::downgrade(&began));
         began
@@ -167,7 +169,8 @@ impl Bucket {
             Transfer::Write(bytes) | Transfer::Upload(bytes) => (&*self.writes, Some(bytes)),
         };
         let Class { window, hedger } = class;
-        let (asked_at, mut place) = (Instant::now(), Some(window.enter().await));
+        let asked_at = Instant::now();
+        let mut place = Some(window.enter().await);
         let hedge_after = match transfer {
             Transfer::Read(bytes) | Transfer::Write(bytes) => hedger.hedge_after(bytes),
             Transfer::Long => HEDGE_LONG_AFTER,
@@ -178,9 +181,12 @@ impl Bucket {
         let started = Instant::now();
         let race = Race::new(self.effort.link.clone());
         let mut running = FuturesUnordered::new();
-        let (mut failures, mut turn_to_hedge, mut troubled_since) = (0, None, started);
+        let mut failures = 0;
+        let mut turn_to_hedge = None;
+        let mut troubled_since = started;
         let usual_limit = self.attempt_timeout.max(hedge_after * 4);
-        let (mut idle_long_limit, mut number) = (Some(usual_limit), 0);
+        let mut idle_long_limit = Some(usual_limit);
+        let mut number = 0;
         loop {
             number += 1;
             let long_limit = idle_long_limit.take();
@@ -292,13 +298,15 @@ mod tests {
     /// Makes 2,000 reads, one after another. Returns the 99th percentile of the last half, and the
     /// requests that were sent for that half.
     async fn read(latency_millis: fn(u64) -> u64) -> (Duration, u64) {
-        let (bucket, sent) = (Bucket::data(Arc::new(InMemory::new())), AtomicU64::new(0));
+        let bucket = Bucket::data(Arc::new(InMemory::new()));
+        let sent = AtomicU64::new(0);
         let attempt = || async {
             let draw = xxh3_64(&sent.fetch_add(1, Ordering::Relaxed).to_le_bytes());
             sleep(Duration::from_millis(latency_millis(draw))).await;
             Ok(())
         };
-        let (mut times, mut before) = (Vec::new(), 0);
+        let mut times = Vec::new();
+        let mut before = 0;
         for number in 0..2000 {
             before = if number == 1000 { sent.load(Ordering::Relaxed) } else { before };
             let started = Instant::now();
@@ -317,7 +325,8 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_slot_whose_first_three_attempts_vanish_does_not_wait_for_their_timeout() {
-        let (bucket, sent) = (Bucket::data(Arc::new(InMemory::new())), AtomicU64::new(0));
+        let bucket = Bucket::data(Arc::new(InMemory::new()));
+        let sent = AtomicU64::new(0);
         let attempt = || async {
             if sent.fetch_add(1, Ordering::Relaxed) < 3 {
                 std::future::pending::<()>().await;
@@ -338,8 +347,10 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_store_that_throttles_reads_is_sent_fewer_than_were_wanted() {
         const WANTED: u64 = 3000;
-        let (bucket, sent) = (Bucket::data(Arc::new(InMemory::new())), AtomicU64::new(0));
-        let (began, taken) = (Instant::now(), AtomicU64::new(0));
+        let bucket = Bucket::data(Arc::new(InMemory::new()));
+        let sent = AtomicU64::new(0);
+        let began = Instant::now();
+        let taken = AtomicU64::new(0);
         // It takes 100 a second, of 300.
         let attempt = || async {
             sent.fetch_add(1, Ordering::Relaxed);
@@ -371,7 +382,8 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_store_that_turns_slow_for_all_gets_few_hedges() {
-        let (bucket, attempts) = (Bucket::data(Arc::new(InMemory::new())), AtomicU64::new(0));
+        let bucket = Bucket::data(Arc::new(InMemory::new()));
+        let attempts = AtomicU64::new(0);
         let attempt = || async {
             attempts.fetch_add(1, Ordering::Relaxed);
             sleep(Duration::from_secs(2)).await;

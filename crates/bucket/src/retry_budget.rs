@@ -39,7 +39,8 @@ impl RetryBudget {
     }
 
     pub fn note_success(&self, bytes: u64) {
-        let (mut state, age) = (self.state.lock(), self.began.elapsed());
+        let mut state = self.state.lock();
+        let age = self.began.elapsed();
         state.stored.add(bytes, age);
         // A young average has yet to rise to the rate.
         let maturity = 1.0 - (-(age.as_secs_f64() + 1.0) / f64::from(USUAL_SECONDS)).exp();
@@ -55,7 +56,8 @@ impl RetryBudget {
     }
 
     fn try_spend(&self, bytes: u64) -> bool {
-        let (mut state, now) = (self.state.lock(), self.began.elapsed());
+        let mut state = self.state.lock();
+        let now = self.began.elapsed();
         let has_room = state.spent_until <= now + BURST;
         if has_room {
             let allowed = (state.usual_bytes_per_second * RETRY_SHARE).max(LEAST_BYTES_PER_SECOND);

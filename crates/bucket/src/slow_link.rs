@@ -88,7 +88,8 @@ impl Link {
             Transfer::Write(bytes) | Transfer::Upload(bytes) => (Up, bytes),
             Transfer::Long => (Down, 20 * MB),
         };
-        let (began, faults) = (Instant::now(), VecDeque::from(faults.to_vec()));
+        let began = Instant::now();
+        let faults = VecDeque::from(faults.to_vec());
         let faults = parking_lot::Mutex::new(faults);
         let attempt = || self.carry(direction, bytes, faults.lock().pop_front());
         let request = timeout(Duration::from_secs(3600), self.bucket.persist(transfer, attempt));
@@ -132,7 +133,8 @@ async fn so_do_slots_that_fit_in_their_buffers() {
         }
     };
     join_all((0..8).map(keep_sending)).await;
-    let (needed, carried) = (8 * PIECE * (14 + 17 * 16), link.carried.load(Relaxed));
+    let needed = 8 * PIECE * (14 + 17 * 16);
+    let carried = link.carried.load(Relaxed);
     assert!(carried <= needed * 11 / 10, "{carried} for {needed}");
 }
 

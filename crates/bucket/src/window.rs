@@ -98,7 +98,8 @@ impl Window {
         let places = self.places(&state);
         let cost = if places <= self.most - LONE_REFUSAL_PLACES { 2.0 } else { 1.0 };
         state.places = (places - cost).max(least);
-        (state.refused_at, state.successes_since) = (Some(Instant::now()), 0);
+        state.refused_at = Some(Instant::now());
+        state.successes_since = 0;
     }
 
     pub fn note_success(&self) {

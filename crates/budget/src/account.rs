@@ -265,7 +265,8 @@ impl Account {
             }
         }
         let Some(usage) = self.usage() else { return Ok(self.spawn(query).await) };
-        let (mut task, cancel) = (self.spawn(query), CancelOnDrop(self));
+        let mut task = self.spawn(query);
+        let cancel = CancelOnDrop(self);
         let outcome = tokio::select! {
             biased;
             output = &mut task => Ok(output),
@@ -309,7 +310,8 @@ mod tests {
     #[tokio::test]
     async fn work_for_many_queries_stays_ahead_of_them_whatever_it_uses() {
         let budget = Budget::start(Default::default(), tokio::runtime::Handle::current()).unwrap();
-        let (awaited, newcomer) = (budget.for_many(0), budget.query(Rank::default()));
+        let awaited = budget.for_many(0);
+        let newcomer = budget.query(Rank::default());
         let rule = budget.query(Rank { is_rule: true, ..Rank::default() });
         for usage in [&awaited, &rule].map(|own| own.usage().unwrap()) {
             usage.spend(Duration::from_secs(5));

@@ -144,7 +144,8 @@ impl Cores {
     /// stretch each step of an acknowledgment several times, and finish nothing sooner.
     fn makes_way(&self, state: &mut State, now: Instant) -> bool {
         let passed = now - std::mem::replace(&mut state.stop_checked_at, now);
-        let (gained, most) = (state.stop_gain * passed.as_secs_f64(), LONGEST_STOP.as_secs_f64());
+        let gained = state.stop_gain * passed.as_secs_f64();
+        let most = LONGEST_STOP.as_secs_f64();
         state.stop_credit = (state.stop_credit + gained).clamp(-most, most);
         let free = self.count.saturating_sub(state.polls.len());
         let burst = self.write_threads.burst_on(free, now);
@@ -270,7 +271,9 @@ impl Budget {
         let _timers = self.0.transfers.enter();
         let (next, chore) = Default::default();
         let worker = Arc::new(Worker { thread: thread::current(), next, chore });
-        let (id, mut used, mut cpu_time) = (worker.thread.id(), Duration::ZERO, thread_time());
+        let id = worker.thread.id();
+        let mut used = Duration::ZERO;
+        let mut cpu_time = thread_time();
         loop {
             let mut state = self.0.cores.state.lock();
             state.end_poll(id, used);
@@ -319,7 +322,8 @@ impl Budget {
             // The average alone counts their waits too, and so is high whenever the cores are full.
             let are_short = left <= 0.0 && state.stop_credit < LONGEST_STOP.as_secs_f64() / 4.0;
             state.floors = if are_short { LEAST_FLOORS } else { FLOORS };
-            (state.free_cores, state.carried) = (free as usize, free.fract());
+            state.free_cores = free as usize;
+            state.carried = free.fract();
             state.demote_long_polls(*count);
             if let Some(for_link) = for_link {
                 // A pause of the whole process is no query's fault.

@@ -164,17 +164,19 @@ impl Link {
     }
 
     fn join(&self, account: &Account, bytes: u64) -> (Arc<Permit>, oneshot::Receiver<()>) {
-        let ((start, started), mut state) = (oneshot::channel(), self.0.lock());
+        let (start, started) = oneshot::channel();
+        let mut state = self.0.lock();
         state.last_number += 1;
-        let (ticket, query) =
-            ((place_of(account), state.last_number), account.usage().map(|u| u.id));
+        let ticket = (place_of(account), state.last_number);
+        let query = account.usage().map(|u| u.id);
         state.wait(ticket, Waiter { bytes, query, start });
         (Arc::new(Permit { link: self.0.clone(), ticket: ticket.into(), bytes }), started)
     }
 
     /// The ids of the queries that wait, in order.
     pub fn waiting_queries(&self) -> Vec<u64> {
-        let (state, mut seen) = (self.0.lock(), HashSet::new());
+        let state = self.0.lock();
+        let mut seen = HashSet::new();
         let waiters = state.waiting.iter().flat_map(BTreeMap::values);
         waiters.filter_map(|waiter| waiter.query).filter(|&id| seen.insert(id)).collect()
     }
@@ -240,7 +242,8 @@ impl Permit {
 
 impl Drop for Permit {
     fn drop(&mut self) {
-        let (mut state, ticket) = (self.link.lock(), *self.ticket.get_mut());
+        let mut state = self.link.lock();
+        let ticket = *self.ticket.get_mut();
         if state.waiting[ticket.0.class as usize].remove(&ticket).is_none() {
             state.flying_bytes[ticket.0.class as usize] -= self.bytes;
             state.flying_requests[ticket.0.class as usize] -= 1;

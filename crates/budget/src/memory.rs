@@ -52,7 +52,8 @@ impl Memory {
     ) -> impl Fn(&Usage) -> bool + Copy {
         let held = self.held_bytes.load(Relaxed);
         let spare = self.headroom.bytes().saturating_sub(self.limit_bytes / 2);
-        let (mut left, mut first_paused) = (if spare > 0 { self.limit_bytes / 2 } else { 0 }, None);
+        let mut left = if spare > 0 { self.limit_bytes / 2 } else { 0 };
+        let mut first_paused = None;
         if held > left {
             let mut large = heavy.filter(|usage| self.is_large(usage)).enumerate();
             let paused = large.find(|&(position, usage)| {
@@ -70,7 +71,8 @@ impl Memory {
     fn make_room(&self, queue: &mut Queue, asker: &Usage, bytes: u64) -> Result<(), Refusal> {
         let held = |usage: &Usage| usage.held_bytes.load(Relaxed);
         let leaving = queue.heavy().filter(|usage| usage.refusal().is_some()).map(held).sum();
-        let (mut lacking, mut victims) = (bytes.saturating_sub(leaving), Vec::new());
+        let mut lacking = bytes.saturating_sub(leaving);
+        let mut victims = Vec::new();
         for usage in queue.heavy().rev().take_while(|usage| usage.id != asker.id) {
             if lacking > 0 && usage.refusal().is_none() && held(usage) > 0 {
                 lacking = lacking.saturating_sub(held(usage));

@@ -131,7 +131,8 @@ impl Queue {
                 continue;
             }
             entry.was_polled = true;
-            let (task, tenant) = (entry.tasks.pop_front(), entry.usage.tenant);
+            let task = entry.tasks.pop_front();
+            let tenant = entry.usage.tenant;
             self.last_tenant[class as usize] = tenant;
             self.update(id);
             return task;
@@ -171,7 +172,8 @@ impl Queue {
     /// Moves a query to its present place.
     pub fn update(&mut self, id: Id) {
         let Some(entry) = self.queries.get_mut(&id) else { return };
-        let (place, tenant) = (entry.usage.place(), entry.usage.tenant);
+        let place = entry.usage.place();
+        let tenant = entry.usage.tenant;
         if place.class == Class::Heavy {
             self.heavy.insert((entry.usage.born, id));
         }

@@ -36,7 +36,8 @@ async fn compute(polls: u64) {
 
 /// Keeps a class's one thread in one poll, until the sender is dropped.
 async fn block(account: &Account) -> std::sync::mpsc::Sender<()> {
-    let ((release, released), (start, started)) = (std::sync::mpsc::channel(), oneshot::channel());
+    let (release, released) = std::sync::mpsc::channel();
+    let (start, started) = oneshot::channel();
     account.spawn(async move { (start.send(()), released.recv()) }).detach();
     started.await.unwrap();
     release
@@ -52,7 +53,8 @@ async fn eventually(condition: impl Fn() -> bool) {
 
 #[tokio::test]
 async fn rules_go_first_then_the_least_used_and_tenants_take_turns() {
-    let (budget, order) = (budget(Config::default()), Arc::new(Mutex::new(Vec::new())));
+    let budget = budget(Config::default());
+    let order = Arc::new(Mutex::new(Vec::new()));
     let _no_spare_thread = block(&query(&budget, 1000)).await;
     let release = block(&query(&budget, 0)).await;
     budget.with_queue(|queue| queue.end_turn(Class::Cheap, true, Duration::from_secs(1)));
@@ -91,11 +93,11 @@ async fn a_query_that_does_not_yield_holds_up_no_cheap_one() {
 
 #[tokio::test]
 async fn heavy_queries_have_only_their_floor_while_writes_use_every_core() {
-    let (write_threads, mut writes) =
-        (WriteThreads::default(), tokio::runtime::Builder::new_multi_thread());
+    let write_threads = WriteThreads::default();
+    let mut writes = tokio::runtime::Builder::new_multi_thread();
     write_threads.watch(&mut writes, 2);
-    let (writes, budget) =
-        (writes.build().unwrap(), budget(Config { cores: 2, write_threads, ..Config::default() }));
+    let writes = writes.build().unwrap();
+    let budget = budget(Config { cores: 2, write_threads, ..Config::default() });
     // Asleep and not computing, so that the outcome does not depend on the machine's cores.
     let share_of_a_thread = async || {
         let nap = || async {
@@ -114,9 +116,11 @@ async fn heavy_queries_have_only_their_floor_while_writes_use_every_core() {
     };
     sleep(Duration::from_millis(500)).await;
     let idle = share_of_a_thread().await;
-    let (is_over, busy) = (Arc::new(AtomicBool::new(false)), Arc::new(AtomicUsize::new(0)));
+    let is_over = Arc::new(AtomicBool::new(false));
+    let busy = Arc::new(AtomicUsize::new(0));
     for count in 1..=2 {
-        let (is_over, started) = (is_over.clone(), busy.clone());
+        let is_over = is_over.clone();
+        let started = busy.clone();
         writes.spawn(async move {
             started.fetch_add(1, SeqCst);
             while !is_over.load(SeqCst) {
@@ -137,10 +141,13 @@ async fn heavy_queries_have_only_their_floor_while_writes_use_every_core() {
 
 #[tokio::test]
 async fn a_burst_of_writes_stops_even_a_flush_but_not_for_long() {
-    let (write_threads, mut writes) = (WriteThreads::default(), Builder::new_multi_thread());
+    let write_threads = WriteThreads::default();
+    let mut writes = Builder::new_multi_thread();
     write_threads.watch(&mut writes, 1);
-    let (writes, budget) = (writes.build(), budget(Config { write_threads, ..Config::default() }));
-    let (writes, polls) = (writes.unwrap(), Arc::new(AtomicUsize::new(0)));
+    let writes = writes.build();
+    let budget = budget(Config { write_threads, ..Config::default() });
+    let writes = writes.unwrap();
+    let polls = Arc::new(AtomicUsize::new(0));
     let counted = polls.clone();
     let _flush = budget.background(Class::Flush).spawn(async move {
         loop {
@@ -192,7 +199,8 @@ async fn a_query_that_is_queued_again_before_its_poll_has_ended_takes_one_seat()
 
 #[tokio::test]
 async fn a_queue_that_clears_within_seconds_is_not_shed_but_shows_as_a_backlog() {
-    let (budget, until) = (budget(Config::default()), Instant::now() + Duration::from_secs(5));
+    let budget = budget(Config::default());
+    let until = Instant::now() + Duration::from_secs(5);
     let naps = |budget: Budget| async move {
         let mut backlog = 0.0;
         while Instant::now() < until {
@@ -233,7 +241,8 @@ async fn a_queue_that_holds_half_of_the_memory_is_shed_however_young() {
 
 #[tokio::test]
 async fn like_queries_go_by_their_lots_in_whatever_order_they_came() {
-    let (budget, order) = (budget(Config::default()), Arc::new(Mutex::new(Vec::new())));
+    let budget = budget(Config::default());
+    let order = Arc::new(Mutex::new(Vec::new()));
     let _no_spare_thread = block(&query(&budget, 1000)).await;
     let release = block(&query(&budget, 0)).await;
     budget.with_queue(|queue| queue.end_turn(Class::Cheap, true, Duration::from_secs(1)));
@@ -248,7 +257,8 @@ async fn like_queries_go_by_their_lots_in_whatever_order_they_came() {
 
 #[tokio::test]
 async fn writes_and_cheap_queries_together_stop_no_flush_or_takeover() {
-    let (write_threads, mut writes) = (WriteThreads::default(), Builder::new_multi_thread());
+    let write_threads = WriteThreads::default();
+    let mut writes = Builder::new_multi_thread();
     write_threads.watch(&mut writes, 3);
     let budget = budget(Config { cores: 4, write_threads, ..Config::default() });
     let naps = |count: usize| async move {
@@ -277,7 +287,8 @@ async fn writes_and_cheap_queries_together_stop_no_flush_or_takeover() {
 
 #[tokio::test]
 async fn cheap_queries_keep_one_of_four_cores_while_writes_want_all() {
-    let (write_threads, mut writes) = (WriteThreads::default(), Builder::new_multi_thread());
+    let write_threads = WriteThreads::default();
+    let mut writes = Builder::new_multi_thread();
     write_threads.watch(&mut writes, 6);
     // Its threads never start, and so count as busy.
     let budget = budget(Config { cores: 4, write_threads, ..Config::default() });
@@ -298,8 +309,10 @@ async fn cheap_queries_keep_one_of_four_cores_while_writes_want_all() {
 
 #[tokio::test]
 async fn dropping_a_query_stops_its_tasks_however_late_their_place() {
-    let (budget, token) = (budget(Config::default()), Arc::new(()));
-    let (heavy, held) = (query(&budget, 1000), token.clone());
+    let budget = budget(Config::default());
+    let token = Arc::new(());
+    let heavy = query(&budget, 1000);
+    let held = token.clone();
     let (start, started) = oneshot::channel();
     let mut run = Box::pin(heavy.run(async {
         _ = spawn(async move { (held, start.send(()), pending::<()>().await) }).await;
@@ -366,7 +379,8 @@ async fn a_heavy_query_fills_the_link_only_to_its_window_and_a_cheap_one_passes_
 async fn the_window_grows_on_a_clear_link_and_is_cut_when_a_queue_stands() {
     let budget = budget(Config { link_bytes: 64 * MIB, ..Config::default() });
     let gets = (0..200).map(|_| download(MIB, pending::<()>()));
-    let (mut gets, (sent, all_sent)) = (join_all(gets).boxed(), oneshot::channel());
+    let mut gets = join_all(gets).boxed();
+    let (sent, all_sent) = oneshot::channel();
     let _task = query(&budget, 0).spawn(async move {
         _ = (futures::poll!(&mut gets), sent.send(()));
         gets.await
@@ -382,7 +396,8 @@ async fn the_window_grows_on_a_clear_link_and_is_cut_when_a_queue_stands() {
 #[tokio::test]
 async fn cold_queries_leave_no_queue_on_a_slow_link() {
     // What a link of 22 MB/s carries while the store takes its 110 ms to answer.
-    let (budget, link_bytes) = (budget(Config::default()), 22_000 * 110);
+    let budget = budget(Config::default());
+    let link_bytes = 22_000 * 110;
     let started = Arc::new(AtomicUsize::new(0));
     let gets = (0..200).map(|_| {
         let started = started.clone();
@@ -401,13 +416,17 @@ async fn cold_queries_leave_no_queue_on_a_slow_link() {
 
 #[tokio::test]
 async fn the_reads_of_writes_are_bounded_too_and_fewer_while_bodies_trickle() {
-    let (write_threads, mut writes) = (WriteThreads::default(), Builder::new_multi_thread());
+    let write_threads = WriteThreads::default();
+    let mut writes = Builder::new_multi_thread();
     write_threads.watch(&mut writes, 1);
-    let (budget, writes) = (budget(Config { write_threads, ..Config::default() }), writes.build());
-    let (writes, started) = (writes.unwrap(), Arc::new(AtomicUsize::new(0)));
+    let budget = budget(Config { write_threads, ..Config::default() });
+    let writes = writes.build();
+    let writes = writes.unwrap();
+    let started = Arc::new(AtomicUsize::new(0));
     let answers = Arc::new(Semaphore::new(0));
     for _ in 0..1000 {
-        let (started, answers) = (started.clone(), answers.clone());
+        let started = started.clone();
+        let answers = answers.clone();
         writes.spawn(download(12_500, async move {
             started.fetch_add(1, SeqCst);
             answers.acquire().await.unwrap().forget();
@@ -486,7 +505,8 @@ async fn work_that_counts_nothing_more_is_stopped_when_the_headroom_runs_out() {
 
 #[tokio::test]
 async fn a_flush_leaves_most_of_one_core_to_cheap_queries() {
-    let (budget, polls) = (budget(Config::default()), Arc::new(AtomicUsize::new(0)));
+    let budget = budget(Config::default());
+    let polls = Arc::new(AtomicUsize::new(0));
     // Asleep and not computing, so that the outcome does not depend on the machine's cores.
     let nap = || async {
         std::thread::sleep(Duration::from_millis(3));

@@ -199,7 +199,8 @@ mod tests {
 
     /// The milliseconds of one core that each gets in 12 s, if it always has turns of this length waiting.
     async fn shares<const N: usize>(flows: [(Work, u64); N]) -> [u64; N] {
-        let (turns, used) = (Turns::new(1), Mutex::new([0; N]));
+        let turns = Turns::new(1);
+        let used = Mutex::new([0; N]);
         let keep_working = async |number: usize| {
             let (work, millis) = flows[number % N];
             loop {

@@ -84,7 +84,8 @@ impl Table {
 
     fn read(bits: &mut BitReader) -> Option<Self> {
         let length = bits.take_small().filter(|&length| length <= MAX_BINS as u64)? as usize;
-        let (mut roots, mut root) = (Vec::with_capacity(length), 0);
+        let mut roots = Vec::with_capacity(length);
+        let mut root = 0;
         while roots.len() < length {
             root += unzigzag(bits.take_small()?);
             let more = if root == 0 { bits.take_small()? as usize } else { 0 };
@@ -96,13 +97,18 @@ impl Table {
     /// Divides a power of two among the bins, and gives its exponent. Part of the storage format.
     fn shares(&self) -> Option<(u32, Vec<Share>)> {
         let counts = self.0.iter().map(|&root| u64::from(root).pow(2));
-        let (used, rows) = (counts.clone().filter(|&n| n > 0).count(), counts.clone().sum::<u64>());
+        let used = counts.clone().filter(|&n| n > 0).count();
+        let rows = counts.clone().sum::<u64>();
         let precision = (used.checked_ilog2()? + 8).clamp(11, 14).min(rows.ilog2() + 3);
-        let (spare, mut sum, mut bins, mut end) = ((1 << precision) - used as u64, 0, 0, 0);
+        let spare = (1 << precision) - used as u64;
+        let mut sum = 0;
+        let mut bins = 0;
+        let mut end = 0;
         let shares = counts.map(|count| {
             let start = end;
             if count > 0 {
-                (sum, bins) = (sum + count, bins + 1);
+                sum = sum + count;
+                bins = bins + 1;
                 end = bins + (sum * spare / rows) as u16;
             }
             Share { start, width: end - start }
@@ -126,7 +132,8 @@ pub(crate) fn encode(values: &[i64], out: &mut Vec<u8>) -> usize {
     let least = values.iter().copied().min().unwrap_or(0);
     let sample = values.iter().copied().step_by(values.len() / SAMPLE_ROWS + 1);
     let median = survey(sample.chain([least]).collect()).1;
-    let (base, has_sides) = (median.unwrap_or(least), median.is_some());
+    let base = median.unwrap_or(least);
+    let has_sides = median.is_some();
     let offsets = values.iter().map(|value| value.wrapping_sub(base));
     let distances =
         Vec::from_iter(offsets.map(|own| if has_sides { zigzag(own) } else { own as u64 }));
@@ -146,32 +153,38 @@ pub(crate) fn encode(values: &[i64], out: &mut Vec<u8>) -> usize {
         count as usize * (span_of(bin, finest).1 - needed) as usize
     });
 
-    let (mut fineness, mut counts) = (finest, Vec::from_iter(bins.iter().map(|bin| bin.0)));
-    let (mut least_bits, mut tried) = (cost_bits(&counts, finest, values.len()), counts.clone());
+    let mut fineness = finest;
+    let mut counts = Vec::from_iter(bins.iter().map(|bin| bin.0));
+    let mut least_bits = cost_bits(&counts, finest, values.len());
+    let mut tried = counts.clone();
     for coarser in (0..finest).rev() {
         tried = coarsen(&tried, coarser + 1);
         let bits = cost_bits(&tried, coarser, values.len());
         if bits < least_bits {
-            (least_bits, fineness) = (bits, coarser);
+            least_bits = bits;
+            fineness = coarser;
             counts.clone_from(&tried);
         }
     }
     counts.truncate(counts.iter().rposition(|&count| count > 0).map_or(0, |last| last + 1));
     counts.iter_mut().for_each(|count| *count = ((*count as f32).sqrt() + 0.5) as u32);
-    let (table, mut bits) = (Table(counts), BitWriter::with_capacity(least_bits as usize));
+    let table = Table(counts);
+    let mut bits = BitWriter::with_capacity(least_bits as usize);
     bits.put(u64::from(fineness << 1 | u32::from(has_sides)), 5);
     table.write(&mut bits);
     distances.iter().for_each(|&distance| bits.put(distance, bin_of(distance, fineness).1));
 
     // Two states take turns, so that the work on neighbouring values overlaps.
     let (precision, shares) = table.shares().expect("a bin is used");
-    let (mut words, mut used) = (vec![[0; 2]; distances.len() + 1], 0);
+    let mut words = vec![[0; 2]; distances.len() + 1];
+    let mut used = 0;
     let [mut state, mut other] = [LEAST_STATE; 2];
     for &distance in distances.iter().rev() {
         let Share { start, width } = shares[bin_of(distance, fineness).0];
         let (width, is_full) = (u32::from(width), state >> (32 - precision) >= width.into());
         words[used] = (state as u16).to_le_bytes();
-        (used, state) = (used + usize::from(is_full), state >> (16 * u32::from(is_full)));
+        used = used + usize::from(is_full);
+        state = state >> (16 * u32::from(is_full));
         [state, other] = [other, ((state / width) << precision) + state % width + u32::from(start)];
     }
     put_signed(out, base);
@@ -182,14 +195,18 @@ pub(crate) fn encode(values: &[i64], out: &mut Vec<u8>) -> usize {
 }
 
 pub(crate) fn decode(input: &mut &[u8], values: &mut [i64]) -> Result<()> {
-    let (base, states) = (take_signed(input)?, take(input, 8)?.as_chunks().0);
+    let base = take_signed(input)?;
+    let states = take(input, 8)?.as_chunks().0;
     let [mut state, mut other] = [states[0], states[1]].map(u32::from_le_bytes);
-    let (words, mut bits) = (take_bytes(input)?.as_chunks().0, BitReader::new(take_bytes(input)?));
-    let (has_sides, fineness) = (bits.take(1) == 1, bits.take(4) as u32);
+    let words = take_bytes(input)?.as_chunks().0;
+    let mut bits = BitReader::new(take_bytes(input)?);
+    let has_sides = bits.take(1) == 1;
+    let fineness = bits.take(4) as u32;
     let (precision, shares) = Table::read(&mut bits)
         .and_then(|table| table.shares())
         .ok_or_else(|| damaged("binned integers"))?;
-    let (mut owners, mut bins) = (Vec::with_capacity(1 << precision), Vec::new());
+    let mut owners = Vec::with_capacity(1 << precision);
+    let mut bins = Vec::new();
     for (bin, share) in shares.into_iter().enumerate().filter(|(_, share)| share.width > 0) {
         owners.resize(usize::from(share.start + share.width), bins.len() as u16);
         let (least, place_bits) = span_of(bin, fineness);

@@ -137,7 +137,8 @@ mod tests {
 
     #[test]
     fn runs_are_those_that_a_loop_over_the_bytes_finds() {
-        let (rng, mut classes) = (&mut StdRng::seed_from_u64(1), Classes::default());
+        let rng = &mut StdRng::seed_from_u64(1);
+        let mut classes = Classes::default();
         for _ in 0..3000 {
             let mut row = Vec::new();
             for _ in 0..rng.random_range(0..8) {

@@ -58,7 +58,8 @@ impl Encoder {
         if delta {
             (1..steps.len()).rev().for_each(|i| steps[i] = steps[i].wrapping_sub(steps[i - 1]));
         }
-        let (tag_at, flag) = (out.len(), if delta { DELTA } else { 0 });
+        let tag_at = out.len();
+        let flag = if delta { DELTA } else { 0 };
         out.push(BINNED | flag);
         put_signed(out, first);
         put_varint(out, step as u64);
@@ -88,7 +89,8 @@ impl Encoder {
                 return false;
             }
         }
-        let (rows, distinct) = (values.len() as f32, interner.len() as f32);
+        let rows = values.len() as f32;
+        let distinct = interner.len() as f32;
         if distinct * bits + (rows - distinct) * distinct.log2() + rows > rows * bits {
             return false;
         }
@@ -143,7 +145,9 @@ pub(crate) fn estimate_bits(values: &[i64]) -> f32 {
 /// Estimates entropy: small numbers by their own frequency, others by that of their length.
 pub(crate) fn mean_bits(values: impl Iterator<Item = u64>) -> f32 {
     const SMALL: usize = 32;
-    let (mut counts, mut rows, mut low_bits) = ([0u32; SMALL + 64], 0, 0);
+    let mut counts = [0u32; SMALL + 64];
+    let mut rows = 0;
+    let mut low_bits = 0;
     for value in values {
         let length = if value < SMALL as u64 { 0 } else { value.ilog2() as usize };
         counts[if length == 0 { value as usize } else { SMALL + length }] += 1;

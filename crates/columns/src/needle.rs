@@ -85,7 +85,8 @@ impl Needle {
 
     /// Whether each row has it. One search passes over all the rows that do not.
     pub(crate) fn search(&self, rows: &Strings) -> Vec<Verdict> {
-        let (text, mut verdicts) = (self.folded(rows.as_bytes()), vec![Verdict::No; rows.len()]);
+        let text = self.folded(rows.as_bytes());
+        let mut verdicts = vec![Verdict::No; rows.len()];
         let mut row = 0;
         while row < rows.len()
             && let from = rows.span(row).start

@@ -60,7 +60,8 @@ impl<T> Default for Interner<T> {
 
 impl<T> Interner<T> {
     pub fn with_capacity(entries: usize) -> Self {
-        let (ids, values) = (HashTable::with_capacity(entries), Vec::with_capacity(entries));
+        let ids = HashTable::with_capacity(entries);
+        let values = Vec::with_capacity(entries);
         Self { hasher: DefaultHashBuilder::default(), ids, values }
     }
 
@@ -82,7 +83,8 @@ impl<T: Copy + Eq + Hash> Interner<T> {
 
     #[inline]
     pub fn refer(&mut self, value: T) -> Reference {
-        let (known, hash) = (self.values.len() as u32, self.hasher.hash_one(value));
+        let known = self.values.len() as u32;
+        let hash = self.hasher.hash_one(value);
         if let Some(&id) = self.ids.find(hash, |&id| self.values[id as usize] == value) {
             return Reference { id, known };
         }
@@ -143,7 +145,8 @@ pub(crate) fn decode_references(
     distinct: usize,
 ) -> Result<Vec<u32>> {
     let mut references = References::decode(input, count)?;
-    let (mut ids, mut known) = (Vec::with_capacity(count), 0);
+    let mut ids = Vec::with_capacity(count);
+    let mut known = 0;
     while let Some(id) = references.next(known) {
         known += u32::from(id == known);
         ids.push(id);

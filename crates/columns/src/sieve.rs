@@ -78,7 +78,8 @@ impl<'a> IdKeys<'a> {
         classes.each_id(|place| {
             let id = &row[place.clone()];
             self.longest = self.longest.max(id.len());
-            let (lower, follows_dash) = (&mut self.lower, row[..place.start].ends_with(b"-"));
+            let lower = &mut self.lower;
+            let follows_dash = row[..place.start].ends_with(b"-");
             lower.clear();
             lower.extend_from_slice(id);
             // Digits have this bit too.
@@ -123,7 +124,8 @@ impl<'a> IdKeys<'a> {
 impl Sieve {
     /// Filters that rule out ids alone.
     pub fn of_ids(rows: &Strings) -> Self {
-        let (mut keys, mut classes) = (IdKeys::new(), Classes::default());
+        let mut keys = IdKeys::new();
+        let mut classes = Classes::default();
         for row in rows.iter() {
             classes.read(row);
             keys.add(row, &classes);
@@ -137,7 +139,8 @@ impl Sieve {
         encoded_bytes: usize,
     ) {
         let most = ALWAYS_GRAMS.max(encoded_bytes / BYTES_PER_GRAM);
-        let (mut distinct, mut seen_words) = (HashSet::new(), HashSet::new());
+        let mut distinct = HashSet::new();
+        let mut seen_words = HashSet::new();
         let words =
             texts.flat_map(|text| text.split(|b| b.is_ascii() && !b.is_ascii_alphanumeric()));
         let words = words.filter(|word| word.len() >= GRAM_BYTES || !word.is_ascii());
@@ -177,7 +180,8 @@ fn shorten(key: u64) -> u32 {
 /// Keys that tell a text's trace ids and UUIDs from a hundred million others, which a sieve's cannot.
 /// A text that contains this one has all of them.
 pub fn long_id_keys(text: &[u8]) -> Vec<u32> {
-    let (mut keys, mut classes) = (IdKeys::new(), Classes::default());
+    let mut keys = IdKeys::new();
+    let mut classes = Classes::default();
     classes.read(text);
     keys.add(text, &classes);
     keys.long_ids
@@ -215,14 +219,17 @@ fn minimizers(id: &[u8], span: usize, ranks: &mut [u64]) -> impl Iterator<Item =
     }
     let mut ranks = &mut ranks[MINIMIZER_BYTES - 1..];
     // Each becomes the least of twice as many as before, which takes no branch on random bytes.
-    let (windows, mut covered) = (span - MINIMIZER_BYTES + 1, 1);
+    let windows = span - MINIMIZER_BYTES + 1;
+    let mut covered = 1;
     while covered < windows {
         let reach = covered.min(windows - covered);
         let count = ranks.len().saturating_sub(reach);
         (0..count).for_each(|at| ranks[at] = ranks[at].min(ranks[at + reach]));
-        (ranks, covered) = (&mut ranks[..count], covered + reach);
+        ranks = &mut ranks[..count];
+        covered = covered + reach;
     }
-    let (mut kept, mut before) = (0, 1);
+    let mut kept = 0;
+    let mut before = 1;
     for at in 0..ranks.len() {
         let rank = ranks[at];
         ranks[kept] = rank;
@@ -278,9 +285,11 @@ enum Question<'a> {
 
 impl Probe {
     pub fn new(needle: &[u8], case: Case) -> Self {
-        let (grams, lower) = (grams(needle, case).collect(), needle.to_ascii_lowercase());
+        let grams = grams(needle, case).collect();
+        let lower = needle.to_ascii_lowercase();
         let needle = if case == Case::Kept { needle } else { &lower };
-        let (mut ids, mut classes) = (Vec::new(), Classes::default());
+        let mut ids = Vec::new();
+        let mut classes = Classes::default();
         classes.read(needle);
         classes.each_id(|place| ids.push((place.start, &needle[place])));
         ids.sort_by_key(|(_, id)| std::cmp::Reverse(id.len()));

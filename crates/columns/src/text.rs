@@ -24,7 +24,8 @@ impl Encoder {
         let mut ids = IdKeys::new();
         let rows = &rows.iter().collect::<Vec<_>>();
         let split = Split::new(rows, times, |row, classes| ids.add(row, classes));
-        let (mut sieve, start) = (ids.finish(), out.len());
+        let mut sieve = ids.finish();
+        let start = out.len();
         out.push(TEMPLATES);
         split.encode(self, out);
         if self.may_gain_from_whole_rows(rows, out.len() - start) {
@@ -45,7 +46,8 @@ impl Encoder {
         if text_bytes < SAMPLE_BYTES {
             return false;
         }
-        let (mut sample, mut packed) = (Vec::new(), Vec::new());
+        let mut sample = Vec::new();
+        let mut packed = Vec::new();
         for row in &rows[rows.len() / 2..] {
             if sample.len() < SAMPLE_BYTES {
                 sample.extend_from_slice(row);
@@ -77,7 +79,8 @@ impl Text {
         match take_byte(&mut stored)? {
             TEMPLATES => {
                 let (templates, variables) = Templates::decode(&mut stored, row_count)?;
-                let (templates, variables) = (Box::new(templates), variables.into());
+                let templates = Box::new(templates);
+                let variables = variables.into();
                 Ok(Self(Form::Templates { templates, variables }))
             }
             WHOLE_ROWS => decode_plain(&mut stored, row_count).map(Self::from),

@@ -77,7 +77,8 @@ fn slices(rows: &[Vec<u8>]) -> Vec<&[u8]> {
 
 fn integer_rows(rng: &mut StdRng) -> Vec<i64> {
     let pool: Vec<i64> = (0..rng.random_range(1..50)).map(|_| rng.random()).collect();
-    let (shape, mut sum) = (rng.random_range(0..6), rng.random::<i64>());
+    let shape = rng.random_range(0..6);
+    let mut sum = rng.random::<i64>();
     let rows = (0..*[0, 1, 2, 23, 24, 700].choose(rng).unwrap()).map(|_| match shape {
         0 => rng.random(),
         1 => *pool.choose(rng).unwrap(),
@@ -115,8 +116,10 @@ fn admits_as(sieve: &Sieve, needle: &[u8], case: Case) -> bool {
 fn integers_and_strings_come_back_from_one_cursor() {
     for (seed, effort) in (0..600).zip(EFFORTS.into_iter().cycle()) {
         let rng = &mut StdRng::seed_from_u64(seed);
-        let (integers, strings) = (integer_rows(rng), text_rows(rng));
-        let (mut encoder, mut stored) = (Encoder::new(effort), Vec::new());
+        let integers = integer_rows(rng);
+        let strings = text_rows(rng);
+        let mut encoder = Encoder::new(effort);
+        let mut stored = Vec::new();
         encoder.strings(&slices(&strings), &mut stored);
         encoder.integers(&integers, &mut stored);
         let input = &mut stored.as_slice();
@@ -144,7 +147,8 @@ fn any_rows_of_a_text_come_back_and_no_search_is_wrong() {
             let part = &rest[..rest.len().min(*[1, 4, 6, 12, 16, 32, 40, 70].choose(rng).unwrap())];
             assert!(admits(&sieve, part), "seed {seed}: {}", part.escape_ascii());
             let stop = (!part.contains(&0xff) && rng.random()).then_some(0xff);
-            let (lower, needle) = (part.to_ascii_lowercase(), Needle::any_case(part, stop));
+            let lower = part.to_ascii_lowercase();
+            let needle = Needle::any_case(part, stop);
             for other in [&lower, &part.to_ascii_uppercase()] {
                 assert!(admits_as(&sieve, other, Case::Any), "seed {seed}");
                 assert!(long_id_keys(other).iter().all(|key| sieve.long_ids.contains(key)));
@@ -221,7 +225,8 @@ fn independent_word_fields_cost_about_their_entropy_and_stay_searchable() {
 fn a_filter_of_any_size_keeps_every_member() {
     let rng = &mut StdRng::seed_from_u64(2);
     for size in [0, 1, 2, 100, 30_000] {
-        let (mut hashes, mut stored) = ((0..size).map(|_| rng.random()).collect(), Vec::new());
+        let mut hashes = (0..size).map(|_| rng.random()).collect();
+        let mut stored = Vec::new();
         Filter::encode(&mut hashes, &mut stored);
         let filter = Filter::decode(&mut stored.as_slice()).unwrap();
         assert!(hashes.iter().all(|&hash| filter.may_contain(hash)));
@@ -234,7 +239,8 @@ fn damaged_columns_are_refused_or_decode_without_a_panic() {
     let mut refused = 0;
     for (seed, effort) in (0..300).zip(EFFORTS.into_iter().cycle()) {
         let rng = &mut StdRng::seed_from_u64(seed);
-        let (rows, integers) = (text_rows(rng), integer_rows(rng));
+        let rows = text_rows(rng);
+        let integers = integer_rows(rng);
         let (text, times, _) = encode_text(effort, &rows);
         let mut columns = [text, Vec::new(), Vec::new(), Vec::new()];
         Encoder::new(effort).strings(&slices(&rows), &mut columns[1]);
@@ -272,7 +278,8 @@ fn variables_that_repeat_together_cost_no_more_than_under_zstd() {
     let rng = &mut StdRng::seed_from_u64(4);
     let mut rows = Vec::new();
     for _ in 0..800 {
-        let (name, version) = (run_of(rng, "ghijklmnop", 9), run_of(rng, "0123.-+~", 24));
+        let name = run_of(rng, "ghijklmnop", 9);
+        let version = run_of(rng, "0123.-+~", 24);
         for state in ["unpacked", "half-configured", "configured", "installed"] {
             rows.push(format!("status {state} {name} {version}").into_bytes());
         }
@@ -299,7 +306,8 @@ fn integers_take_little_more_than_their_entropy() {
     ];
     for (bits, draw) in sources {
         for rows in [500, 100_000] {
-            let (values, mut stored) = (Vec::from_iter((0..rows).map(|_| draw(rng))), Vec::new());
+            let values = Vec::from_iter((0..rows).map(|_| draw(rng)));
+            let mut stored = Vec::new();
             Encoder::new(Effort::Fast).integers(&values, &mut stored);
             assert_eq!(decode_integers(&mut &stored[..], rows).unwrap(), values);
             let taken = 8.0 * stored.len() as f64;

@@ -31,7 +31,8 @@ use super::{
 use crate::{Lane, store_clock::PRECISION_NANOS};
 
 const fn spacing(least_millis: u64, most_millis: u64, at_once: usize) -> Spacing {
-    let (least, most) = (Duration::from_millis(least_millis), Duration::from_millis(most_millis));
+    let least = Duration::from_millis(least_millis);
+    let most = Duration::from_millis(most_millis);
     Spacing { least, shared: most, most, at_once }
 }
 
@@ -120,7 +121,8 @@ impl Context {
     /// A sharer that is late is hedged by this node's own read. From then on both are asked at once,
     /// until the sharer is first again.
     async fn ask_sharer(&self) -> Result<u64> {
-        let (map, is_late) = (self.view.map(), &self.inquiries.is_sharer_late);
+        let map = self.view.map();
+        let is_late = &self.inquiries.is_sharer_late;
         let own = async { Ok(self.current_map().await?.changed) };
         let Some(address) = self.sharer(&map) else { return own.await };
         let request = Request::ConfirmMap { member: self.id, generation: map.generation };
@@ -176,7 +178,8 @@ impl Context {
     /// A fresh map, unless the bucket has had its chance to confirm one. Writes go on without it.
     pub async fn map_for_write(&self) -> Arc<Map> {
         if self.view.age() >= FRESH_FOR {
-            let (now, confirmed_at) = (self.env.clock.monotonic(), self.view.seen().confirmed_at);
+            let now = self.env.clock.monotonic();
+            let confirmed_at = self.view.seen().confirmed_at;
             let until = {
                 let mut found_at = self.inquiries.found_stale_at.lock();
                 if *found_at <= confirmed_at {
@@ -208,7 +211,8 @@ impl Context {
 
     /// The map's own timestamp will not do: its coordinator may have been paused too.
     async fn probe_store_time(self: &Arc<Self>) -> Result<Timestamp> {
-        let (path, cx) = (layout::probe(self.random()), self.clone());
+        let path = layout::probe(self.random());
+        let cx = self.clone();
         self.control.put_if_absent(&path, Bytes::from("probe").into()).await?;
         let found = self.control.get(&path).await?;
         self.spawn(Lane::Control, async move { _ = cx.control.delete(vec![path]).await });

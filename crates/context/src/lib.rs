@@ -209,7 +209,8 @@ impl Context {
 
     /// Asks once for an epoch after this one, if there is none.
     pub fn ask_to_end_epoch(self: &Arc<Self>, epoch: u32) {
-        let (cx, map) = (self.clone(), self.view.map());
+        let cx = self.clone();
+        let map = self.view.map();
         if map.epoch(epoch + 1).is_some() {
             return;
         }

@@ -56,9 +56,11 @@ impl Context {
     }
 
     pub(crate) async fn fetch_policy(&self) -> Result<()> {
-        let (newest, map) = (&self.inquiries.policy.newest, self.view.map());
+        let newest = &self.inquiries.policy.newest;
+        let map = self.view.map();
         if newest.lock().as_of(&map).is_none() {
-            let (id, generation) = (map.policy.id, map.generation);
+            let id = map.policy.id;
+            let generation = map.generation;
             // A sender must keep its records until the object is back.
             let policy = fetch(&self.control, id)
                 .await

@@ -50,7 +50,8 @@ impl StoreClock {
             // The request before did not find this version, so it was written after that left.
             self.upper_offset = time.plus_nanos(PRECISION_NANOS - nanos(self.last_asked_at));
         }
-        (self.last, self.last_asked_at) = (time, asked_at);
+        self.last = time;
+        self.last_asked_at = asked_at;
     }
 
     /// The least time that has passed since the last timestamp.

@@ -70,7 +70,8 @@ impl View {
         (object, map): (Object, Map),
         sent_at: Duration,
     ) -> Self {
-        let (map, now) = (Arc::new(map), clock.monotonic());
+        let map = Arc::new(map);
+        let now = clock.monotonic();
         // So that a cluster that has long been down elects at once. Timestamps are whole seconds.
         let age = store_clock.at(now).start.0.saturating_sub(object.modified.0) - 1_000_000_000;
         let seen = Watched::new(Seen {
@@ -81,7 +82,8 @@ impl View {
             damage: None,
             promoted: Arc::default(),
         });
-        let (store_clock, (poll_wanted, word_at)) = (store_clock.into(), Default::default());
+        let store_clock = store_clock.into();
+        let (poll_wanted, word_at) = Default::default();
         Self { clock, seen, last_read: object.into(), store_clock, poll_wanted, word_at }
     }
 
@@ -197,7 +199,8 @@ impl View {
                 seen.unchanged_since = now;
             }
             if map.generation > seen.map.generation {
-                (seen.map, seen.version) = (map, version);
+                seen.map = map;
+                seen.version = version;
             } else if map.generation == seen.map.generation && sent_at >= seen.confirmed_at {
                 // The same bytes get a new tag if they are stored again, as when they are encrypted.
                 seen.version = version;
@@ -295,7 +298,8 @@ impl View {
 
     /// A poll `is_idle` if nobody waits for it.
     pub async fn poll(&self, bucket: &Bucket, is_idle: bool) -> Result<()> {
-        let (sent_at, known) = (self.clock.monotonic(), self.map().generation);
+        let sent_at = self.clock.monotonic();
+        let known = self.map().generation;
         let missing = || layout::damaged_map("it has been deleted");
         let last_read = self.last_read.lock().clone();
         let object = read_again(bucket, &last_read, is_idle).await?.ok_or_else(missing)?;

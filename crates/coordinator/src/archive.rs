@@ -52,7 +52,8 @@ pub(super) async fn keep_archiving(
     backed_up: BackedUp,
     first_after: Duration,
 ) {
-    let (cx, (failed_at, swept, lost, checked)) = (coordinator.cx.clone(), Default::default());
+    let cx = coordinator.cx.clone();
+    let (failed_at, swept, lost, checked) = Default::default();
     let mut archiver = Archiver { coordinator, backed_up, failed_at, swept, lost, checked };
     sleep(first_after).await;
     loop {
@@ -75,7 +76,8 @@ fn filters_of(map: &Map) -> BTreeSet<Path> {
 impl Archiver {
     async fn round(&mut self) -> Result<()> {
         let cx = self.coordinator.cx.clone();
-        let (map, now) = (cx.view.map(), cx.now());
+        let map = cx.view.map();
+        let now = cx.now();
         self.failed_at
             .retain(|&id, (at, epoch)| now < *at + TRY_AGAIN_AFTER && map.epoch(id) == Some(epoch));
         let due = self.due(&map);
@@ -93,7 +95,8 @@ impl Archiver {
 
         self.coordinator.with_roster(|roster, _| roster.requests.archive = offers)?;
         // The next map may have been decided already.
-        let (term, decided) = (map.coordinator, cx.view.map().generation + 2);
+        let term = map.coordinator;
+        let decided = cx.view.map().generation + 2;
         let is_own = term.is_some_and(|term| term.member == cx.id);
         let map = cx
             .view
@@ -108,7 +111,8 @@ impl Archiver {
     /// The dormant epochs that need a summary, newest first. The newest of all stay in the map.
     fn due(&self, map: &Map) -> Vec<SharedEpoch> {
         let ended = &map.epochs[..map.epoch_at(map.time).unwrap_or(0)];
-        let (mut databases, most) = (0, self.coordinator.cx.config.listed_dormant_databases);
+        let mut databases = 0;
+        let most = self.coordinator.cx.config.listed_dormant_databases;
         let old = ended.iter().rev().filter(|epoch| {
             databases += epoch.firsts.len();
             epoch.is_dormant() && (databases > most || epoch.is_archived())
@@ -136,7 +140,8 @@ impl Archiver {
             folders.extend(cx.data.subfolders(&layout::databases()).await?);
         }
         let is_opened = |id| map.least_version(id) > 0 || folders.contains(&layout::database(id));
-        let (turns, ends_at) = (&Semaphore::new(DATABASES_AT_ONCE), cx.now() + ROUND);
+        let turns = &Semaphore::new(DATABASES_AT_ONCE);
+        let ends_at = cx.now() + ROUND;
         let work = due.into_iter().map(|epoch| {
             let opened = Vec::from_iter(databases(&epoch).filter(|&id| is_opened(id)));
             async move {
@@ -177,7 +182,8 @@ impl Archiver {
             )
         };
         // At once, since a query can do without a filter.
-        let (stored, filters) = (list(layout::summaries()).await?, filters_of(map));
+        let stored = list(layout::summaries()).await?;
+        let filters = filters_of(map);
         let is_clean = cx.delete(unneeded(&stored, &filters)).await;
         let if_lost = |epoch: &SharedEpoch| {
             let size = epoch.summary.as_ref()?.filter.size;
@@ -185,7 +191,8 @@ impl Archiver {
         };
         self.lost = map.epochs.iter().filter_map(if_lost).collect();
 
-        let (stored, volumes) = (list(layout::archive()).await?, map.volumes());
+        let stored = list(layout::archive()).await?;
+        let volumes = map.volumes();
         self.checked.retain(|path, tag| stored.get(path).is_some_and(|own| own.e_tag == *tag));
         for &id in &volumes {
             for path in id.paths() {
@@ -231,7 +238,8 @@ async fn write_volume(
 }
 
 async fn store_volume(cx: &Context, id: VolumeId, epochs: &[SharedEpoch]) -> Result<()> {
-    let (paths, body) = (id.paths(), archive::encode(epochs));
+    let paths = id.paths();
+    let body = archive::encode(epochs);
     let writes =
         paths.iter().map(|path| cx.data.put_unless(path, body.clone().into(), is_sound_volume));
     try_join_all(writes).await.map(drop)

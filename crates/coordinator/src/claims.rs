@@ -36,7 +36,8 @@ impl Coordinator {
                 && !new.grants(id, lease.token)
                 && new.is_unreported(id, lease.token)
         };
-        let (ended, own) = (Vec::from_iter(unreported(old).filter(has_ended)), self.clone());
+        let ended = Vec::from_iter(unreported(old).filter(has_ended));
+        let own = self.clone();
         if ended.is_empty() {
             return;
         }

@@ -16,7 +16,8 @@ const RETRY_AFTER: Duration = Duration::from_secs(4);
 
 impl Coordinator {
     pub(super) async fn keep_sealing_after_drops(self: Arc<Self>) {
-        let (cx, mut sealed_below) = (&self.cx, 0);
+        let cx = &self.cx;
+        let mut sealed_below = 0;
         loop {
             let first = cx.view.until(|map| map.first_epoch() > sealed_below).await.first_epoch();
             while self.has_owner_below(first) != Ok(false) {

@@ -54,8 +54,8 @@ impl Coordinator {
                 *self.home.lock() = Some(seen.map.clone());
             }
             let home = self.home.lock().clone();
-            let (rank, is_my_turn) =
-                (self.rank(&seen.map), self.cx.now() >= *self.defers_until.lock());
+            let rank = self.rank(&seen.map);
+            let is_my_turn = self.cx.now() >= *self.defers_until.lock();
             let delay = STAGGER * (rank % OUTSIDER).min(LAST_PLACE);
             let cause = self.cause(&seen, delay).filter(|_| is_my_turn);
             let waves = (rank % OUTSIDER * 2 / LAST_PLACE).max(1).ilog2();
@@ -107,7 +107,9 @@ impl Coordinator {
     }
 
     fn cause(&self, seen: &Seen, delay: Duration) -> Option<Cause> {
-        let (cx, map, now) = (&self.cx, &seen.map, self.cx.now());
+        let cx = &self.cx;
+        let map = &seen.map;
+        let now = self.cx.now();
         // A coordinator at this address was this node's last process. Its deputy goes first, since
         // that has been following the cluster.
         let is_late = map.deputy.is_none() || self.membership.silence().0 >= LEASE + DROPPED_WITHIN;
@@ -133,7 +135,8 @@ impl Coordinator {
 
     /// Canvasses until this node should stand, or has no reason to.
     async fn campaign(&self, home: Option<&Map>, rank: u32) -> Option<(Seen, Roster)> {
-        let (cx, first) = (&self.cx, self.cx.view.map());
+        let cx = &self.cx;
+        let first = self.cx.view.map();
         let members = first.members.iter().chain(home.iter().flat_map(|home| &home.members));
         let others: BTreeMap<_, _> = members
             .filter(|(id, member)| **id != cx.id && cx.links.is_direct(&member.address))
@@ -141,7 +144,8 @@ impl Coordinator {
             .collect();
         let mut roster = Roster::new(&first, cx.config.all_own_up_to, cx.now());
         loop {
-            let (round_began, request) = (cx.now(), Request::Canvass { rank });
+            let round_began = cx.now();
+            let request = Request::Canvass { rank };
             let ask = async |(&id, address): (&MemberId, &&str)| {
                 let ballot = cx.call::<Ballot>(address, &request, BALLOT_TIMEOUT).await.ok();
                 ballot.filter(|ballot| ballot.heartbeat.from == id)

@@ -23,7 +23,8 @@ const INVITED_FOR: Duration = Duration::from_secs(6);
 impl Coordinator {
     /// The term of a lone coordinator that has not answered this node, if this one has its roles.
     fn locked_out_by(&self) -> Option<Lease> {
-        let (cx, map) = (&self.cx, self.cx.view.map());
+        let cx = &self.cx;
+        let map = self.cx.view.map();
         let term = map.coordinator.filter(|own| map.members.len() == 1 && own.member != cx.id)?;
         let is_locked_out = self.membership.silence().0 >= LONGEST_LEASE
             && !self.membership.is_leaving()
@@ -32,7 +33,8 @@ impl Coordinator {
     }
 
     pub async fn keep_finding_newcomers(self: Arc<Self>) {
-        let (cx, path) = (&self.cx, layout::newcomer());
+        let cx = &self.cx;
+        let path = layout::newcomer();
         loop {
             sleep(LOOK_EVERY).await;
             let lone_term = self.with_planner(|planner, _| {
@@ -43,8 +45,8 @@ impl Coordinator {
             } else if let Ok(Some(term)) = lone_term
                 && let Ok(Some(left)) = cx.control.giving_up_after(Duration::ZERO).get(&path).await
             {
-                let (address, request) =
-                    (String::from_utf8_lossy(&left.bytes), Request::Invite(term));
+                let address = String::from_utf8_lossy(&left.bytes);
+                let request = Request::Invite(term);
                 // An invitation alone could arrive over a link that brings no replies back.
                 if cx.reaches(&address).await {
                     let invite = cx.exchange_directly::<()>(&address, &request, None);

@@ -94,7 +94,8 @@ impl Coordinator {
             let cx = &this.cx;
             let least_version = cx.view.map().least_version(id);
             let Ok(stored) = Stored::load(&cx.data, id, least_version).await else { return };
-            let (usage, memory_bytes) = (stored.manifest.usage(), cx.config.memory_bytes);
+            let usage = stored.manifest.usage();
+            let memory_bytes = cx.config.memory_bytes;
             let share = stored.manifest.opening_bytes(cx) as f32 / memory_bytes as f32;
             _ = this.with_roster(|own, _| own.sleepers.hear_opening_share(id, share));
             if this.with_roster(|own, _| own.sleepers.hear_usage(id, &usage, memory_bytes))
@@ -130,7 +131,8 @@ impl Coordinator {
     /// The time is read once, so that a pause within `action` cannot make anyone look silent.
     fn with_planner<R>(&self, action: impl FnOnce(&mut Planner, Duration) -> R) -> Result<R> {
         let mut office = self.office.lock();
-        let (planner, now) = (office.as_mut().ok_or_else(not_in_office)?, self.cx.now());
+        let planner = office.as_mut().ok_or_else(not_in_office)?;
+        let now = self.cx.now();
         planner.roster.note_running(now);
         Ok(action(planner, now))
     }

@@ -33,7 +33,9 @@ pub async fn time_probe(cx: &Arc<Context>, probe: Probe) -> Duration {
 }
 
 async fn time_once(cx: &Arc<Context>, probe: Probe) -> Duration {
-    let (own, path, began) = (cx.clone(), layout::probe(cx.random()), cx.now());
+    let own = cx.clone();
+    let path = layout::probe(cx.random());
+    let began = cx.now();
     // A cordoned node has no load to blame, so it must also show that its writes get a core.
     let is_cordoned = cx.view.map().members.get(&cx.id).is_some_and(|own| own.cordon.is_some());
     let requests = cx.run(if is_cordoned { Lane::Ingest } else { Lane::Control }, async move {
@@ -103,7 +105,8 @@ impl Coordinator {
     }
 
     async fn keep_probing(&self, probe: Probe) -> Result<()> {
-        let (cx, request) = (&self.cx, Request::Probe(probe));
+        let cx = &self.cx;
+        let request = Request::Probe(probe);
         let ask = async |(id, address): (MemberId, String)| {
             Some((id, cx.call(&address, &request, probe.timeout() + PING_TIMEOUT).await.ok()?))
         };
@@ -115,7 +118,8 @@ impl Coordinator {
                     break;
                 }
             }
-            let (began, map) = (cx.now(), cx.view.map());
+            let began = cx.now();
+            let map = cx.view.map();
             let due = self.with_roster(|roster, now| roster.due_for(probe, &map, now))?;
             let mut pause = HEARTBEAT_EVERY;
             if !due.is_empty() {

@@ -76,8 +76,11 @@ impl Coordinator {
 
     /// Waits until a version is due, and writes it. Returns whether this node is still in office.
     async fn write_next(self: &Arc<Self>, term: &mut Term) -> Result<bool> {
-        let (cx, next) = (&self.cx, Arc::new(self.next_map(term).await?));
-        let (sent_at, bytes, path) = (cx.now(), next.encode(), layout::map());
+        let cx = &self.cx;
+        let next = Arc::new(self.next_map(term).await?);
+        let sent_at = cx.now();
+        let bytes = next.encode();
+        let path = layout::map();
         let swap = loop {
             match cx.control.swap(&path, Some(&term.base.version), bytes.clone().into()).await? {
                 // It was stored again as it was, and so only its tag is new.
@@ -114,10 +117,12 @@ impl Coordinator {
         let cx = &self.cx;
         let is_restored = backup::is_restored(&cx.control, &base.map).await;
         loop {
-            let (own, backed_up) = (self.membership.describe(), backed_up.get());
+            let own = self.membership.describe();
+            let backed_up = backed_up.get();
             let step = self.with_planner(|planner, now| {
                 planner.roster.hear_ballot(own, now);
-                let (store_time, backed_up) = (cx.view.store_time().start, backed_up.as_deref());
+                let store_time = cx.view.store_time().start;
+                let backed_up = backed_up.as_deref();
                 planner.next(&base.map, Facts { now, store_time, backed_up, is_restored })
             })?;
             match step {
@@ -147,8 +152,10 @@ impl Coordinator {
         members.retain(|(id, _)| **id != self.cx.id);
         members.sort_by_cached_key(|(id, _)| granted.iter().all(|lease| lease.member != **id));
         for (position, (_, member)) in members.into_iter().enumerate() {
-            let (cx, address) = (self.cx.clone(), member.address.clone());
-            let (e_tag, version) = (version.e_tag.clone(), version.version.clone());
+            let cx = self.cx.clone();
+            let address = member.address.clone();
+            let e_tag = version.e_tag.clone();
+            let version = version.version.clone();
             let hint = Request::Hint(Hint { generation: new.generation, e_tag, version });
             let enclosed = (position < ENCLOSED_BYTES / bytes.len()).then(|| bytes.clone());
             self.cx.spawn(Lane::Control, async move {

@@ -23,7 +23,8 @@ impl Default for Asks {
 impl Asks {
     /// Counts an ask.
     pub fn is_hot(&self) -> bool {
-        let ((count, last), now) = (&mut *self.0.lock(), Instant::now());
+        let (count, last) = &mut *self.0.lock();
+        let now = Instant::now();
         let is_in_a_row = now - std::mem::replace(last, now) <= MAX_GAP;
         *count = (*count + 1).min(if is_in_a_row { ASKS_UNTIL_HOT } else { 1 });
         *count == ASKS_UNTIL_HOT

@@ -287,7 +287,8 @@ impl Cache {
     }
 
     pub fn insert<T: Weigh>(&self, object: u128, extent: Extent, value: Arc<T>) {
-        let (slot, entry) = (Slot::of::<T>(object, extent), Entry::new(value));
+        let slot = Slot::of::<T>(object, extent);
+        let entry = Entry::new(value);
         if !T::MAY_BE_LARGE {
             return self.0.memory.insert(slot, entry);
         }

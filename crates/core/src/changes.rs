@@ -111,7 +111,8 @@ impl Changes {
     /// revision, which matters less the shorter it is, and the more they have missed anyway.
     fn join_two(&mut self) {
         let harm = |first: usize| {
-            let (left, right) = (self.stretches[first].1, self.stretches[first + 1].1);
+            let left = self.stretches[first].1;
+            let right = self.stretches[first + 1].1;
             let voided = self.time_of(if left <= right { first } else { first + 1 });
             let age = self.marked.writes.saturating_sub(left.max(right).writes);
             voided.end.0.abs_diff(voided.start.0) / (age + 1)
@@ -175,7 +176,8 @@ mod tests {
     #[test]
     fn no_later_write_is_ever_left_out() {
         let mut random = StdRng::seed_from_u64(1);
-        let (mut changes, mut writes) = (Changes::default(), Vec::new());
+        let mut changes = Changes::default();
+        let mut writes = Vec::new();
         for number in 0..2000 {
             let start = random.random_range(0..100_000);
             let time = seconds(start, start + random.random_range(1..200));
@@ -193,7 +195,8 @@ mod tests {
 
     #[test]
     fn a_day_of_live_writes_and_a_late_one_void_little_else() {
-        let (mut changes, mut minute_ago) = (Changes::default(), Revision::default());
+        let mut changes = Changes::default();
+        let mut minute_ago = Revision::default();
         for now in 0..86_400 {
             let revision = write(&mut changes, 1, seconds(now - 5, now));
             if now == 86_340 {
@@ -208,7 +211,8 @@ mod tests {
 
     #[test]
     fn a_removals_end_outlasts_writes_below_it() {
-        let (mut changes, floor) = (Changes::default(), Timestamp::from_secs(50));
+        let mut changes = Changes::default();
+        let floor = Timestamp::from_secs(50);
         write(&mut changes, 1, seconds(0, 100));
         assert_eq!(changes.removed_below(), Timestamp::MIN);
         write(&mut changes, 1, TimeRange::new(Timestamp::MIN, floor));

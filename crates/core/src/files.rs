@@ -208,7 +208,8 @@ impl Files {
         part: u32,
         value: T,
     ) -> Arc<T> {
-        let (value, at) = (Arc::new(value), Extent { length: part, ..block });
+        let value = Arc::new(value);
+        let at = Extent { length: part, ..block };
         if self.fills_cache {
             self.cache.insert(self.identity(file), at, value.clone());
         }
@@ -217,7 +218,8 @@ impl Files {
 
     /// Reads the whole file from the store and checks its size and checksum.
     pub async fn verify(&self, file: &FileMeta) -> Result<()> {
-        let (path, mut hasher) = (self.path(file), Box::new(Xxh3::new()));
+        let path = self.path(file);
+        let mut hasher = Box::new(Xxh3::new());
         let size = if file.size <= VERIFIED_BYTES_AT_ONCE {
             let bytes = self.store.get(&path).await?.bytes().await?;
             hasher.update(&bytes);
@@ -335,7 +337,8 @@ impl Files {
                 }
             }
             for index in members {
-                let (extent, blame) = (extents[index], |error| self.blame(file, error));
+                let extent = extents[index];
+                let blame = |error| self.blame(file, error);
                 let stored = cut(&bytes, start, extent).map_err(blame)?;
                 found(index, open_block(stored.clone()).map_err(blame)?);
                 if let Some(disk) = self.cache.disk().filter(|_| self.fills_cache) {
@@ -367,7 +370,8 @@ impl Files {
         mut indexes: Vec<usize>,
         widens: bool,
     ) -> Vec<(Flight, Vec<usize>, bool)> {
-        let (identity, fetcher) = (self.identity(file), self.cache.fetcher());
+        let identity = self.identity(file);
+        let fetcher = self.cache.fetcher();
         let mut flights = Vec::new();
         indexes.retain(|&index| {
             let wanted = extents[index].range();
@@ -394,8 +398,11 @@ impl Files {
         file: &FileMeta,
         range: Range<u64>,
     ) -> impl Future<Output = Result<Bytes>> + use<> {
-        let (files, path, size) = (self.clone(), self.path(file), file.size);
-        let (identity, author) = (self.identity(file), file.author());
+        let files = self.clone();
+        let path = self.path(file);
+        let size = file.size;
+        let identity = self.identity(file);
+        let author = file.author();
         async move {
             if let Some(bytes) = files.cache.read_written(identity, range.clone()).await {
                 return Ok(bytes);
@@ -502,7 +509,9 @@ impl FileWriter {
             ..meta
         };
         let files = &self.files;
-        let (store, path, body) = (files.store.clone(), files.path(&meta), bytes.clone());
+        let store = files.store.clone();
+        let path = files.path(&meta);
+        let body = bytes.clone();
         budget::upload(meta.size, async move { store.put(&path, body.into()).await }).await?;
         files.cache.keep_written(files.identity(&meta), bytes, meta.level == 0);
         Ok(meta)

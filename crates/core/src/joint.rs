@@ -45,7 +45,8 @@ impl<T: Clone> Joint<T> {
     }
 
     pub async fn wait(self) -> T {
-        let (_leaving, mut work) = (Leaving(&self.left), self.work);
+        let _leaving = Leaving(&self.left);
+        let mut work = self.work;
         loop {
             tokio::select! {
                 biased;
@@ -83,14 +84,17 @@ mod tests {
 
     #[test]
     fn a_waiter_is_woken_when_the_one_that_took_its_wake_up_is_cancelled() {
-        let (woken, other) = (Arc::new(Woken(false.into())), Arc::new(Mutex::new(None)));
-        let (waker, waiter) = (Waker::from(woken.clone()), other.clone());
+        let woken = Arc::new(Woken(false.into()));
+        let other = Arc::new(Mutex::new(None));
+        let waker = Waker::from(woken.clone());
+        let waiter = other.clone();
         let poll_other = move || {
             let mut waiter = waiter.lock();
             let waiter: &mut BoxFuture<'static, ()> = waiter.as_mut().unwrap();
             waiter.poll_unpin(&mut Context::from_waker(&waker))
         };
-        let (mut has_yielded, on_another_thread) = (false, poll_other.clone());
+        let mut has_yielded = false;
+        let on_another_thread = poll_other.clone();
         let joint = Joint::new(std::future::poll_fn(move |context| {
             if std::mem::replace(&mut has_yielded, true) {
                 return Poll::Ready(());

@@ -130,7 +130,8 @@ impl KeySet {
         if other.is_empty() {
             return self.clone();
         }
-        let (mut others, mut first) = (Vec::new(), Some(0));
+        let mut others = Vec::new();
+        let mut first = Some(0);
         for range in &other.0 {
             let gap = first.zip(range.first.0.checked_sub(1));
             others.extend(gap.map(|(first, last)| KeyRange::new(Key(first), Key(last))));
@@ -173,7 +174,8 @@ mod tests {
 
     #[test]
     fn a_name_covers_its_keys_in_four_ranges_and_no_other_tenants() {
-        let (tenant, other) = (Tenant::default(), Tenant::from_stored("other"));
+        let tenant = Tenant::default();
+        let other = Tenant::from_stored("other");
         let keys = KeySet::named(&tenant, "up");
         assert_eq!(keys.ranges().len(), 4);
         for hash in (0..1000u64).map(|n| n.wrapping_mul(0x9e37_79b9_7f4a_7c15)) {

@@ -124,7 +124,8 @@ impl<'a> LabelsRef<'a> {
     }
 
     fn long_text(&mut self) -> Option<&'a str> {
-        let (mut length, mut used) = (0usize, 0);
+        let mut length = 0usize;
+        let mut used = 0;
         loop {
             let byte = *self.0.as_bytes().get(used)?;
             length |= usize::from(byte & 0x3f).checked_shl(6 * used as u32)?;

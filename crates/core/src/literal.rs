@@ -3,7 +3,9 @@
 /// Reads the Go string literal at the start of `text`, whose first byte is its quote. Returns its
 /// bytes, which escapes can make other than UTF-8, and its length, or what is wrong with it.
 pub fn quoted(text: &str) -> Result<(Vec<u8>, usize), String> {
-    let (text, mut value, mut index) = (text.as_bytes(), Vec::new(), 1);
+    let text = text.as_bytes();
+    let mut value = Vec::new();
+    let mut index = 1;
     let quote = *text.first().ok_or("expected a string")?;
     loop {
         match text.get(index) {

@@ -90,7 +90,8 @@ impl Database {
 
 impl Local {
     pub async fn new(engine: Arc<dyn Engine>) -> Result<Self> {
-        let (store, cache) = (Arc::new(InMemory::new()), Cache::new(CACHE_BYTES));
+        let store = Arc::new(InMemory::new());
+        let cache = Cache::new(CACHE_BYTES);
         let local = Self {
             engine,
             worker: None,
@@ -254,7 +255,8 @@ impl Local {
             loop {
                 let list = database.list.read().clone();
                 let Some(job) = plan(&list).into_iter().next() else { break };
-                let (files, out) = (self.files(database.id).passing(), self.writer(&database).1);
+                let files = self.files(database.id).passing();
+                let out = self.writer(&database).1;
                 database.commit(&job.inputs, self.engine.compact(&job, &files, &out).await?, false);
                 job.inputs.iter().for_each(|file| files.forget(file));
             }

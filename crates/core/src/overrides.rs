@@ -72,7 +72,8 @@ impl Overrides {
         let limits =
             by_seed(policy.tenants.iter().map(|(tenant, own)| (tenant.clone(), own.limits)));
         let mut known = self.0.write();
-        (known.of_policy, known.policy) = (limits, policy);
+        known.of_policy = limits;
+        known.policy = policy;
     }
 
     pub fn policy(&self) -> Arc<Policy> {
@@ -135,7 +136,8 @@ mod tests {
 
     #[test]
     fn the_claims_of_a_tenants_deltas_have_its_limit() {
-        let (overrides, tenant) = (Overrides::default(), Tenant::default());
+        let overrides = Overrides::default();
+        let tenant = Tenant::default();
         overrides
             .replace([(tenant.clone(), TenantLimits { series: Some(7), ..Default::default() })]);
         assert_eq!(overrides.of(tenant.internal(internal::DELTAS).seed()).series, Some(7));

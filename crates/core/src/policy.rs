@@ -104,7 +104,8 @@ impl Expiry {
 
     /// Whether it is sure to take all that `other` would.
     fn covers(&self, other: &Self) -> bool {
-        let (own, theirs) = (&self.subject, &other.subject);
+        let own = &self.subject;
+        let theirs = &other.subject;
         (self.is_current() && self.signal == other.signal && self.period <= other.period)
             && own.matchers.iter().all(|matcher| theirs.matchers.contains(matcher))
             && own.unless.iter().all(|selector| theirs.unless.contains(selector))
@@ -226,7 +227,8 @@ impl Policy {
             Some(_) => (signal, RULE_STATE_GRACE),
             None => (signal, Duration::ZERO),
         };
-        let (terms, mut erased) = (self.terms(tenant), Erased::default());
+        let terms = self.terms(tenant);
+        let mut erased = Erased::default();
         for expiry in terms.expiries.iter().filter(|own| own.signal == signal) {
             let aged = age.for_period(expiry.period).plus_nanos(-nanos(grace));
             erased.add(&expiry.subject, TimeRange::new(Timestamp::MIN, expiry.cutoff(aged)));

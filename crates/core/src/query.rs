@@ -291,7 +291,8 @@ impl Query {
 
     /// Counts memory that the query is about to hold, until `release` or the query's end.
     pub fn charge(&self, bytes: usize) -> Result<()> {
-        let (usage, bytes) = (&*self.usage, bytes as u64);
+        let usage = &*self.usage;
+        let bytes = bytes as u64;
         usage.held_bytes.fetch_add(bytes, Ordering::Relaxed);
         let held = usage.whole.held_bytes.fetch_add(bytes, Ordering::Relaxed).saturating_add(bytes);
         if held > self.limits.memory_bytes {
@@ -319,7 +320,8 @@ impl Query {
     }
 
     pub fn release(&self, bytes: usize) {
-        let (usage, bytes) = (&*self.usage, bytes as u64);
+        let usage = &*self.usage;
+        let bytes = bytes as u64;
         let take = |count: &AtomicU64| {
             let less = |count: u64| count.saturating_sub(bytes);
             count.update(Ordering::Relaxed, Ordering::Relaxed, less).min(bytes)
@@ -441,7 +443,8 @@ mod tests {
     async fn in_a_storm_some_heavy_queries_finish_and_every_modest_one() {
         let config = Config { query_bytes: SHARE, ..Config::default() };
         let budget = Budget::start(config, Handle::current()).unwrap();
-        let (mut heavy, mut modest) = (Vec::new(), Vec::new());
+        let mut heavy = Vec::new();
+        let mut modest = Vec::new();
         // Time passes in steps of the oldest heavy query, so a busy machine changes no proportion.
         for tick in 0..80 {
             if tick < 60 {
@@ -462,7 +465,8 @@ mod tests {
         let outcomes = async |all: Vec<Growing>| {
             try_join_all(all.into_iter().map(|query| query.outcome)).await.unwrap()
         };
-        let (heavy, modest) = (outcomes(heavy).await, outcomes(modest).await);
+        let heavy = outcomes(heavy).await;
+        let modest = outcomes(modest).await;
         assert!(modest.iter().all(Result::is_ok), "{modest:?}");
         let refusals = Vec::from_iter(heavy.iter().filter_map(|result| result.as_ref().err()));
         assert!((1..=heavy.len() - 4).contains(&refusals.len()), "{} refused", refusals.len());

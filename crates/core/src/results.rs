@@ -152,7 +152,9 @@ impl Results {
 
     /// One question has one run at a time, which serves all who came before it began.
     async fn reply<T: Stepped>(self: Arc<Self>, shard: &Shard, task: T) -> Result<Bytes> {
-        let (question, arrived, task) = (question(shard, &task), self.ticket(), Arc::new(task));
+        let question = question(shard, &task);
+        let arrived = self.ticket();
+        let task = Arc::new(task);
         let refresh = || self.clone().refresh(question, shard.clone(), task.clone());
         for _ in 0..MAX_RUNS_WAITED_FOR {
             let (run, is_own) = {
@@ -196,7 +198,9 @@ impl Results {
         shard: Shard,
         task: Arc<T>,
     ) -> Result<Arc<Entry>> {
-        let (ticket, wanted, old) = (self.ticket(), task.steps(), self.cache.get(&question));
+        let ticket = self.ticket();
+        let wanted = task.steps();
+        let old = self.cache.get(&question);
         let mut is_whole = old.as_ref().is_some_and(|old| old.is_whole);
         let old = old.filter(|old| !is_whole || old.known.steps() == wanted);
         let mut known = old
@@ -249,7 +253,8 @@ impl Results {
 impl Entry {
     /// The task's reply, if this has all its steps.
     fn cut<T: Stepped>(&self, shard: &Shard, task: &T) -> Result<Option<Bytes>> {
-        let (has, wanted) = (self.known.steps(), task.steps());
+        let has = self.known.steps();
+        let wanted = task.steps();
         if !self.known.has(&wanted) {
             return Ok(None);
         }

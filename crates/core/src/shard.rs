@@ -147,7 +147,8 @@ impl Shard {
         time: TimeRange,
         filter: Bytes,
     ) -> Result<Vec<Snapshot>> {
-        let (tenant, keys) = (self.query.tenant().clone(), self.keys.clone());
+        let tenant = self.query.tenant().clone();
+        let keys = self.keys.clone();
         let selection = Selection { signal, tenant, keys, time, filter };
         self.databases.snapshots(&self.query, selection).await
     }

@@ -122,7 +122,8 @@ impl Throttle {
 
     pub fn report(&mut self) -> BTreeMap<Flow, Intake> {
         let tell = |(&flow, own): (&Flow, &mut Account)| {
-            let (taken, was_refused) = (take(&mut own.untold.taken), take(&mut own.was_refused));
+            let taken = take(&mut own.untold.taken);
+            let was_refused = take(&mut own.was_refused);
             (was_refused || taken != [0.0; 2]).then_some((flow, Intake { taken, ..own.untold }))
         };
         self.flows.iter_mut().filter_map(tell).collect()
@@ -136,7 +137,8 @@ impl Throttle {
         });
         for (flow, Balance { rates, owed, share }) in balances {
             let own = self.flows.entry(flow).or_insert_with(|| Account::new(rates, now));
-            (own.debt, own.share) = (Debt { owed, at: now }, share);
+            own.debt = Debt { owed, at: now };
+            own.share = share;
             own.charge(own.untold.taken, self.gateways, now);
         }
     }
@@ -171,7 +173,9 @@ impl Totals {
     ) -> BTreeMap<Flow, Balance> {
         let is_recent = |own: &Recent| now < own.1 + FORGET_AFTER;
         for (&flow, &Intake { rates, taken }) in report {
-            let (debt, recent, by_gateway) = (Debt::none(now), Recent(0.0, now), BTreeMap::new());
+            let debt = Debt::none(now);
+            let recent = Recent(0.0, now);
+            let by_gateway = BTreeMap::new();
             let total = self.0.entry(flow).or_insert(Total { rates, debt, recent, by_gateway });
             total.rates = rates;
             total.debt.add(taken, rates, now);
@@ -199,9 +203,12 @@ mod tests {
 
     /// The records a second that 48 gateways take under a limit of 1,000, if each is offered so many.
     fn taken(offered: impl Fn(u64) -> u64, is_answered: bool) -> u64 {
-        let (flow, rates, began) = ((0, Signal::Metrics), [1000.0, f64::MAX], Instant::now());
+        let flow = (0, Signal::Metrics);
+        let rates = [1000.0, f64::MAX];
+        let began = Instant::now();
         let mut gateways = [(); 48].map(|()| Throttle { gateways: 48, ..Throttle::default() });
-        let (mut totals, mut all) = (Totals::default(), 0);
+        let mut totals = Totals::default();
+        let mut all = 0;
         for round in 0..400 {
             let now = began + crate::quota::DEAL_EVERY * round;
             for (id, own) in (0..).zip(&mut gateways) {

@@ -60,7 +60,9 @@ impl Tiers {
     /// How many runs to merge, starting with the first.
     fn group_at(&self, runs: &[Run<'_>], phase: Phase) -> Option<usize> {
         let first = &runs[0];
-        let (mut count, mut bytes, mut full) = (1, first.bytes, false);
+        let mut count = 1;
+        let mut bytes = first.bytes;
+        let mut full = false;
         for run in &runs[1..] {
             if phase == Phase::Live && (run.level != first.level || count == self.fan_in) {
                 // A newer run of a higher level means that no more will join this group.
@@ -119,7 +121,8 @@ mod tests {
 
     #[test]
     fn a_live_database_keeps_few_files_at_a_logarithmic_cost() {
-        let (mut files, mut written) = (Vec::new(), 0);
+        let mut files = Vec::new();
+        let mut written = 0;
         for sequence in 0..600 {
             files.push(flush(sequence, 1 << 20));
             written += settle(&mut files, Phase::Live);

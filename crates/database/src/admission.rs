@@ -146,7 +146,8 @@ impl Queue {
     }
 
     fn try_grow(&mut self, number: u64, more_bytes: u64, config: &Config, now: Duration) -> bool {
-        let (&Entry { stage, bytes }, headroom) = (&self.entries[&number], config.headroom.bytes());
+        let &Entry { stage, bytes } = &self.entries[&number];
+        let headroom = config.headroom.bytes();
         let wanted = more_bytes + if stage == Stage::Queued { bytes } else { 0 };
         let most_replays = config.workspace.scaled(MOST_REPLAYS);
         let ahead = self.wanted.range(..number).take(most_replays).map(|(_, bytes)| bytes);
@@ -181,12 +182,14 @@ impl Queue {
 impl Reservation {
     /// Waits until the replay may begin, if it has not, and may hold this much more.
     pub async fn grow(&self, bytes: u64) -> Result<()> {
-        let (Admission { cx, queue }, number) = (&*self.admission, self.number);
+        let Admission { cx, queue } = &*self.admission;
+        let number = self.number;
         let asked_at = cx.now();
         let mut compare_at = asked_at + STARVE_FOR;
         loop {
             {
-                let (mut queue, now) = (queue.lock(), cx.now());
+                let mut queue = queue.lock();
+                let now = cx.now();
                 if queue.try_grow(number, bytes, &cx.config, now) {
                     return Ok(());
                 }

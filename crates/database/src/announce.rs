@@ -62,7 +62,8 @@ impl Announcement {
     /// Takes what its owner has left out for having sent it in an `earlier` one.
     pub(super) fn complete(&mut self, earlier: &Self) {
         (self.bytes, self.handed) = (earlier.bytes, self.handed.take().or(earlier.handed.clone()));
-        let (known, from) = (earlier.watermark.position, self.listed_from);
+        let known = earlier.watermark.position;
+        let from = self.listed_from;
         if known.token == self.watermark.position.token
             && (earlier.listed_from..=known.slot).contains(&from)
         {
@@ -152,7 +153,8 @@ impl Applied {
 impl Database {
     /// Waits until there is more to tell than a follower has `heard`.
     pub async fn until_news(&self, heard: &Heard) {
-        let (token, known) = (self.target.token, heard.watermark);
+        let token = self.target.token;
+        let known = heard.watermark;
         // A lost slot costs nothing while its writer has the records, and flushes them.
         if heard.lost_before != <[Position; 3]>::default() {
             self.state.update(|state| {

@@ -61,7 +61,8 @@ pub struct Evidence {
 
 impl Evidence {
     pub async fn gather(bucket: &Bucket) -> Result<Self> {
-        let (backups, listing) = (pin!(Backups::read(bucket)), pin!(newest_epoch(bucket)));
+        let backups = pin!(Backups::read(bucket));
+        let listing = pin!(newest_epoch(bucket));
         let (newest_epoch, backups) = match select(backups, listing).await {
             Either::Left((backups, listing)) => {
                 let backups = backups?;

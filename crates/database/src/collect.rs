@@ -101,7 +101,9 @@ async fn seal_logs(
     emptied: &mut BTreeMap<LogId, Timestamp>,
     mut known: BTreeSet<LogId>,
 ) -> Result<Sealed> {
-    let (data, writers, ends) = (bucket(cx), layout::writers(), layout::log_ends());
+    let data = bucket(cx);
+    let writers = layout::writers();
+    let ends = layout::log_ends();
     let marks = layout::seal_marks();
     let (folders, ends, marks) =
         futures::try_join!(data.subfolders(&writers), data.list(&ends), data.list(&marks))?;
@@ -189,7 +191,8 @@ async fn collect(cx: &Context, emptied: &mut BTreeMap<LogId, Timestamp>) -> Resu
     let mut manifests = stream::iter(Vec::from_iter(awake.map(|database| database.id)))
         .map(list)
         .buffered(MANIFESTS_AT_ONCE);
-    let (mut listed, mut unreadable) = (BTreeMap::new(), BTreeSet::new());
+    let mut listed = BTreeMap::new();
+    let mut unreadable = BTreeSet::new();
     while let Some((id, read)) = manifests.next().await {
         match read {
             Ok(own) => _ = listed.insert(id, own),

@@ -44,7 +44,8 @@ impl Database {
         flushed: Option<Signal>,
     ) -> Result<()> {
         let mut stored = self.stored.lock().await;
-        let (id, old) = (self.target.database, stored.manifest.clone());
+        let id = self.target.database;
+        let old = stored.manifest.clone();
         let mut next = Manifest::clone(&old);
         change(&mut next);
         next.version += 1;
@@ -53,13 +54,14 @@ impl Database {
         if !needs_earlier_log && self.state.read(|state| state.is_confirmed) {
             next.skipped.clear();
         }
-        let (mut deltas, mut stems) = ([None, None, None], Vec::new());
+        let mut deltas = [None, None, None];
+        let mut stems = Vec::new();
         for (index, (table, old)) in next.tables.iter_mut().zip(&old.tables).enumerate() {
             table.changes = self.changes[index].lock().clone();
             if !Arc::ptr_eq(table.files.list(), old.files.list()) {
                 let delta = Delta::between(old.files.list(), table.files.list());
-                (deltas[index], table.version) =
-                    (Some((old.version, Arc::new(delta))), next.version);
+                deltas[index] = Some((old.version, Arc::new(delta)));
+                table.version = next.version;
             }
             if table.files.needs_new_base() {
                 let stem = self.take_stem();
@@ -67,7 +69,8 @@ impl Database {
                 stems.push(stem);
             }
         }
-        let (path, body) = (layout::manifest(id), next.encode());
+        let path = layout::manifest(id);
+        let body = next.encode();
         stored.version = Some(loop {
             match self.cx.data.swap(&path, stored.version.as_ref(), body.clone().into()).await? {
                 Swap::Done(version) => break version,
@@ -78,7 +81,8 @@ impl Database {
                 Swap::Lost(found) => stored.version = Some(found.version),
             }
         });
-        let (dropped, now) = (dropped_files(&old, &next), self.cx.now());
+        let dropped = dropped_files(&old, &next);
+        let now = self.cx.now();
         stored.manifest = Arc::new(next);
         self.state.update(|state| {
             state.manifest = stored.manifest.clone();
@@ -110,7 +114,8 @@ impl Database {
 
     /// Brings the backup up to date.
     pub(super) async fn write_backup(&self) -> Result<Arc<Manifest>> {
-        let (mut backup, manifest) = (self.backup.lock().await, self.manifest());
+        let mut backup = self.backup.lock().await;
+        let manifest = self.manifest();
         if let Err(error) = backup.write(&self.cx.data, self.target, manifest.clone()).await {
             self.wait_for_successor().await;
             return Err(error);
@@ -127,7 +132,8 @@ impl Database {
     /// Lets go of the slots that only an older backup needs, once the map would refuse that backup.
     /// The log cannot tell its next owner that they had records.
     pub(super) async fn keep_freeing_slots(self: Arc<Self>) -> Result<()> {
-        let (Target { database, token }, mut freed_by) = (self.target, 0);
+        let Target { database, token } = self.target;
+        let mut freed_by = 0;
         loop {
             let newer =
                 |state: &State| (state.backup.version > freed_by).then(|| state.backup.clone());

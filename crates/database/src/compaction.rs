@@ -74,7 +74,8 @@ impl Compactor {
 
     /// The workspace that a job could have now.
     fn room(&self) -> Workspace {
-        let (whole, headroom) = (self.cx.config.workspace, self.cx.config.headroom.bytes());
+        let whole = self.cx.config.workspace;
+        let headroom = self.cx.config.headroom.bytes();
         let is_enough = headroom >= JOB_BYTES.clamp(whole.bytes / 2, whole.bytes);
         if is_enough { whole } else { Workspace { bytes: headroom } }
     }
@@ -82,7 +83,8 @@ impl Compactor {
     /// A job's buffers shrink to the room. What its inputs take cannot, and may reach as far again
     /// into the memory that the headroom leaves out.
     fn room_for(&self, work: &Compaction) -> Option<Workspace> {
-        let (whole, room) = (self.cx.config.workspace, self.room());
+        let whole = self.cx.config.workspace;
+        let room = self.room();
         let fits = room.bytes == whole.bytes
             || room.bytes >= whole.bytes / LEAST_PART
                 && self.cx.engine(work.signal).fits(&work.job, Workspace { bytes: 2 * room.bytes });
@@ -91,7 +93,8 @@ impl Compactor {
 
     /// Plans do not shrink for a passing shortage, nor while other compactors take the jobs.
     fn room_to_plan_for(&self) -> Workspace {
-        let (whole, room) = (self.cx.config.workspace, self.room());
+        let whole = self.cx.config.workspace;
+        let room = self.room();
         match self.is_short.fetch_and(room.bytes < whole.bytes, Relaxed) {
             true => Workspace { bytes: room.bytes.max(whole.bytes / LEAST_PART) },
             false => whole,
@@ -204,7 +207,8 @@ impl Compactor {
         let Some(index) = (self.cx.random() as usize).checked_rem(members.len()) else {
             return Ok(None);
         };
-        let (member, request) = (members[index], Request::Compact(work.clone()));
+        let member = members[index];
+        let request = Request::Compact(work.clone());
         let address = &map.members[&member].address;
         tokio::select! {
             biased;
@@ -239,11 +243,13 @@ impl Database {
         let situation =
             |state: &State| (state.manifest.tables[index].version, state.tables[index].phase());
         let mut running = FuturesUnordered::new();
-        let (mut taken, mut withheld) = (Vec::<Job>::new(), Withheld::new());
+        let mut taken = Vec::<Job>::new();
+        let mut withheld = Withheld::new();
         loop {
             let (planned, manifest) =
                 self.state.read(|state| (situation(state), state.manifest.clone()));
-            let ((version, phase), now) = (planned, self.cx.now());
+            let (version, phase) = planned;
+            let now = self.cx.now();
             let is_withheld =
                 |file: &FileMeta| withheld.get(&file.name).is_some_and(|own| now < own.0);
             let list = manifest.table(signal).files.list();
@@ -286,7 +292,8 @@ impl Database {
 
     /// Runs a job and commits it. A failure to compute gives the inputs that are to blame.
     pub(super) async fn compact(&self, signal: Signal, job: Job) -> Result<(Job, Vec<String>)> {
-        let (database, stem) = (self.target.database, self.take_stem());
+        let database = self.target.database;
+        let stem = self.take_stem();
         let work = Compaction { database, signal, job: job.clone(), stem: stem.clone() };
         let outputs = match self.shared.compactor.compute_anywhere(work).await {
             Ok(outputs) => outputs,
@@ -315,7 +322,8 @@ impl Database {
 
     /// The inputs that are missing or damaged, or all of them if the error will last and none is.
     async fn blame(&self, inputs: &[FileMeta], error: &Error) -> Vec<String> {
-        let (files, mut damaged) = (self.cx.files(self.target.database), Vec::new());
+        let files = self.cx.files(self.target.database);
+        let mut damaged = Vec::new();
         for file in inputs.iter().filter(|file| file.size > 0) {
             let found = match error {
                 // Which may also mean that a compactor could not be reached.

@@ -214,8 +214,8 @@ impl Table for Deferred {
     async fn tidy(&self) -> Result<()> {
         // Packing a backlog takes three times as long as unpacking it, and no reader waits for that.
         let has_backlog = self.0.is_catching_up.load(Relaxed);
-        let (lane, inner) =
-            (if has_backlog { Lane::Compaction } else { Lane::Flush }, self.0.clone());
+        let lane = if has_backlog { Lane::Compaction } else { Lane::Flush };
+        let inner = self.0.clone();
         let tidy = async move {
             let _turn = inner.tidying.lock().await;
             inner.table.tidy().await?;
@@ -230,7 +230,8 @@ impl Table for Deferred {
     }
 
     async fn preheat(&self, hints: &Bytes) -> Result<bool> {
-        let (_turn, mut bytes) = (self.0.tidying.lock().await, 0);
+        let _turn = self.0.tidying.lock().await;
+        let mut bytes = 0;
         // Without the turn to unpack, for which a reader would then wait at this low priority.
         while bytes < PREHEAT_STEP_BYTES
             && let Some(record) = self.0.unpack_first()?

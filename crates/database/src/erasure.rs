@@ -47,7 +47,8 @@ impl Database {
     /// Checks a part's fence. What it returns must be held until the part is applied.
     pub async fn pass(&self, head: &PartHead) -> Result<Arc<()>> {
         let pass = self.passes.current.lock().clone();
-        let (map, fence) = (self.cx.view.map(), head.fence.unwrap_or_default());
+        let map = self.cx.view.map();
+        let fence = head.fence.unwrap_or_default();
         if map.generation < self.state.read(|state| state.manifest.least_generation) {
             // A standby logs its first parts before it has read the map.
             self.cx.view.poll_soon();
@@ -95,7 +96,8 @@ impl Database {
     }
 
     pub(super) async fn keep_erasing(self: Arc<Self>) -> Result<()> {
-        let (id, mut rewritten) = (self.target.database, Purged::default());
+        let id = self.target.database;
+        let mut rewritten = Purged::default();
         loop {
             let has_work = |map: &Map| {
                 self.must_purge(map)
@@ -162,7 +164,8 @@ impl Database {
         (policy, aged): (&Arc<Policy>, Timestamp),
         times: &[TimeRange],
     ) -> Result<bool> {
-        let (id, mut clean) = (self.target.database, BTreeSet::new());
+        let id = self.target.database;
+        let mut clean = BTreeSet::new();
         let is_pending = |time: TimeRange| times.iter().any(|own| own.overlaps(time));
         loop {
             let manifest = self.manifest();
@@ -182,8 +185,10 @@ impl Database {
                 self.state.until(|state| state.stems_in_use.is_disjoint(&stems)).await;
                 return Ok(true);
             }
-            let (engine, files) = (self.cx.engine(signal).clone(), self.cx.files(id).passing());
-            let (policy, asked) = (policy.clone(), unchecked.clone());
+            let engine = self.cx.engine(signal).clone();
+            let files = self.cx.files(id).passing();
+            let policy = policy.clone();
+            let asked = unchecked.clone();
             let plan = async move {
                 engine
                     .plan_erasure(&files, &list, &asked, &|tenant| {

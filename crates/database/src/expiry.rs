@@ -55,7 +55,8 @@ impl Database {
         }
         let database = self.clone();
         self.spawn(Lane::Flush, async move {
-            let (_turn, mut damaged) = (turn, BTreeSet::new());
+            let _turn = turn;
+            let mut damaged = BTreeSet::new();
             while let Some((signal, job)) = database.next_purge(floor, &damaged) {
                 database.announce_loss(signal, TimeRange::new(Timestamp::MIN, floor)).await?;
                 let rewrite = database.compact(signal, job);

@@ -169,7 +169,8 @@ impl Fill {
     async fn load(&self) -> Result<Arc<dyn Table>> {
         let (files, failing) = self.cx.files(self.id).insisting();
         let list = self.manifest.table(self.signal).files.list().clone();
-        let (mut opening, mut is_stuck) = (self.cx.engine(self.signal).open(files, list), false);
+        let mut opening = self.cx.engine(self.signal).open(files, list);
+        let mut is_stuck = false;
         loop {
             tokio::select! {
                 biased;
@@ -211,8 +212,11 @@ impl Fill {
     }
 
     pub async fn run(self, mut feeds: UnboundedReceiver<Feed>) -> Result<Replayed> {
-        let (mut replayed, cx, signal) = (self.open().await?, self.cx.clone(), self.signal);
-        let (table, deferred) = (replayed.table.clone(), replayed.deferred.clone());
+        let mut replayed = self.open().await?;
+        let cx = self.cx.clone();
+        let signal = self.signal;
+        let table = replayed.table.clone();
+        let deferred = replayed.deferred.clone();
         let shown = Shown::new(table.clone(), self.manifest.clone());
         let prepare = |feed: Feed| match (&feed, &deferred) {
             (Feed::Records(..), None) => {
@@ -317,7 +321,8 @@ impl Fill {
 /// Does the work on a section that needs no order.
 fn prepare(table: &Arc<dyn Table>, deferred: Option<&Deferred>, feed: Feed) -> Feed<Result<Steps>> {
     let step = |record: Record| {
-        let (bytes, time) = (weight(record.packed.plain_length()), record.time);
+        let bytes = weight(record.packed.plain_length());
+        let time = record.time;
         let step: Replay = match deferred.cloned() {
             Some(deferred) => Box::new(move || {
                 deferred.defer(record);

@@ -40,8 +40,8 @@ impl State {
     fn take_inherited_freeze(&mut self, index: usize) -> Option<Frozen> {
         std::mem::take(&mut self.tables[index].has_inherited_freeze).then_some(())?;
         self.next_sequence += 1;
-        let (position, caught_up) =
-            (self.tables[index].frozen_at, [0, 1, 2].map(|own| own == index));
+        let position = self.tables[index].frozen_at;
+        let caught_up = [0, 1, 2].map(|own| own == index);
         Some(Frozen { position, sequence: self.next_sequence - 1, has_records: true, caught_up })
     }
 }
@@ -79,7 +79,8 @@ impl Database {
     }
 
     pub(super) async fn keep_flushing(self: Arc<Self>, signal: Signal) -> Result<()> {
-        let (index, flush_bytes) = (signal as usize, self.cx.config.flush_bytes);
+        let index = signal as usize;
+        let flush_bytes = self.cx.config.flush_bytes;
         // An epoch's databases fill alike, and their uploads, if in step, would delay every log.
         let mut due_bytes = flush_bytes - self.cx.random() % (flush_bytes / 2 + 1);
         loop {
@@ -153,8 +154,8 @@ impl Database {
             true => self.write_frozen(self.tables[index].clone(), sequence).await?,
             false => Default::default(),
         };
-        let (bytes, time) =
-            (files.iter().map(|file| file.size).sum::<u64>(), self.cx.view.map().time);
+        let bytes = files.iter().map(|file| file.size).sum::<u64>();
+        let time = self.cx.view.map().time;
         let change = |next: &mut Manifest| {
             let table = &mut next.tables[index];
             if has_records {
@@ -178,7 +179,8 @@ impl Database {
         let held_bytes = self.memory_bytes.lock()[index];
         self.state.update(|state| {
             let table = &mut state.tables[index];
-            (table.flushed_bytes, table.is_damaged) = (table.frozen_bytes, false);
+            table.flushed_bytes = table.frozen_bytes;
+            table.is_damaged = false;
             // What arrived during the flush is no bloat, though a storm brings plenty.
             let arrived_bytes = table.unflushed_bytes() * MEMORY_PER_LOG_BYTE;
             table.resident_bytes = held_bytes.saturating_sub(arrived_bytes);
@@ -206,7 +208,8 @@ impl Database {
             let mut caught_up = state.tables.each_ref().map(is_flushed);
             caught_up[index] = true;
             let table = &mut state.tables[index];
-            (table.frozen_bytes, table.flush_at) = (table.applied_bytes, None);
+            table.frozen_bytes = table.applied_bytes;
+            table.flush_at = None;
             state.next_sequence += 1;
             let position = Position { token: self.target.token, slot: state.applied_below };
             let from = state.manifest.tables[index].replay_from;
@@ -232,7 +235,8 @@ impl Database {
         let mut retry_after = FIRST_RETRY;
         loop {
             // A failed attempt's PUT may land later, so the next one takes new names.
-            let (stem, table) = (self.take_stem(), table.clone());
+            let stem = self.take_stem();
+            let table = table.clone();
             let out = self.cx.files(self.target.database).writer(stem.clone());
             let flush = async move { table.flush(sequence, &out).await };
             let is_late = self.state.until(|state| self.is_flush_late(state));
@@ -279,7 +283,8 @@ mod tests {
 
     #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
     async fn a_flush_that_turns_late_in_the_middle_of_a_poll_ends() {
-        let ((turn_late, is_late), (polled, has_polled)) = (oneshot::channel(), mpsc::channel());
+        let (turn_late, is_late) = oneshot::channel();
+        let (polled, has_polled) = mpsc::channel();
         let mut turn_late = Some(turn_late);
         let flush = poll_fn(move |context| {
             let Some(turn_late) = turn_late.take() else { return Poll::Ready(()) };

@@ -65,8 +65,8 @@ pub struct Follower {
 impl Follower {
     /// It loads nothing until it hears from an owner, and runs until [`Self::stop`].
     pub fn start(shared: Arc<Shared>, id: DatabaseId) -> Arc<Self> {
-        let (cx, (latest, showing, replay, is_queued, tidying, quiet, shed, has_declined)) =
-            (shared.cx.clone(), Default::default());
+        let cx = shared.cx.clone();
+        let (latest, showing, replay, is_queued, tidying, quiet, shed, has_declined) = Default::default();
         let stop = cx.stop.child_token();
         let follower = Arc::new(Self {
             shared,
@@ -215,7 +215,8 @@ impl Follower {
 
     /// Takes a step towards tables that are as ready for readers as the owner's. Returns whether more is left.
     pub async fn preheat(&self) -> bool {
-        let (news, mut has_more) = (self.latest().filter(|_| self.is_warm()), false);
+        let news = self.latest().filter(|_| self.is_warm());
+        let mut has_more = false;
         let Some(handed) = news.as_ref().and_then(|own| own.handed.as_ref()) else { return false };
         for (signal, hints) in Signal::ALL.into_iter().zip(&handed.read_hints) {
             if let Some(hints) = hints
@@ -255,7 +256,8 @@ impl Follower {
     }
 
     async fn keep_following(self: Arc<Self>) {
-        let (mut replay, mut shed_for) = (self.replay.lock().await, SHED_FOR);
+        let mut replay = self.replay.lock().await;
+        let mut shed_for = SHED_FOR;
         loop {
             let is_shed = tokio::select! {
                 biased;
@@ -270,7 +272,8 @@ impl Follower {
             let mut pause = Duration::ZERO;
             if is_shed || has_run_out {
                 self.warn_of_memory();
-                (pause, shed_for) = (shed_for, (shed_for * 2).min(SHED_FOR * 8));
+                pause = shed_for;
+                shed_for = (shed_for * 2).min(SHED_FOR * 8);
             }
             if has_run_out && self.is_coming(&self.shared.cx.view.map()) {
                 self.decline();
@@ -356,7 +359,8 @@ impl Follower {
         let replay = replay.insert(Replay::of_follower(&self.shared, self.id, stored));
         replay.showing.hold_while_loading(turn);
         self.showing.update(|showing| *showing = replay.showing.clone());
-        let (mut before, mut least_version) = (news.watermark, 0);
+        let mut before = news.watermark;
+        let mut least_version = 0;
         replay.keep_for_flushes(&news);
         loop {
             let Watermark { position, manifest_version, backup_version, removals, .. } =

@@ -42,7 +42,8 @@ impl Opening {
         if let Some(news) = self.follower.as_ref().and_then(|follower| follower.latest()) {
             self.claim(None).await?.read_announced(&news, Vec::new()).await?;
         }
-        let (request, question) = (Request::HandOver(owner), Request::IsServing(owner));
+        let request = Request::HandOver(owner);
+        let question = Request::IsServing(owner);
         let stays = || cx.view.map().members.values().any(|m| m.address == address && !m.leaving);
         let serves = || async {
             stays() && matches!(cx.exchange(address, &question, None).await, Ok((true, _)))

@@ -205,7 +205,8 @@ impl Database {
 
     /// Whether it has a gap, or for any other reason has stayed open long after its last write.
     pub fn cannot_sleep(&self) -> bool {
-        let (now, limit) = (self.cx.now(), self.cx.config.turn() * 2);
+        let now = self.cx.now();
+        let limit = self.cx.config.turn() * 2;
         self.state.read(|state| {
             state.has_gaps() || state.tables.iter().all(|table| now >= table.last_write + limit)
         })
@@ -245,7 +246,8 @@ impl Database {
         task: impl Future<Output = Result<()>> + Send + 'static,
     ) {
         // Unboxed, it would take room twice: as a capture, and while it is awaited.
-        let (database, task) = (self.clone(), Box::pin(task));
+        let database = self.clone();
+        let task = Box::pin(task);
         self.cx.spawn_until(&self.stop, lane, async move {
             if let Err(error) = task.await {
                 database.fail(error);

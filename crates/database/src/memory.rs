@@ -308,7 +308,8 @@ mod tests {
 
     #[test]
     fn so_does_one_that_is_held_to_its_neighbours_rate() {
-        let (budget, now) = (Arc::new(Budget::new(80_000, Headroom::default())), Duration::ZERO);
+        let budget = Arc::new(Budget::new(80_000, Headroom::default()));
+        let now = Duration::ZERO;
         let admit = |tenant| budget.admit(Signal::Logs, false, tenant, 50, now).ok();
         let pair = || Some((admit(1).inspect(|own| budget.note_backlog(own, 1, now))?, admit(2)?));
         let _held = Vec::from_iter(std::iter::from_fn(pair));

@@ -56,15 +56,16 @@ impl Opening {
 
     /// Claims the manifest, and leaves a replay that fits it. If it is to `seal`, it does so meanwhile.
     pub(super) async fn claim(&mut self, seal: Option<Seal>) -> Result<&mut Replay> {
-        let (cx, target @ Target { database, token }) = (&self.shared.cx, self.target);
+        let cx = &self.shared.cx;
+        let target @ Target { database, token } = self.target;
         self.started_at.get_or_insert(cx.now());
         let replay = match &mut self.replay {
             Some(replay) => replay,
             absent => absent.insert(Replay::start(&self.shared, database).await?),
         };
         if self.claimed.is_none() {
-            let (known, least_version) =
-                (replay.stored.clone(), cx.view.map().least_version(database));
+            let known = replay.stored.clone();
+            let least_version = cx.view.map().least_version(database);
             let (stream, _) = self.stream.get_or_insert_with(|| self.shared.wal.attach(target));
             let source = stream.source;
             let sealing = async {
@@ -121,14 +122,16 @@ impl Opening {
         replay.note_seals(&mut stored);
         stream.repeat_seals(stored.manifest.seals_of(&stored.manifest.logs).collect());
         let has_skipped = replay.has_skipped();
-        let (cx, handed) = (shared.cx.clone(), replay.handed.take());
+        let cx = shared.cx.clone();
+        let handed = replay.handed.take();
         let reservation = replay.allowance.reservation().cloned();
         let has_history = stored.manifest.logs.len() > 1;
         let mut backup =
             Backup { manifest: stored.manifest.clone(), version: stored.backup_version.clone() };
         // Only now, since it proves that no later owner was deleting slots while they were listed.
         let confirm = cx.run(Lane::Ingest, {
-            let (cx, manifest) = (cx.clone(), stored.manifest.clone());
+            let cx = cx.clone();
+            let manifest = stored.manifest.clone();
             async move {
                 if is_direct {
                     return Ok(backup);

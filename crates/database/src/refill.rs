@@ -49,9 +49,12 @@ impl Running {
     fn start(fill: Fill) -> Self {
         // Unbounded, so that the link works while a table loads. What waits here is packed,
         // and so no larger than it will be in the table.
-        let ((feed, feeds), cx) = (unbounded_channel(), fill.cx.clone());
+        let (feed, feeds) = unbounded_channel();
+        let cx = fill.cx.clone();
         let done = cx.run(Lane::Takeover, async move {
-            let (showing, signal, opening) = (fill.showing.clone(), fill.signal, fill.opening);
+            let showing = fill.showing.clone();
+            let signal = fill.signal;
+            let opening = fill.opening;
             tokio::select! {
                 biased;
                 () = showing.until_replaced(signal, opening) => Err(Error::Stale("it is flushed".into())),
@@ -69,9 +72,11 @@ impl Running {
 
 /// Lends the work to the background's lane for as long as it belongs there.
 async fn run(fill: Fill, feeds: UnboundedReceiver<Feed>) -> Result<Replayed> {
-    let (cx, showing) = (fill.cx.clone(), fill.showing.clone());
+    let cx = fill.cx.clone();
+    let showing = fill.showing.clone();
     let Fill { signal, opening, .. } = fill;
-    let (lane, mut work) = (fill.lane(), fill.run(feeds).boxed());
+    let lane = fill.lane();
+    let mut work = fill.run(feeds).boxed();
     if lane == Lane::Takeover {
         return work.await;
     }
@@ -87,8 +92,8 @@ async fn run(fill: Fill, feeds: UnboundedReceiver<Feed>) -> Result<Replayed> {
 
 impl Refill {
     pub fn start(fill: Fill) -> Self {
-        let (newest, (previous, kept, reached, freeze)) =
-            (Running::start(fill.clone()), Default::default());
+        let newest = Running::start(fill.clone());
+        let (previous, kept, reached, freeze) = Default::default();
         Self { fill, newest, previous, keep_from: Position::END, kept, reached, freeze }
     }
 

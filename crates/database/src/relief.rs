@@ -27,7 +27,8 @@ pub fn relieve_memory(Shared { cx, budget, .. }: &Shared, databases: &[Arc<Datab
     let memory_bytes = cx.config.memory_bytes;
     let least_bytes = memory_bytes / LEAST_PART / databases.len().max(1) as u64;
     let mut excess = budget.excess_bytes();
-    let (mut by_memory, mut by_log) = (Vec::new(), Vec::new());
+    let mut by_memory = Vec::new();
+    let mut by_log = Vec::new();
     for database in databases {
         let flushable = database.flushable_bytes();
         database.state.read(|state| {

@@ -120,8 +120,10 @@ impl Replay {
         own: Option<Token>,
         is_follower: bool,
     ) -> Self {
-        let (cx, manifest) = (shared.cx.clone(), stored.manifest.clone());
-        let (showing, stuck) = (Arc::new(Showing::live(!is_follower)), CancellationToken::new());
+        let cx = shared.cx.clone();
+        let manifest = stored.manifest.clone();
+        let showing = Arc::new(Showing::live(!is_follower));
+        let stuck = CancellationToken::new();
         let file_bytes = manifest.opening_bytes(&cx);
         let is_empty = file_bytes == 0 && manifest.needed_logs().all(|log| Some(log.token) == own);
         let allowance = if is_follower {
@@ -133,8 +135,10 @@ impl Replay {
             Allowance::Reserved(shared.admission.join(file_bytes))
         };
         let mut refills = Signal::ALL.map(|signal| {
-            let (cx, manifest) = (cx.clone(), manifest.clone());
-            let (showing, stuck) = (showing.clone(), stuck.clone());
+            let cx = cx.clone();
+            let manifest = manifest.clone();
+            let showing = showing.clone();
+            let stuck = stuck.clone();
             Refill::start(Fill {
                 cx,
                 id,
@@ -151,7 +155,8 @@ impl Replay {
         let ends = guard(showing.clone(), |showing| showing.end());
         let allowed = allowance.clone();
         let tables = shared.cx.run(Lane::Takeover, async move {
-            let (_ends, plan) = (ends, stream::poll_fn(|waker| plan.poll_recv(waker)));
+            let _ends = ends;
+            let plan = stream::poll_fn(|waker| plan.poll_recv(waker));
             let most_bytes = cx.config.workspace.scaled(BYTES_AT_ONCE);
             let in_flight = Semaphore::new(most_bytes);
             let admit = async |next: Planned| {
@@ -191,7 +196,8 @@ impl Replay {
 
     /// Takes the manifest's logs, and keeps its place in those that it knows.
     fn list_logs(&mut self, own: Option<Token>) {
-        let (shared, manifest) = (&self.shared, &self.stored.manifest);
+        let shared = &self.shared;
+        let manifest = &self.stored.manifest;
         self.logs.retain(|known| manifest.logs.contains(&known.log));
         let listed = manifest.logs.iter().filter(|log| Some(log.token) != own);
         for &log in listed.skip(self.logs.len()) {
@@ -210,9 +216,11 @@ impl Replay {
     /// Goes on as the replay of a later manifest, which `own` may have claimed. It fails if that
     /// takes records which it has not kept.
     pub fn adopt(&mut self, stored: Stored, own: Option<Token>) -> Result<()> {
-        let (old, new) = (&self.stored.manifest, &stored.manifest);
+        let old = &self.stored.manifest;
+        let new = &stored.manifest;
         let step = |signal: Signal| {
-            let (before, after) = (old.table(signal), new.table(signal));
+            let before = old.table(signal);
+            let after = new.table(signal);
             let has_same_files =
                 before.version == after.version && before.files.list() == after.files.list();
             // Such a table learns of a repair only by opening anew.
@@ -251,7 +259,8 @@ impl Replay {
         for (freeze, table) in self.freezes.iter_mut().zip(&new.tables) {
             freeze.take_if(|own| own.from != table.replay_from);
         }
-        (self.stored, self.may_have_skipped) = (stored, false);
+        self.stored = stored;
+        self.may_have_skipped = false;
         self.list_logs(own);
         Ok(())
     }
@@ -266,8 +275,8 @@ impl Replay {
     /// Has the tables freeze where their owner's did. It comes before any record that follows.
     fn expect_freezes(&mut self, news: &Announcement) {
         let steps = [0, 1, 2].map(|index| {
-            let (from, token) =
-                (self.stored.manifest.tables[index].replay_from, self.stored.manifest.token);
+            let from = self.stored.manifest.tables[index].replay_from;
+            let token = self.stored.manifest.token;
             let fits = |own: &Freeze| own.from == from && own.to.token == token;
             match (&self.freezes[index], news.freezes[index].clone().filter(fits)) {
                 (None, Some(new)) => {
@@ -303,7 +312,8 @@ impl Replay {
         news: &Announcement,
         mut sent: Vec<Sections>,
     ) -> Result<bool> {
-        let (Position { token, slot: end }, mut has_listed) = (news.watermark.position, false);
+        let Position { token, slot: end } = news.watermark.position;
+        let mut has_listed = false;
         let is_flushed = self.stored.manifest.first_needed(token) == [u64::MAX; 3];
         if !(self.showing.is_live()
             && (is_flushed || self.logs.iter().any(|l| l.log.token == token)))
@@ -318,7 +328,8 @@ impl Replay {
             }
             if log.token < token {
                 plan(&self.planned, scanner.read_on().await?);
-                (has_listed, self.may_have_skipped) = (true, true);
+                has_listed = true;
+                self.may_have_skipped = true;
                 if !scanner.has_ended {
                     return Err(Error::Stale("an earlier owner's log has no end".into()));
                 }
@@ -328,7 +339,8 @@ impl Replay {
             let far_back = news.slots.iter().nth_back(FIRST_SLOTS).filter(|_| is_first);
             if scanner.next < far_back.map_or(news.listed_from, |slot| slot + 1) {
                 plan(&self.planned, scanner.read_below(end).await?);
-                (has_listed, self.may_have_skipped) = (true, true);
+                has_listed = true;
+                self.may_have_skipped = true;
                 if scanner.next < news.listed_from {
                     return Err(Error::Stale("a log lacks slots that were announced".into()));
                 }
@@ -339,7 +351,8 @@ impl Replay {
                 let _ = self.planned.send(match sent.iter().position(|own| own.0 == number) {
                     None => Planned::Slot(slot, tail.clone()),
                     Some(at) => {
-                        let (slot, records) = (Arc::new(slot), sent.swap_remove(at).1);
+                        let slot = Arc::new(slot);
+                        let records = sent.swap_remove(at).1;
                         Planned::Ready(records.map(|r| Step::Feed(Feed::Records(slot.clone(), r))))
                     }
                 });
@@ -352,7 +365,8 @@ impl Replay {
         }
         // Or what the listings brought would be kept for as long as the database is followed.
         self.logs.iter().flat_map(|own| &own.scanner.replayer).for_each(|own| own.forget());
-        (self.announced, self.records_below) = (news.watermark.position, news.records_below);
+        self.announced = news.watermark.position;
+        self.records_below = news.records_below;
         Ok(has_listed)
     }
 
@@ -509,7 +523,8 @@ async fn fetch(cx: &Context, manifest: &Manifest, planned: Planned) -> Result<[S
     let first_needed = manifest.first_needed(slot.owner.token);
     let found =
         treering_log::fetch(&cx.data, &slot, first_needed.map(|first| slot.reaches(first))).await?;
-    let (slot, mut first_needed) = (Arc::new(slot.without_bytes()), first_needed.into_iter());
+    let slot = Arc::new(slot.without_bytes());
+    let mut first_needed = first_needed.into_iter();
     Ok(found.map(|records| {
         let first = first_needed.next().unwrap_or_default();
         Step::Feed(match records {

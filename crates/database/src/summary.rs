@@ -50,7 +50,8 @@ pub async fn summarize(
         cx.run(Lane::Compaction, read(cx.clone(), id, epoch.holdings[id.range as usize]))
     };
     let mut reads = stream::iter(opened).map(start).buffer_unordered(DATABASES_AT_ONCE);
-    let (mut usage, mut terms) = (Usage::default(), Signal::ALL.map(|_| Some(Vec::new())));
+    let mut usage = Usage::default();
+    let mut terms = Signal::ALL.map(|_| Some(Vec::new()));
     while let Some((own_usage, own_terms)) = reads.try_next().await? {
         usage.add(&own_usage);
         for (all, own) in terms.iter_mut().zip(own_terms) {
@@ -79,7 +80,8 @@ async fn read(cx: Arc<Context>, id: DatabaseId, holding: Holding) -> Result<(Usa
     if !manifest.is_at_rest(dormant) {
         return Err(awake());
     }
-    let (files, mut terms) = (cx.files(id).passing(), Signal::ALL.map(|_| Some(Vec::new())));
+    let files = cx.files(id).passing();
+    let mut terms = Signal::ALL.map(|_| Some(Vec::new()));
     for signal in Signal::ALL {
         let list = manifest.table(signal).files.list();
         if !list.is_empty() {
@@ -102,7 +104,8 @@ fn build_filter(usage: &Usage, terms: [Terms; 3]) -> (FileBuilder, FileMeta) {
             pages[page_of(hash, count as u32) as usize].extend(entry(hash));
         }
     }
-    let (size, mut file) = (pages.iter().map(Vec::len).max().unwrap_or(0), FileBuilder::default());
+    let size = pages.iter().map(Vec::len).max().unwrap_or(0);
+    let mut file = FileBuilder::default();
     let extents = Vec::from_iter(pages.into_iter().map(|mut page| {
         page.resize(size, 0);
         file.push(&page)

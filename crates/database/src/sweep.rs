@@ -21,14 +21,18 @@ impl Database {
         let config = &self.cx.config;
         // So that waiting for the backup seldom keeps a file for longer.
         let backup_every = config.delete_after.min(config.flush_interval) * 4 / 5;
-        let (mut backed_up_at, mut backed_up_bytes) = (self.cx.now(), 0);
-        let (mut swept_at, mut listed_at) = (self.cx.now(), self.cx.now());
-        let (mut was_current, purge) = (false, Purge::below(self.cx.view.map().floor));
+        let mut backed_up_at = self.cx.now();
+        let mut backed_up_bytes = 0;
+        let mut swept_at = self.cx.now();
+        let mut listed_at = self.cx.now();
+        let mut was_current = false;
+        let purge = Purge::below(self.cx.view.map().floor);
         let mut flushed_for = None;
         loop {
             tokio::time::sleep(LOOK_EVERY).await;
             // Fresh, in case the bucket was emptied and another cluster now uses these names.
-            let (map, now) = (self.cx.view.fresh().await, self.cx.now());
+            let map = self.cx.view.fresh().await;
+            let now = self.cx.now();
             let Some(placement) = map.database(self.target.database) else { continue };
             let has_ended = placement.bounds.time.end <= map.time;
             let is_current = placement.is_current(&map);
@@ -48,14 +52,16 @@ impl Database {
                 (state.is_done(), state.tables.iter().map(|table| table.flushed_bytes).sum::<u64>())
             });
 
-            let (manifest, backup) = (self.manifest(), self.backup.lock().await.manifest.clone());
+            let manifest = self.manifest();
+            let backup = self.backup.lock().await.manifest.clone();
             let is_far_behind = now >= backed_up_at + backup_every
                 || flushed_bytes >= backed_up_bytes + FLUSHES_PER_BACKUP * config.flush_bytes
                 || held_up.is_some()
                 || !backup.needed_logs().eq(manifest.needed_logs());
             if backup.version != manifest.version && is_far_behind {
                 Box::pin(self.write_backup()).await?;
-                (backed_up_at, backed_up_bytes) = (now, flushed_bytes);
+                backed_up_at = now;
+                backed_up_bytes = flushed_bytes;
             }
             self.delete_dead().await;
 
@@ -117,8 +123,8 @@ impl Database {
         let objects = self.cx.data.list(&layout::database(id)).await?;
         let (manifest, stems) =
             self.state.read(|state| (state.manifest.clone(), state.stems_in_use.clone()));
-        let (listed, segments) =
-            (BTreeSet::from_iter(manifest.needed_files()), layout::segments(id));
+        let listed = BTreeSet::from_iter(manifest.needed_files());
+        let segments = layout::segments(id);
         let files =
             objects.iter().map(|own| &own.location).filter(|path| path.prefix_matches(&segments));
         let own = files
@@ -127,8 +133,8 @@ impl Database {
             !listed.contains(name)
                 && name.rsplit_once('-').is_some_and(|(stem, _)| !stems.contains(stem))
         };
-        let (dead, now) =
-            (Vec::from_iter(own.filter_map(|path| path.filename()).filter(is_dead)), self.cx.now());
+        let dead = Vec::from_iter(own.filter_map(|path| path.filename()).filter(is_dead));
+        let now = self.cx.now();
 
         let slots = objects.iter().filter(|own| layout::parse_slot(&own.location).is_some());
         // The seals stay, or a paused writer could wake and acknowledge into their place.

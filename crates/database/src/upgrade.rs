@@ -144,7 +144,8 @@ async fn stop_old_writers(bucket: &Bucket, map: &Map) -> Result<Timestamp> {
     let closed = stream::iter(ids).map(close);
     let closed: Vec<_> = closed.buffered(AT_ONCE).try_collect().await?;
 
-    let (mut newest, mut logs) = (map.time, BTreeMap::new());
+    let mut newest = map.time;
+    let mut logs = BTreeMap::new();
     for (database, manifest) in closed {
         let Some(manifest) = manifest else {
             newest = Timestamp::MAX;

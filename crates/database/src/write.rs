@@ -101,13 +101,15 @@ pub(super) fn mark(changes: &mut Changes, token: Token, mut times: Vec<TimeRange
 impl Database {
     /// A tenant may go up to one flush further behind, by its `leeway` from 0 to 1.
     pub fn check_room(&self, signal: Signal, leeway: f64) -> Result<()> {
-        let (index, now) = (signal as usize, self.cx.now());
+        let index = signal as usize;
+        let now = self.cx.now();
         let unflushed = self.state.read(|state| state.tables[index].unflushed_bytes());
         let flushes = |bytes: u64| bytes as f64 / self.cx.config.flush_bytes as f64;
         let [least, most] = MAX_FLUSHES_BEHIND;
         let allowed = flushes(self.cx.config.memory_bytes / 4 * 3).clamp(least, most);
         if flushes(unflushed) >= allowed + leeway {
-            let (signal, database) = (signal.as_str(), self.target.database);
+            let signal = signal.as_str();
+            let database = self.target.database;
             Err(Error::Overloaded(format!("flushes of {signal} in database {database} are behind")))
         } else {
             self.stream.check_room(now)
@@ -135,7 +137,8 @@ impl Database {
         (packed, pieces): (Packed, &[Piece]),
         bounds: Bounds,
     ) -> Result<Outcome> {
-        let (index, now) = (signal as usize, self.cx.now());
+        let index = signal as usize;
+        let now = self.cx.now();
         if let Err(moved @ Error::Stale(_)) = self.stream.check_room(now) {
             return Err(moved);
         }
@@ -208,7 +211,8 @@ impl Database {
                     || table.flush_at.is_none()
                     || table.applied_bytes % step + bytes >= step;
                 table.applied_bytes += bytes;
-                (table.last_write, table.is_quiet) = (now, false);
+                table.last_write = now;
+                table.is_quiet = false;
                 table.flush_at.get_or_insert(now + self.cx.config.flush_interval);
             }
             matters

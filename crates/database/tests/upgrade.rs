@@ -26,7 +26,8 @@ struct Old {
 
 impl Old {
     async fn load(fixture: &str) -> Self {
-        let (store, root) = (Arc::new(InMemory::new()), format!("{FIXTURES}/{fixture}/bucket"));
+        let store = Arc::new(InMemory::new());
+        let root = format!("{FIXTURES}/{fixture}/bucket");
         let mut due = vec![std::path::PathBuf::from(&root)];
         while let Some(path) = due.pop() {
             if path.is_dir() {
@@ -111,7 +112,8 @@ async fn an_old_map_that_is_put_back_is_refused_and_the_last_backup_keeps_the_sw
 
 #[tokio::test(start_paused = true)]
 async fn a_node_that_cannot_serve_alone_waits_while_the_old_ones_write_the_map() {
-    let (old, began) = (Old::load("killed-0.4.0").await, Instant::now());
+    let old = Old::load("killed-0.4.0").await;
+    let began = Instant::now();
     let old_coordinator = async {
         for _ in 0..10 {
             sleep(Duration::from_secs(3)).await;

@@ -27,7 +27,8 @@ const SECONDS: u32 = 10;
 
 /// Returns how long the request took, unless it was refused.
 async fn request(store: AmazonS3, load: Load, number: u32, body: bytes::Bytes) -> Option<Duration> {
-    let (path, began) = (format!("m/{}/x", number % load.folders).into(), Instant::now());
+    let path = format!("m/{}/x", number % load.folders).into();
+    let began = Instant::now();
     let options = GetOptions { if_none_match: Some("*".into()), ..Default::default() };
     match load.verb {
         Verb::Get => drop(store.get(&path).await.ok()?.bytes().await.ok()?),
@@ -48,7 +49,8 @@ async fn measure(store: &AmazonS3, load: Load) {
         numbers.map(move |number| tokio::spawn(request(store.clone(), load, number, body.clone())))
     };
     join_all(start(0..load.folders, Load { verb: Verb::Put, ..load })).await;
-    let (mut requests, total) = (Vec::new(), load.per_second * SECONDS);
+    let mut requests = Vec::new();
+    let total = load.per_second * SECONDS;
     let began = Instant::now();
     while requests.len() < total as usize {
         let due = (began.elapsed().as_secs_f64() * f64::from(load.per_second)) as u32;
@@ -59,7 +61,8 @@ async fn measure(store: &AmazonS3, load: Load) {
     times.sort();
     let millis = |percent: usize| times.get(times.len() * percent / 100).map(Duration::as_millis);
     let slow = times.iter().filter(|time| time.as_secs() >= 1).count();
-    let (answered, [p50, p99]) = (times.len(), [50, 99].map(|own| millis(own).unwrap_or(0)));
+    let answered = times.len();
+    let [p50, p99] = [50, 99].map(|own| millis(own).unwrap_or(0));
     println!(
         "{load:?}: {answered} of {total} answered, p50 {p50} ms, p99 {p99} ms, {slow} over 1 s"
     );

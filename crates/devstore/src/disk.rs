@@ -60,7 +60,8 @@ impl Disk {
 
     /// The name of every object.
     pub fn names(&self) -> io::Result<Vec<String>> {
-        let (mut names, mut directories) = (Vec::new(), vec![(self.root.clone(), String::new())]);
+        let mut names = Vec::new();
+        let mut directories = vec![(self.root.clone(), String::new())];
         while let Some((directory, prefix)) = directories.pop() {
             for entry in fs::read_dir(directory)? {
                 let entry = entry?;

@@ -38,11 +38,13 @@ pub struct Effort {
 
 impl Effort {
     pub(crate) fn read_process(&mut self) {
-        let (mut system, pid) = (System::new(), Pid::from_u32(std::process::id()));
+        let mut system = System::new();
+        let pid = Pid::from_u32(std::process::id());
         let wanted = ProcessRefreshKind::nothing().without_tasks().with_cpu().with_memory();
         system.refresh_processes_specifics(ProcessesToUpdate::Some(&[pid]), false, wanted);
         if let Some(process) = system.process(pid) {
-            (self.cpu_ms, self.memory_bytes) = (process.accumulated_cpu_time(), process.memory());
+            self.cpu_ms = process.accumulated_cpu_time();
+            self.memory_bytes = process.memory();
         }
         self.cores = tokio::runtime::Handle::current().metrics().num_workers();
     }

@@ -219,7 +219,8 @@ impl Injector {
 
     /// Latency rules add up. Of the others, the first that strikes decides, and the rate caps come last.
     pub fn decide(&mut self, call: &Call) -> Fate {
-        let (profile, now) = (self.latency(), Instant::now());
+        let profile = self.latency();
+        let now = Instant::now();
         let [latency, unmodified_latency] = profile.draw(call.operation, &mut self.random);
         let mut fate = Fate { latency, unmodified_latency, fault: None, lateness: Duration::ZERO };
         for (rule, allowance) in self.faults.rules.iter_mut().zip(&mut self.allowances) {

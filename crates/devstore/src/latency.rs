@@ -183,7 +183,9 @@ mod tests {
     #[test]
     fn a_prefix_takes_its_rate_of_reads_and_of_writes_whatever_others_get() {
         for (latency, prefixes) in [(Latency::S3, 2), (Latency::S3Cold, 1)] {
-            let (mut caps, began, mut admitted) = (RateCaps::default(), Instant::now(), [0; 2]);
+            let mut caps = RateCaps::default();
+            let began = Instant::now();
+            let mut admitted = [0; 2];
             // Each of two folders is offered 10,000 reads and 10,000 writes a second, for 3 s.
             for step in 0..=30_000 {
                 let now = began + Duration::from_micros(100 * step);

@@ -123,7 +123,8 @@ impl Objects {
             Some(object) => self.index.write().insert(name.into(), object),
             None => self.index.write().remove(name),
         };
-        let (old, key) = (usage(&replaced), name.split_once('/').map_or(name, |(_, key)| key));
+        let old = usage(&replaced);
+        let key = name.split_once('/').map_or(name, |(_, key)| key);
         self.counts.lock().add(key, |stats| {
             stats.objects = stats.objects + new.0 - old.0;
             stats.bytes_stored = stats.bytes_stored + new.1 - old.1;

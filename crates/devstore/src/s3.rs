@@ -208,7 +208,9 @@ impl S3 for Bucket {
         listed.truncate(limit);
         let last =
             listed.last().map(|(Listed::Object(name, _) | Listed::Prefix(name))| key_of(name));
-        let (key_count, mut contents, mut prefixes) = (listed.len() as i32, Vec::new(), Vec::new());
+        let key_count = listed.len() as i32;
+        let mut contents = Vec::new();
+        let mut prefixes = Vec::new();
         for entry in listed {
             match entry {
                 Listed::Prefix(name) => prefixes.push(CommonPrefix { prefix: Some(key_of(&name)) }),

@@ -144,7 +144,8 @@ impl Server {
         body: &mut Body,
         profile: Latency,
     ) -> io::Result<Result<Vec<Bytes>, Full>> {
-        let (began, mut length) = (Instant::now(), 0);
+        let began = Instant::now();
+        let mut length = 0;
         let mut incoming = Ok(Incoming::new(self.blocks.clone(), body.size_hint().exact()));
         while let Some(bytes) = body.try_next().await.map_err(io::Error::other)? {
             length += bytes.len() as u64;
@@ -196,8 +197,8 @@ impl Server {
             self.injector.lock().decide(&call);
         let may_be_unmodified = matches!(call.operation, Operation::Get | Operation::Head)
             && request.headers().contains_key(IF_NONE_MATCH);
-        let (began, shortest) =
-            (Instant::now(), if may_be_unmodified { unmodified_latency } else { latency });
+        let began = Instant::now();
+        let shortest = if may_be_unmodified { unmodified_latency } else { latency };
         let effect =
             |request| tokio::spawn(self.clone().take_effect(request, shortest / 2 + lateness));
         let hung_up = || Err(io::ErrorKind::ConnectionAborted.into());
@@ -281,7 +282,8 @@ async fn wait_until(deadline: Instant) {
 
 /// Lets a body out no faster than the profile's connection moves it.
 fn paced(body: Body, profile: Latency) -> Body {
-    let (began, mut sent) = (Instant::now(), 0);
+    let began = Instant::now();
+    let mut sent = 0;
     let pieces = body.map_err(io::Error::other).map_ok(|mut chunk| {
         let next =
             move || (!chunk.is_empty()).then(|| chunk.split_to(chunk.len().min(PIECE_BYTES)));

@@ -66,14 +66,17 @@ async fn one_of_32_racers_wins_each_conditional_write() {
     let dir = tempfile::tempdir().unwrap();
     for dir in [Some(dir.path()), None] {
         let store = start(dir).await.unwrap();
-        let (client, mut mode) = (client(&store, "a"), PutMode::Create);
+        let client = client(&store, "a");
+        let mut mode = PutMode::Create;
         for round in 0..50 {
             let key = format!("race/{}", round / 5);
             if round % 5 == 0 {
                 mode = PutMode::Create;
             }
             let racers = (0..32).map(|racer| {
-                let (client, key, mode) = (client.clone(), key.clone(), mode.clone());
+                let client = client.clone();
+                let key = key.clone();
+                let mode = mode.clone();
                 tokio::spawn(async move {
                     (racer, put(&client, &key, &format!("{round} {racer}"), mode).await)
                 })
@@ -99,7 +102,8 @@ async fn a_read_during_overwrites_gets_one_version_with_its_own_etag() {
     let dir = tempfile::tempdir().unwrap();
     let store = start(Some(dir.path())).await.unwrap();
     let client = client(&store, "a");
-    let (versions, mut tags) = (["a".repeat(100_000), "b".repeat(10)], Vec::new());
+    let versions = ["a".repeat(100_000), "b".repeat(10)];
+    let mut tags = Vec::new();
     for version in &versions {
         tags.push(put(&client, "key", version, PutMode::Overwrite).await.unwrap().e_tag);
     }
@@ -123,7 +127,8 @@ async fn reads_honour_ranges_and_conditions() {
     let dir = tempfile::tempdir().unwrap();
     for dir in [Some(dir.path()), None] {
         let store = start(dir).await.unwrap();
-        let (client, path) = (client(&store, "signer"), Path::from("a/b"));
+        let client = client(&store, "signer");
+        let path = Path::from("a/b");
         let e_tag = put(&client, "a/b", "0123456789", PutMode::Create).await.unwrap().e_tag;
         let get = async |options| client.get_opts(&path, options).await?.bytes().await;
         for (range, text) in [
@@ -209,7 +214,8 @@ async fn listings_page_in_order_and_deletions_are_counted() {
 async fn a_restart_keeps_every_object_and_etag_and_a_second_store_is_refused() {
     let dir = tempfile::tempdir().unwrap();
     let store = start(Some(dir.path())).await.unwrap();
-    let (first, large) = (client(&store, "a"), "x".repeat(3 << 20));
+    let first = client(&store, "a");
+    let large = "x".repeat(3 << 20);
     for (key, text) in
         [("a", "1"), ("a/b", "2"), ("a.obj/c d%é", "3"), ("large", &large), ("gone", "4")]
     {
@@ -255,7 +261,8 @@ async fn a_wrong_secret_or_bucket_is_refused() {
 #[tokio::test]
 async fn each_fault_fails_the_aimed_request_and_has_its_stated_effect() {
     let store = start(None).await.unwrap();
-    let (victim, bystander) = (client(&store, "victim"), client(&store, "bystander"));
+    let victim = client(&store, "victim");
+    let bystander = client(&store, "bystander");
     for (fault, message, stored) in [
         ("slow_down", "SlowDown", false),
         ("internal_error", "500", false),
@@ -281,7 +288,8 @@ async fn each_fault_fails_the_aimed_request_and_has_its_stated_effect() {
 #[tokio::test]
 async fn a_late_write_lands_after_its_failure_and_still_obeys_its_condition() {
     let store = start(None).await.unwrap();
-    let (victim, other) = (client(&store, "victim"), client(&store, "other"));
+    let victim = client(&store, "victim");
+    let other = client(&store, "other");
     set_faults(&store, json!({"rules": [{"fault": {"late_write": "2s"}, "key_id": "victim"}]}))
         .await;
     let began = Instant::now();
@@ -348,7 +356,9 @@ async fn any_range_of_a_large_object_reads_back_after_its_memory_was_reused() {
     let dir = tempfile::tempdir().unwrap();
     for (dir, key_id) in [(None, "a"), (None, "signer"), (Some(dir.path()), "a")] {
         let store = start(dir).await.unwrap();
-        let (client, path, mut bytes_read) = (client(&store, key_id), Path::from("large"), 0);
+        let client = client(&store, key_id);
+        let path = Path::from("large");
+        let mut bytes_read = 0;
         for (round, size) in [1_000_003, 32_768, 65_536, 32_767, 300_000].into_iter().enumerate() {
             let bytes: Vec<u8> = (0..size).map(|index| (index % 251 + round) as u8).collect();
             client.put(&path, bytes.clone().into()).await.unwrap();
@@ -370,7 +380,8 @@ async fn any_range_of_a_large_object_reads_back_after_its_memory_was_reused() {
 #[tokio::test]
 async fn a_full_store_refuses_large_objects_until_some_are_deleted() {
     let store = start(None).await.unwrap();
-    let (client, large) = (client(&store, "a"), "x".repeat(30 << 20));
+    let client = client(&store, "a");
+    let large = "x".repeat(30 << 20);
     for key in ["a", "b"] {
         put(&client, key, &large, PutMode::Create).await.unwrap();
     }
@@ -473,7 +484,8 @@ async fn like_s3_a_304_is_quicker_than_a_read_and_bytes_take_time() {
     assert!(times.0 < 35 && times.1 >= 35 && times.2 >= 35, "{times:?}");
     assert_eq!(get_json::<Stats>(&store, "/_stats").await.not_modified, 30);
 
-    let (large, began) = ("0123456789".repeat(4_500_000), Instant::now());
+    let large = "0123456789".repeat(4_500_000);
+    let began = Instant::now();
     put(&client, "large", &large, PutMode::Create).await.unwrap();
     assert!(began.elapsed() > Duration::from_millis(500));
     let began = Instant::now();

@@ -60,10 +60,12 @@ mod tests {
     #[test]
     fn partial_states_sent_between_nodes_merge_to_the_whole() {
         use Aggregation::*;
-        let (mut random, query) = (StdRng::seed_from_u64(1), Query::default());
+        let mut random = StdRng::seed_from_u64(1);
+        let query = Query::default();
         for aggregation in [Sum, Avg, Min, Max, Count, Group, Stddev, Stdvar] {
             let new = || Aggregator::new(aggregation, Grouping::By(vec!["a".into()]), 5);
-            let (mut whole, mut parts) = (new(), [new(), new(), new()]);
+            let mut whole = new();
+            let mut parts = [new(), new(), new()];
             for n in 0..60 {
                 let labels = Labels::from_pairs([("a", (n % 4).to_string()), ("b", n.to_string())]);
                 let value =
@@ -74,7 +76,8 @@ mod tests {
             }
             let mut merged = new();
             parts.iter().for_each(|part| merged.merge(wire::decode(&wire::encode(part)).unwrap()));
-            let (mut merged, whole) = (merged.finish(), whole.finish());
+            let mut merged = merged.finish();
+            let whole = whole.finish();
             merged.sort_by(|a, b| a.labels.cmp(&b.labels));
             assert_eq!(merged.len(), 4);
             for (merged, whole) in merged.iter().zip(&whole) {

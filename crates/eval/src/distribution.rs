@@ -162,7 +162,8 @@ impl Distribution {
 
     /// Each entry's least possible key, or its greatest, and its count.
     fn bounds(&self, is_greatest: bool) -> impl Iterator<Item = (u64, u64)> {
-        let (Bracket(low, high), bits) = (self.focus, self.dropped_bits);
+        let Bracket(low, high) = self.focus;
+        let bits = self.dropped_bits;
         let (outside, lost) = match is_greatest {
             false => ([0, high.saturating_add(1)], 0),
             true => ([low.saturating_sub(1), u64::MAX], (1 << bits) - 1),

@@ -87,7 +87,8 @@ impl Grid {
     #[inline]
     pub fn windows(self, times: &[i64], width: i64) -> impl Iterator<Item = Range<usize>> {
         let after = |bound: i64| times.partition_point(|&time| time <= bound);
-        let (mut from, mut to) = (after(self.start.saturating_sub(width)), after(self.start));
+        let mut from = after(self.start.saturating_sub(width));
+        let mut to = after(self.start);
         self.times().map(move |end| {
             let start = end.saturating_sub(width);
             while times.get(from).is_some_and(|&time| time <= start) {

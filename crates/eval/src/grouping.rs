@@ -106,7 +106,8 @@ impl<T> Groups<T> {
 
     /// Where the state of exactly these labels is, once it is there.
     pub fn position_of_labels(&mut self, labels: &Labels) -> Option<usize> {
-        let (hash, packed) = (self.hash(labels.packed()), labels.packed());
+        let hash = self.hash(labels.packed());
+        let packed = labels.packed();
         let same = |entry: &(u64, usize)| self.entries[entry.1].0.packed() == packed;
         self.index.positions.find(hash, same).map(|entry| entry.1)
     }

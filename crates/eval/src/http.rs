@@ -27,10 +27,8 @@ impl<S: Send + Sync> FromRequest<S> for Params {
 
 impl Params {
     pub fn of(head: &Parts, body: &[u8]) -> Self {
-        let (form, query) = (
-            if is_form(head) { body } else { &[] },
-            head.uri.query().unwrap_or_default().as_bytes(),
-        );
+        let form = if is_form(head) { body } else { &[] };
+        let query = head.uri.query().unwrap_or_default().as_bytes();
         let pairs = form_urlencoded::parse(form).chain(form_urlencoded::parse(query));
         Self(pairs.map(|(name, value)| (name.into_owned(), value.into_owned())).collect())
     }

@@ -48,7 +48,8 @@ impl Matching {
         right: Vec<Series<C>>,
     ) -> Vec<Series<C>> {
         let (judges, mut judged) = if op == SetOp::Or { (left, right) } else { (right, left) };
-        let (mut present, mut pacer) = (Groups::<Vec<bool>>::default(), Pacer::default());
+        let mut present = Groups::<Vec<bool>>::default();
+        let mut pacer = Pacer::default();
         for Series { labels, values } in &judges {
             let steps = present.group(&self.labels, labels.iter(), || vec![false; values.steps()]);
             steps.iter_mut().enumerate().for_each(|(step, seen)| *seen |= values.has(step));
@@ -104,27 +105,33 @@ impl Matching {
             }
             // A side's stand-in is a series that is present wherever the whole side is missing.
             let stand_in = |fill: Option<f64>, side: &[&Series<C>]| {
-                let (fill, mut values) = (fill?, C::absent(steps));
+                let fill = fill?;
+                let mut values = C::absent(steps);
                 for step in (0..steps).filter(|&step| !side.iter().any(|s| s.values.has(step))) {
                     values.set(step, Some(C::from_float(fill)));
                 }
                 Some(Series { labels: signature.clone(), values })
             };
-            let (extra_many, extra_one) = (stand_in(fill_many, &manys), stand_in(fill_one, &ones));
+            let extra_many = stand_in(fill_many, &manys);
+            let extra_one = stand_in(fill_one, &ones);
             let mut outputs = Groups::<(C, Vec<bool>, usize)>::default();
             let mut matched = vec![false; steps];
-            let (real_manys, real_ones) = (manys.len(), ones.len());
-            let (mut manys, mut ones) = (manys, ones);
+            let real_manys = manys.len();
+            let real_ones = ones.len();
+            let mut manys = manys;
+            let mut ones = ones;
             manys.extend(&extra_many);
             ones.extend(&extra_one);
             for pair in 0..manys.len() * ones.len() {
-                let (many, one) = (pair / ones.len(), pair % ones.len());
+                let many = pair / ones.len();
+                let one = pair % ones.len();
                 if (many, one) == (real_manys, real_ones) {
                     // Two stand-ins make no result.
                     continue;
                 }
                 pacer.series(steps).await;
-                let (many, one) = (manys[many], ones[one]);
+                let many = manys[many];
+                let one = ones[one];
                 let both = |&step: &usize| many.values.has(step) && one.values.has(step);
                 let Some(first) = (0..steps).find(both) else { continue };
                 let labels = self.result_labels(&many.labels, &one.labels, &keeps);

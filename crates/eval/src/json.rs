@@ -67,7 +67,8 @@ pub fn push_time(out: &mut String, millis: i64) {
     if millis < 0 {
         out.push('-');
     }
-    let (seconds, fraction) = (millis.unsigned_abs() / 1000, millis.unsigned_abs() % 1000);
+    let seconds = millis.unsigned_abs() / 1000;
+    let fraction = millis.unsigned_abs() % 1000;
     out.push_str(itoa::Buffer::new().format(seconds));
     if fraction > 0 {
         out.extend([".", &itoa::Buffer::new().format(1000 + fraction)[1..]]);

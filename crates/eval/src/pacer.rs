@@ -48,8 +48,9 @@ mod tests {
             labels: Labels::from_pairs([("n", &*n.to_string())]),
             values: vec![1.0; 100],
         };
-        let (all, matching, query) =
-            ((0..2000).map(series).collect::<Vec<_>>(), Matching::default(), Query::default());
+        let all = (0..2000).map(series).collect::<Vec<_>>();
+        let matching = Matching::default();
+        let query = Query::default();
         let join = |side| matching.join(&query, [side; 2], |_| true, |a, b| Some(a + b));
         assert!(join(&all[..10]).now_or_never().is_some());
         assert!(join(&all).now_or_never().is_none());

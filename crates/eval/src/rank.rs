@@ -65,7 +65,8 @@ async fn rank<C: Column>(
     for series in series {
         groups.group(grouping, series.labels.iter(), Vec::new).push(series);
     }
-    let (mut kept, mut ranked) = (Vec::new(), Vec::new());
+    let mut kept = Vec::new();
+    let mut ranked = Vec::new();
     for (_, mut members) in groups {
         for step in 0..steps {
             ranked.clear();

@@ -23,7 +23,9 @@ impl LabelReplace {
         if target.is_empty() {
             return Err(invalid("destination label name", target));
         }
-        let (target, replacement, source) = (target.into(), replacement.into(), source.into());
+        let target = target.into();
+        let replacement = replacement.into();
+        let source = source.into();
         Ok(Self { target, replacement, source, regex })
     }
 

@@ -59,7 +59,8 @@ pub async fn watch(client: &Client, manager: &str, end: Instant, mut random: Std
     let mut fork = || StdRng::from_rng(&mut random);
     let lasting = join_all((0..RULES.len()).map(|rule| watch.hold(rule, None, end, fork())));
     let passing = join_all((0..RULES.len()).map(|rule| {
-        let (watch, mut random) = (&watch, fork());
+        let watch = &watch;
+        let mut random = fork();
         async move {
             while Instant::now() < end {
                 let length = Duration::from_secs(random.random_range(1..30));
@@ -96,8 +97,8 @@ fn rule_text(rule: usize) -> Value {
 impl Watch<'_> {
     /// One condition, from its beginning until its alert is gone. It lasts for `length` once it fires, or until `end`.
     async fn hold(&self, rule: usize, length: Option<Duration>, end: Instant, mut random: StdRng) {
-        let (history, id) =
-            (&self.client.history, self.next_condition.fetch_add(1, Ordering::Relaxed));
+        let history = &self.client.history;
+        let id = self.next_condition.fetch_add(1, Ordering::Relaxed);
         let is_firing = || self.firing.lock().contains(&id);
         let start_us = history.now_us();
         self.holding.lock().insert(id, rule);
@@ -146,7 +147,8 @@ impl Watch<'_> {
             Some(((), ()))
         });
         let send = |()| {
-            let (time_ms, holding) = (self.client.history.now_ms(), self.holding.lock().clone());
+            let time_ms = self.client.history.now_ms();
+            let holding = self.holding.lock().clone();
             let (lines, samples): (Vec<_>, Vec<_>) =
                 holding.into_iter().partition(|(_, rule)| RULES[*rule].0 == Source::Lines);
             let [mut first, mut second] = [(); 2].map(|()| StdRng::from_rng(&mut random));

@@ -167,7 +167,8 @@ impl Cluster {
         for node in this.nodes() {
             let port = |port| node_port(store_port, node, port);
             let bind = |kind| tokio::net::TcpListener::bind((Ipv4Addr::LOCALHOST, port(kind)));
-            let (from_nodes, to_store) = (bind(Port::FromNodes).await?, bind(Port::ToStore).await?);
+            let from_nodes = bind(Port::FromNodes).await?;
+            let to_store = bind(Port::ToStore).await?;
             this.network.relay(from_nodes, port(Port::Listen), None, Callee::Node(node))?;
             this.network.relay(to_store, store_port, Some(node), Callee::Store)?;
             this.client.history.note(Some(node), Event::Address(this.address(node)));
@@ -176,7 +177,8 @@ impl Cluster {
     }
 
     async fn start_store(&self) -> Result<()> {
-        let (Layout { dir, is_for_damage, .. }, port) = (&self.layout, self.store_port);
+        let Layout { dir, is_for_damage, .. } = &self.layout;
+        let port = self.store_port;
         let mut store = self.command(false, port, "store");
         store.args(["store", "--latency", if *is_for_damage { "0ms" } else { LATENCY }]);
         store.args(["--listen", &format!("127.0.0.1:{port}"), "--dir"]);
@@ -189,7 +191,8 @@ impl Cluster {
     }
 
     async fn start_minio(&self, program: &Path) -> Result<()> {
-        let (folder, port) = (self.layout.dir.join("store"), self.store_port);
+        let folder = self.layout.dir.join("store");
+        let port = self.store_port;
         // A folder is a bucket.
         std::fs::create_dir_all(folder.join("treering"))?;
         let mut store = Command::new(program);
@@ -283,10 +286,8 @@ impl Cluster {
     /// Runs an operator's command against any node.
     async fn ask_node(&self, command: &[&str]) -> Result<(bool, String)> {
         let url = format!("--url={}", self.client.urls[rand::random_range(self.nodes())]);
-        let (token, certificate) = (
-            format!("--token={TOKEN}"),
-            format!("--tls-ca={}", self.layout.dir.join("cert.pem").display()),
-        );
+        let token = format!("--token={TOKEN}");
+        let certificate = format!("--tls-ca={}", self.layout.dir.join("cert.pem").display());
         let secrets: &[&str] = if self.layout.is_secure { &[&token, &certificate] } else { &[] };
         self.run_tool(&[command, &[&url], secrets].concat()).await
     }

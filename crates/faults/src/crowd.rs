@@ -36,7 +36,8 @@ fn tenant(client: &Client) -> String {
 
 /// Sends one scrape until it is answered. Its epoch is known only below the horizon, so past that it is skipped.
 pub async fn scrape(client: &Client, size: u32, mut random: StdRng) {
-    let (time_ms, status) = (client.history.now_ms(), client.status());
+    let time_ms = client.history.now_ms();
+    let status = client.status();
     let time = time_ms * 1_000_000;
     let epoch = status.epochs.iter().rfind(|epoch| epoch.start <= Some(time));
     let Some(cohort) = epoch.filter(|_| time < status.horizon).map(|epoch| epoch.id + 1) else {
@@ -53,7 +54,8 @@ pub async fn scrape(client: &Client, size: u32, mut random: StdRng) {
     });
     let body = remote_write::floats(series, false);
     for _ in 0..6 {
-        let (node, start_us) = (client.pick_node(&mut random), client.history.now_us());
+        let node = client.pick_node(&mut random);
+        let start_us = client.history.now_us();
         let request = remote_write::request(&client.http, &client.urls[node], body.clone(), false);
         let request = request.header(TENANT_HEADER, tenant(client));
         let reply = exchange(request.timeout(Duration::from_secs(10))).await.and_then(refusals);
@@ -175,8 +177,8 @@ fn censuses(
         items(&reply["data"]).try_for_each(|cohort| add(last * 1000, (parsed(cohort)?, 0, 1)))?;
     }
     for series in items(&reply["data"]["result"]) {
-        let (cohort, part) =
-            (parsed(&series["metric"]["cohort"])?, parsed(&series["metric"]["part"])?);
+        let cohort = parsed(&series["metric"]["cohort"])?;
+        let part = parsed(&series["metric"]["part"])?;
         for point in items(&series["values"]) {
             add(seconds_to_ms(&point[0])?, (cohort, part, whole(&point[1])?))?;
         }

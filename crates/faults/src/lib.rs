@@ -212,7 +212,8 @@ impl Run {
 
     /// The first epochs pass the floor, and are deleted, during the run. The others take the late records.
     fn past_epochs(&self, now_seconds: u64) -> Vec<(u64, u32)> {
-        let (now, ranges) = (now_seconds / 15 * 15, self.nodes as u32);
+        let now = now_seconds / 15 * 15;
+        let ranges = self.nodes as u32;
         let floor = now - self.retention.as_secs();
         let expiring = [(floor - 3600, 1), (floor + 30, 2), (floor + 75, 1), (floor + 150, 2)];
         let kept = [(9, 1), (7, 3), (5, 2), (3, 1), (2, 2), (1, ranges)]
@@ -291,8 +292,8 @@ impl Observe {
     pub async fn run(&self) -> Result<Report> {
         let urls = self.urls.iter().map(|url| url.trim_end_matches('/').into()).collect();
         let client = Arc::new(Client::new(new_history(&self.dir)?, urls, None)?);
-        let (retention_ms, max_future_ms) =
-            (self.retention.as_millis() as i64, self.max_future.as_millis() as i64);
+        let retention_ms = self.retention.as_millis() as i64;
+        let max_future_ms = self.max_future.as_millis() as i64;
         let settings = Settings { retention_ms, max_future_ms, memory_bytes: None };
         let mut random = StdRng::seed_from_u64(self.seed);
         let workload = Workload::start(

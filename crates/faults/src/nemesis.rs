@@ -327,7 +327,8 @@ impl Nemesis {
             others.iter().map(|other| cut(*other, Callee::Node(victim), direction)).collect()
         };
         let store = |direction| vec![cut(victim, Callee::Store, direction)];
-        let (requests, replies) = (Direction::Requests, Direction::Replies);
+        let requests = Direction::Requests;
+        let replies = Direction::Replies;
         let nodes: Vec<Cut> =
             [outward(requests), outward(replies), inward(requests), inward(replies)].concat();
         match fault {
@@ -360,7 +361,8 @@ impl Nemesis {
             Fault::CannotPut => {
                 let faults =
                     [json!("internal_error"), json!("black_hole"), json!({"latency": "5s..8s"})];
-                let (fault, key_id) = (faults.choose(&mut self.random), Cluster::key_id(victim));
+                let fault = faults.choose(&mut self.random);
+                let key_id = Cluster::key_id(victim);
                 return vec![json!({"fault": fault, "operations": ["put"], "key_id": key_id})];
             }
             Fault::WriteOutage => {

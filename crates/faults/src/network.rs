@@ -62,7 +62,8 @@ struct Connection {
 
 impl Network {
     pub fn new() -> Arc<Self> {
-        let (cuts, store_requests) = (watch::Sender::default(), broadcast::Sender::new(1024));
+        let cuts = watch::Sender::default();
+        let store_requests = broadcast::Sender::new(1024);
         let survey = Survey { started: Instant::now(), callers: BTreeMap::new() }.into();
         Arc::new(Self { cuts, survey, process_ids: Mutex::default(), store_requests })
     }
@@ -95,7 +96,8 @@ impl Network {
         caller: Option<usize>,
         callee: Callee,
     ) -> Result<()> {
-        let (network, port) = (self.clone(), listener.local_addr()?.port());
+        let network = self.clone();
+        let port = listener.local_addr()?.port();
         tokio::spawn(async move {
             while let Ok((near, address)) = listener.accept().await {
                 let caller = OnceCell::new_with(caller.map(Some));
@@ -118,7 +120,8 @@ impl Connection {
         let mut far = TcpStream::connect((Ipv4Addr::LOCALHOST, target_port)).await?;
         near.set_nodelay(true)?;
         far.set_nodelay(true)?;
-        let ((near_in, near_out), (far_in, far_out)) = (near.split(), far.split());
+        let (near_in, near_out) = near.split();
+        let (far_in, far_out) = far.split();
         tokio::try_join!(
             self.pump(near_in, far_out, Direction::Requests),
             self.pump(far_in, near_out, Direction::Replies)
@@ -180,7 +183,8 @@ impl Connection {
         let mut survey = self.network.survey.lock().await;
         if survey.started <= self.accepted {
             tokio::time::sleep_until(survey.started + SURVEY_INTERVAL).await;
-            let (started, process_ids) = (Instant::now(), self.network.process_ids.lock().clone());
+            let started = Instant::now();
+            let process_ids = self.network.process_ids.lock().clone();
             let callers =
                 tokio::task::spawn_blocking(move || callers_by_ports(&process_ids)).await??;
             *survey = Survey { started, callers };
@@ -216,8 +220,10 @@ mod tests {
     async fn a_call_whose_sender_has_hung_up_is_held_and_delivered_once_the_cut_heals() {
         for resets in [false, true] {
             let listen = || TcpListener::bind((Ipv4Addr::LOCALHOST, 0));
-            let (relay, node) = (listen().await.unwrap(), listen().await.unwrap());
-            let (network, callee) = (Network::new(), Callee::Node(1));
+            let relay = listen().await.unwrap();
+            let node = listen().await.unwrap();
+            let network = Network::new();
+            let callee = Callee::Node(1);
             let cuts = [Cut { caller: 0, callee, direction: Direction::Requests, resets }];
             network.cut(&cuts);
             let mut sender = TcpStream::connect(relay.local_addr().unwrap()).await.unwrap();
@@ -225,7 +231,8 @@ mod tests {
             drop(sender);
             network.relay(relay, node.local_addr().unwrap().port(), None, callee).unwrap();
 
-            let (mut call, mut heard) = (node.accept().await.unwrap().0, String::new());
+            let mut call = node.accept().await.unwrap().0;
+            let mut heard = String::new();
             let early = tokio::time::timeout(SURVEY_INTERVAL * 4, call.read_u8()).await;
             assert!(early.is_err(), "the call was passed or dropped during the cut: {early:?}");
             network.heal(&cuts);

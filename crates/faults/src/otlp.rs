@@ -33,7 +33,8 @@ fn point(labels: &Labels, nanos: String) -> Value {
 }
 
 fn metric(record: &Record, labels: &Labels) -> Value {
-    let (name, mut point) = (&labels[0].1, point(labels, nanos(record)));
+    let name = &labels[0].1;
+    let mut point = point(labels, nanos(record));
     if !is_histogram(record) {
         point["asDouble"] = json!(record.id as f64);
         return json!({"name": name, "gauge": {"dataPoints": [point]}});

@@ -47,7 +47,8 @@ impl Query {
         let until_ms = (last_ms + step_ms - 1) / step_ms * step_ms;
         let mut selection = Selection { signal, scope, after_ms, until_ms, id: None };
         if let (Signal::Traces, Scope::Stream(_), Form::Listing) = (signal, scope, form) {
-            (selection.after_ms, selection.until_ms) = (0, i64::MAX);
+            selection.after_ms = 0;
+            selection.until_ms = i64::MAX;
         }
         Self { selection, form, step_ms }
     }
@@ -93,8 +94,10 @@ impl Query {
     /// The path and its parameters.
     pub fn request(&self) -> (String, Vec<(&'static str, String)>) {
         let Selection { signal, scope, after_ms, until_ms, .. } = self.selection;
-        let (after, until, step, selector) =
-            (after_ms / 1000, until_ms / 1000, self.step_ms / 1000, self.selector());
+        let after = after_ms / 1000;
+        let until = until_ms / 1000;
+        let step = self.step_ms / 1000;
+        let selector = self.selector();
         let range = |name, text: String, start: i64| {
             vec![
                 (name, text),
@@ -134,7 +137,8 @@ impl Query {
         };
         match (signal, self.form, scope) {
             (Signal::Exemplars, ..) => {
-                let (start, end) = (format!("{after}.001"), until.to_string());
+                let start = format!("{after}.001");
+                let end = until.to_string();
                 (
                     "/api/v1/query_exemplars".into(),
                     vec![("query", selector), ("start", start), ("end", end)],
@@ -165,7 +169,8 @@ impl Query {
                 stepped("/api/v1", format!("sum by (service) (sum_over_time({selector}[{step}s]))"))
             }
             (Signal::Logs, Form::Listing, _) => {
-                let (start, end) = (format!("{after_ms}000001"), format!("{until_ms}000001"));
+                let start = format!("{after_ms}000001");
+                let end = format!("{until_ms}000001");
                 (
                     "/loki/api/v1/query_range".into(),
                     vec![("query", selector), ("start", start), ("end", end), limit],
@@ -185,7 +190,8 @@ impl Query {
                 (format!("/jaeger/api/traces/{}", trace_id(stream)), Vec::new())
             }
             (Signal::Traces, Form::Listing, _) => {
-                let (start, end) = (after.to_string(), (until + 1).to_string());
+                let start = after.to_string();
+                let end = (until + 1).to_string();
                 (
                     "/api/search".into(),
                     vec![

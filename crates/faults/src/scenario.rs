@@ -80,7 +80,8 @@ pub async fn play(run: &Run, mut nemesis: Nemesis) -> Result<()> {
         Scenario::RollingUpgrade => trials::rolling_upgrade(&mut nemesis).await?,
         _ => {}
     }
-    let (cluster, end) = (nemesis.cluster.clone(), Instant::now() + run.duration);
+    let cluster = nemesis.cluster.clone();
+    let end = Instant::now() + run.duration;
     let Some(manager) = cluster.alertmanager() else { return faults(run, nemesis, end).await };
     let watch = alerts::watch(&cluster.client, &manager, end, StdRng::seed_from_u64(run.seed));
     tokio::try_join!(faults(run, nemesis, end), watch).map(|_| ())
@@ -139,7 +140,8 @@ async fn mixed(
     end: Instant,
     longest_rest_seconds: u64,
 ) -> Result<()> {
-    let (mut faults, mut moments) = (Vec::new(), Vec::new());
+    let mut faults = Vec::new();
+    let mut moments = Vec::new();
     // The plan has its own generator, so that a seed gives the same strikes however each of them turns out.
     let mut plan = StdRng::from_rng(&mut nemesis.random);
     loop {
@@ -166,7 +168,8 @@ async fn mixed(
 /// Each epoch has most of its notice without a fault, so that whatever nodes prepare for it is complete.
 async fn cutovers(run: &Run, mut nemesis: Nemesis, end: Instant) -> Result<()> {
     let client = nemesis.cluster.client.clone();
-    let (mut faults, mut is_single) = (Vec::new(), true);
+    let mut faults = Vec::new();
+    let mut is_single = true;
     while Instant::now() < end {
         sleep(seconds(6)).await;
         let ranges = if is_single { 1 } else { nemesis.random.random_range(2..=7) };
@@ -213,7 +216,8 @@ async fn cut_links(mut nemesis: Nemesis, end: Instant) -> Result<()> {
     let rounds = [link, uncallable, link].into_iter().cycle();
     for (fault, duration, trial) in rounds.take_while(|_| Instant::now() < end) {
         sleep(seconds(10)).await;
-        let (start_us, at_coordinator) = (history.now_us(), nemesis.random.random_ratio(1, 3));
+        let start_us = history.now_us();
+        let at_coordinator = nemesis.random.random_ratio(1, 3);
         nemesis.strike(Strike { fault, moment: Moment::Any, at_coordinator, duration }).await?;
         history.record(start_us, None, Event::Trial(trial));
     }
@@ -221,13 +225,15 @@ async fn cut_links(mut nemesis: Nemesis, end: Instant) -> Result<()> {
 }
 
 async fn exodus(run: &Run, mut nemesis: Nemesis, end: Instant) -> Result<()> {
-    let (cluster, mut faults) = (nemesis.cluster.clone(), Vec::new());
+    let cluster = nemesis.cluster.clone();
+    let mut faults = Vec::new();
     let history = &cluster.client.history;
     while Instant::now() < end {
         sleep(seconds(15)).await;
         let count = nemesis.random.random_range(2..=cluster.nodes().len());
         let leavers = cluster.nodes().choose_multiple(&mut nemesis.random, count);
-        let (start_us, text) = (history.now_us(), format!("SIGTERM of {leavers:?}"));
+        let start_us = history.now_us();
+        let text = format!("SIGTERM of {leavers:?}");
         let leaving = async {
             join_all(leavers.iter().map(|node| cluster.terminate(*node))).await;
             history.record(start_us, None, Event::Fault(text));
@@ -238,7 +244,8 @@ async fn exodus(run: &Run, mut nemesis: Nemesis, end: Instant) -> Result<()> {
             }
             sleep(Duration::from_millis(nemesis.random.random_range(0..2000))).await;
             let fault = deal(&mut faults, &run.faults, &mut nemesis.random);
-            let (moment, at_coordinator) = (Moment::Any, false);
+            let moment = Moment::Any;
+            let at_coordinator = false;
             nemesis.strike(Strike { fault, moment, at_coordinator, duration: seconds(6) }).await
         };
         tokio::join!(leaving, striking).1?;
@@ -262,7 +269,8 @@ async fn upgrade(nemesis: &mut Nemesis) -> Result<()> {
 }
 
 async fn elastic(run: &Run, mut nemesis: Nemesis, end: Instant) -> Result<()> {
-    let (cluster, mut faults) = (nemesis.cluster.clone(), Vec::new());
+    let cluster = nemesis.cluster.clone();
+    let mut faults = Vec::new();
     let history = &cluster.client.history;
     while Instant::now() < end {
         sleep(seconds(8)).await;
@@ -276,7 +284,8 @@ async fn elastic(run: &Run, mut nemesis: Nemesis, end: Instant) -> Result<()> {
         let fault = deal(&mut faults, &run.faults, &mut nemesis.random);
         for (fault, rest, length) in [(fault, 1..10, 5), (Fault::CannotPut, 3..6, 12)] {
             sleep(seconds(nemesis.random.random_range(rest))).await;
-            let (moment, at_coordinator) = (Moment::Any, nemesis.random.random_ratio(1, 3));
+            let moment = Moment::Any;
+            let at_coordinator = nemesis.random.random_ratio(1, 3);
             nemesis
                 .strike(Strike { fault, moment, at_coordinator, duration: seconds(length) })
                 .await?;
@@ -286,7 +295,8 @@ async fn elastic(run: &Run, mut nemesis: Nemesis, end: Instant) -> Result<()> {
 }
 
 async fn frozen(mut nemesis: Nemesis, end: Instant) -> Result<()> {
-    let (mut moments, faults) = (Vec::new(), [Fault::Freeze, Fault::FreezeOthers]);
+    let mut moments = Vec::new();
+    let faults = [Fault::Freeze, Fault::FreezeOthers];
     for fault in faults.into_iter().cycle().take_while(|_| Instant::now() < end) {
         sleep(seconds(5)).await;
         let chosen = [Moment::Any, Moment::Flush, Moment::WakeUp, Moment::Cutover];
@@ -303,7 +313,8 @@ async fn frozen(mut nemesis: Nemesis, end: Instant) -> Result<()> {
 
 /// While the map stands still, only the owners' proofs keep reads exact.
 async fn promotions(run: &Run, mut nemesis: Nemesis, end: Instant) -> Result<()> {
-    let (cluster, mut faults) = (nemesis.cluster.clone(), Vec::new());
+    let cluster = nemesis.cluster.clone();
+    let mut faults = Vec::new();
     while Instant::now() < end {
         sleep(seconds(nemesis.random.random_range(3..9))).await;
         let strike = Strike {
@@ -325,7 +336,8 @@ fn map_is_stuck() -> Value {
 
 /// With one range, the owner needs no other node to answer. Its PUTs hang, or its next slot would meet a seal.
 async fn unaware_owners(mut nemesis: Nemesis, end: Instant) -> Result<()> {
-    let (cluster, workload) = (nemesis.cluster.clone(), nemesis.workload.clone());
+    let cluster = nemesis.cluster.clone();
+    let workload = nemesis.workload.clone();
     let client = &cluster.client;
     ensure!(until(PATIENCE, || client.scale(0, 1)).await, "the cluster did not scale");
     while Instant::now() < end {
@@ -336,7 +348,8 @@ async fn unaware_owners(mut nemesis: Nemesis, end: Instant) -> Result<()> {
         let Some(owner) = cluster.node_at(owner) else { continue };
         let hang =
             json!({"fault": "black_hole", "operations": ["put"], "key_id": Cluster::key_id(owner)});
-        let (rules, start_us) = ([map_is_stuck(), hang], client.history.now_us());
+        let rules = [map_is_stuck(), hang];
+        let start_us = client.history.now_us();
         let trips = async {
             sleep(seconds(1)).await;
             let nodes = [(owner + 1) % cluster.nodes().len(), owner];

@@ -42,7 +42,8 @@ fn labels<const N: usize>(pairs: [(&str, String); N]) -> Labels {
 
 /// Each series that gets this sample, with its name first.
 pub fn of_sample(record: &Record) -> Vec<Labels> {
-    let (service, stream) = (record.stream % SERVICES, record.stream.to_string());
+    let service = record.stream % SERVICES;
+    let stream = record.stream.to_string();
     let name = ("__name__", format!("m{service}"));
     if record.stream >= FIRST_PADDING_STREAM {
         let padding = |name| (name, PADDING.into());

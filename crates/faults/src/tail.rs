@@ -38,7 +38,8 @@ pub fn failure(error: anyhow::Error) -> Failure {
 
 /// Ends once the tail has shown that it still works after `LIFE_MS`, or when the socket closes.
 pub async fn follow(client: &Client, node: usize, service: u32, stop: &CancellationToken) {
-    let (start_us, start_ms) = (client.history.now_us(), client.history.now_ms());
+    let start_us = client.history.now_us();
+    let start_ms = client.history.now_ms();
     let selection = Selection {
         signal: Signal::Logs,
         scope: Scope::Service(service),
@@ -67,7 +68,8 @@ async fn listen(
     let socket = open(client, node, &client.tenant, &service, selection.after_ms);
     let Some(mut socket) = socket.await? else { return Ok(()) };
     let life_end = Instant::now() + Duration::from_millis(LIFE_MS as u64);
-    let (mut look, mut late_looks) = (Vec::new(), 0);
+    let mut look = Vec::new();
+    let mut late_looks = 0;
     while late_looks < 3 {
         match timeout_at(life_end + 2 * PATIENCE, socket.next()).await {
             Ok(Some(Ok(Message::Text(text)))) => {

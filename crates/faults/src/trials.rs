@@ -33,7 +33,8 @@ const REST: Duration = Duration::from_secs(20);
 
 pub async fn play(mut nemesis: Nemesis, trials: &[Trial]) -> Result<()> {
     let cluster = nemesis.cluster.clone();
-    let (client, history) = (&cluster.client, &cluster.client.history);
+    let client = &cluster.client;
+    let history = &cluster.client.history;
     for &trial in trials {
         sleep(REST + Duration::from_millis(nemesis.random.random_range(0..1000))).await;
         let start_us = history.now_us();
@@ -41,7 +42,8 @@ pub async fn play(mut nemesis: Nemesis, trials: &[Trial]) -> Result<()> {
         match trial {
             WriterCrash | CoordinatorCrash | WriterPause | CoordinatorPause | WriterCutOff
             | CannotPut => {
-                let (status, coordinator) = (client.status(), cluster.coordinator());
+                let status = client.status();
+                let coordinator = cluster.coordinator();
                 let is_aimed = matches!(trial, CoordinatorCrash | CoordinatorPause);
                 let owners = status.owners_at(start_us).filter_map(|owner| cluster.node_at(owner));
                 let fitting = owners
@@ -105,10 +107,12 @@ pub async fn play(mut nemesis: Nemesis, trials: &[Trial]) -> Result<()> {
 /// is paused and the others stay in service, and it crashes before the next is replaced.
 pub async fn rolling_upgrade(nemesis: &mut Nemesis) -> Result<()> {
     let cluster = nemesis.cluster.clone();
-    let (client, seconds) = (&cluster.client, Duration::from_secs);
+    let client = &cluster.client;
+    let seconds = Duration::from_secs;
     let mut order: Vec<_> = cluster.nodes().collect();
     order.shuffle(&mut nemesis.random);
-    let (first, paused) = (order[0], order[order.len() - 1]);
+    let first = order[0];
+    let paused = order[order.len() - 1];
     client.history.note(None, Event::OldFormat(cluster.format().await?));
     sleep(REST).await;
     client.scale(first, nemesis.random.random_range(4..=7)).await;

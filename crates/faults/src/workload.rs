@@ -126,8 +126,8 @@ impl Workload {
         this.repeat(f64::from(load.rate), &mut seeds, Self::look_at_cutover);
         if pattern != Pattern::Churning {
             this.repeat(0.2, &mut seeds, |this, mut random| async move {
-                let (node, service) =
-                    (this.client.pick_node(&mut random), random.random_range(0..SERVICES));
+                let node = this.client.pick_node(&mut random);
+                let service = random.random_range(0..SERVICES);
                 tail::follow(&this.client, node, service, &this.stop).await
             });
         }
@@ -140,7 +140,8 @@ impl Workload {
             });
         }
         for _ in 0..load.heavy_readers {
-            let (reader, mut random) = (this.clone(), StdRng::from_rng(&mut seeds));
+            let reader = this.clone();
+            let mut random = StdRng::from_rng(&mut seeds);
             this.tasks.spawn(async move {
                 while !reader.stop.is_cancelled() {
                     crowd::press(&reader.client, &mut random).await;
@@ -177,7 +178,8 @@ impl Workload {
         task: impl Fn(Arc<Self>, StdRng) -> F + Send + 'static,
     ) {
         let Ok(period) = Duration::try_from_secs_f64(1.0 / per_second) else { return };
-        let (this, mut seeds) = (self.clone(), StdRng::from_rng(seeds));
+        let this = self.clone();
+        let mut seeds = StdRng::from_rng(seeds);
         self.tasks.spawn(async move {
             sleep(period.mul_f64(seeds.random())).await;
             let mut ticks = interval(period);
@@ -322,7 +324,8 @@ impl Workload {
     /// Sends records of each signal at a time, which wakes that time's databases.
     pub fn send_late(self: &Arc<Self>, time_ms: i64, random: &mut StdRng) {
         for signal in Signal::ALL {
-            let (this, records) = (self.clone(), self.new_records(time_ms, 1000, random));
+            let this = self.clone();
+            let records = self.new_records(time_ms, 1000, random);
             let random = StdRng::from_rng(random);
             self.tasks.spawn(async move { this.deliver(signal, records, random).await });
         }
@@ -441,7 +444,8 @@ impl Workload {
 
     /// Few panels on few nodes, whose windows move with the present, with the floor, or to and fro over a cutover.
     async fn move_window(self: Arc<Self>, mut random: StdRng) {
-        let (now_ms, status) = (self.client.history.now_ms(), self.client.status());
+        let now_ms = self.client.history.now_ms();
+        let status = self.client.status();
         let signal = [Signal::Metrics, Signal::Logs, Signal::Traces][random.random_range(0..3)];
         let cutover = status.epochs.iter().rev().nth(2).and_then(|epoch| epoch.start);
         // A node keeps one run of steps for a question, so each window has a step of its own.
@@ -492,8 +496,8 @@ impl Workload {
     }
 
     async fn send_ballast(self: Arc<Self>, signal: Signal, mut random: StdRng) {
-        let (time_ms, first) =
-            (self.client.history.now_ms(), random.random_range(0..BALLAST_STREAMS));
+        let time_ms = self.client.history.now_ms();
+        let first = random.random_range(0..BALLAST_STREAMS);
         // Padding makes the first metric a large one.
         let is_padding = signal == Signal::Metrics && random.random_ratio(1, 4);
         let (first_stream, stride) =

@@ -78,7 +78,9 @@ async fn main() -> Result<()> {
         let local = Local::new(Arc::new(LogEngine::default())).await?;
         let config = Config::unlimited(Timestamp(start_ns));
         let router = Ingest::router(Arc::new(local.clone()), config);
-        let (mut writing, mut flushing, mut lines) = (Duration::ZERO, Duration::ZERO, 0);
+        let mut writing = Duration::ZERO;
+        let mut flushing = Duration::ZERO;
+        let mut lines = 0;
         for second in 0..seconds {
             let from_ns = start_ns + second * SECOND_NS;
             for first in (0..world.slot_count()).step_by(AGENT_PODS) {
@@ -105,7 +107,8 @@ async fn main() -> Result<()> {
                     let request = request.body(Body::from(body)).expect("it is valid");
                     let start = ProcessTime::now();
                     let Ok(reply) = router.clone().oneshot(request).await;
-                    (writing, lines) = (writing + start.elapsed(), lines + plain.records);
+                    writing = writing + start.elapsed();
+                    lines = lines + plain.records;
                     assert!(reply.status().is_success(), "{}", reply.status());
                 }
             }

@@ -48,7 +48,8 @@ fn attributes(pairs: &[(&str, &str)]) -> Vec<KeyValue> {
 }
 
 fn data(is_histogram: bool, aggregation_temporality: i32) -> Data {
-    let (start_time_unix_nano, time_unix_nano) = (NOW.0 as u64 - 123, NOW.0 as u64 + 123);
+    let start_time_unix_nano = NOW.0 as u64 - 123;
+    let time_unix_nano = NOW.0 as u64 + 123;
     let routes = (0..POINTS).map(|route| {
         let route = format!("/api/v2/orders/{route}");
         attributes(&[("http.request.method", "GET"), ("http.route", &route), ("status", "200")])
@@ -79,7 +80,8 @@ fn data(is_histogram: bool, aggregation_temporality: i32) -> Data {
 }
 
 fn export(pod: usize, data: &Data) -> ResourceMetrics {
-    let (service, pod) = (format!("shop-{}", pod / 5), format!("shop-7d9f8b6c5-{pod:05}"));
+    let service = format!("shop-{}", pod / 5);
+    let pod = format!("shop-7d9f8b6c5-{pod:05}");
     let attributes = attributes(&[
         ("service.name", &service),
         ("service.instance.id", &pod),
@@ -133,7 +135,8 @@ async fn main() {
             times.push(start.elapsed().as_nanos() as usize / (PODS * METRICS * POINTS));
         }
         times.sort_unstable();
-        let (least, median) = (times[0], times[REQUESTS / 2]);
+        let least = times[0];
+        let median = times[REQUESTS / 2];
         println!("{least:>6} ns a point at best, {median:>6} at the median  {name}");
     }
 }

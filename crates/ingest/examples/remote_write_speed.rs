@@ -37,7 +37,8 @@ impl Stages {
         count: usize,
         work: impl Future<Output = T>,
     ) -> T {
-        let (start, result) = (ProcessTime::now(), work.await);
+        let start = ProcessTime::now();
+        let result = work.await;
         let stage = self.0.entry(name).or_default();
         *stage = (stage.0 + start.elapsed(), stage.1 + count);
         result
@@ -48,21 +49,26 @@ impl Stages {
 async fn main() -> Result<()> {
     let argument =
         |n, default| std::env::args().nth(n).map_or(default, |a| a.parse().expect("a number"));
-    let (pods, scrapes, request_records) = (argument(1, 2000), argument(2, 20), argument(3, 2000));
+    let pods = argument(1, 2000);
+    let scrapes = argument(2, 20);
+    let request_records = argument(3, 2000);
     let spec = Spec { pods, ..Spec::larkspur(1.0, 1_800_000_000 * SECOND_NS) };
-    let (start_ns, interval_ns, world) = (spec.start_ns, spec.scrape_interval_ns, World::new(spec));
+    let start_ns = spec.start_ns;
+    let interval_ns = spec.scrape_interval_ns;
+    let world = World::new(spec);
     let local = Local::new(Arc::new(MetricsEngine::default())).await?;
     let config = Config::unlimited(Timestamp(start_ns));
     let router = Ingest::router(Arc::new(local.clone()), config);
 
-    let (mut stages, series) = (Stages::default(), pods * SERIES_PER_POD);
+    let mut stages = Stages::default();
+    let series = pods * SERIES_PER_POD;
     let agent_pods = (REQUESTS_PER_AGENT * request_records).div_ceil(SERIES_PER_POD);
     for scrape in 0..2 * scrapes + 1 {
         let (encoding, stage, message) = VERSIONS[scrape % 2];
         let from_ns = start_ns + scrape as i64 * interval_ns;
         for first in (0..pods).step_by(agent_pods) {
-            let (sources, window_ns) =
-                (first..pods.min(first + agent_pods), from_ns..from_ns + interval_ns);
+            let sources = first..pods.min(first + agent_pods);
+            let window_ns = from_ns..from_ns + interval_ns;
             for plain in (Batch { sources, window_ns, request_records }).encode(&world, encoding) {
                 let body =
                     snap::raw::Encoder::new().compress_vec(&plain.body).expect("it is small");

@@ -31,7 +31,8 @@ pub fn has_bare_offset(shown: &Labels) -> bool {
 
 /// Without a service that a gateway would add anyway, unless that is its only label.
 pub fn stream(shown: &Labels) -> Labels {
-    let (set, mut sent) = (set_of(shown, ""), shown.clone());
+    let set = set_of(shown, "");
+    let mut sent = shown.clone();
     sent.retain(|name, value| name != SERVICE_NAME || value != service_of(&set));
     if sent.is_empty() { shown.clone() } else { sent }
 }
@@ -45,7 +46,8 @@ pub fn metadata(stream: &Labels, line: &str, shown: &Labels) -> Labels {
     };
     let mut sent = Labels::from_iter(shown.iter().map(unrenamed));
     let stream = set_of(stream, "");
-    let (given, mut others) = (sent.get(level::LABEL), set_of(&sent, level::LABEL));
+    let given = sent.get(level::LABEL);
+    let mut others = set_of(&sent, level::LABEL);
     let given = given.map(String::as_str);
     // The line may be dated before an upgrade of the target, where older rules apply.
     let earlier = level::format_2::of_labels(&stream);

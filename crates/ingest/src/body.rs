@@ -70,7 +70,8 @@ impl Encoding {
             }
             _ => {}
         }
-        let (mut rest, mut plain) = (&body[..], Vec::new());
+        let mut rest = &body[..];
+        let mut plain = Vec::new();
         let mut drain = |reader: &mut dyn Read| loop {
             if plain.len() == plain.capacity() {
                 let step = plain.len().max(body.len() * 8).max(FIRST_STEP_BYTES);
@@ -142,9 +143,11 @@ pub async fn discard(body: Body) {
 /// sender that is cut off in mid-body sees a broken connection instead of the reason.
 pub(crate) async fn read(body: Body, max_bytes: usize, permit: &mut Permit) -> Result<Bytes> {
     let read = async {
-        let (mut stream, mut length) = (body.into_data_stream(), 0);
+        let mut stream = body.into_data_stream();
+        let mut length = 0;
         // Chunks after the first are copied, since a small one would keep a large buffer alive.
-        let (mut first, mut all) = (Bytes::new(), Vec::new());
+        let mut first = Bytes::new();
+        let mut all = Vec::new();
         let broken = |error| Error::Unavailable(format!("cannot read the body: {error}"));
         while let Some(chunk) = stream.try_next().await.map_err(broken)? {
             length += chunk.len();

@@ -79,7 +79,8 @@ pub(crate) struct Decoded {
 
 impl Decoded {
     pub fn new(records: impl Batch, refusals: Refusals, expanded_bytes: usize) -> Self {
-        let (records, origins) = (Arc::new(records), Origins::default());
+        let records = Arc::new(records);
+        let origins = Origins::default();
         let (exemplars, metadata, deltas) = Default::default();
         Self { records, exemplars, metadata, refusals, origins, deltas, expanded_bytes }
     }

@@ -27,8 +27,10 @@ pub(crate) struct Repaired<'a> {
 
 impl<'a> Repaired<'a> {
     pub fn new(sent: &'a [u8]) -> Self {
-        let (text, mut growth) = (text(sent), Vec::new());
-        let (mut at, mut grown) = (0, 0);
+        let text = text(sent);
+        let mut growth = Vec::new();
+        let mut at = 0;
+        let mut grown = 0;
         let flawed = if let Cow::Owned(_) = text { sent } else { &[] };
         for chunk in flawed.utf8_chunks().filter(|chunk| !chunk.invalid().is_empty()) {
             at += chunk.valid().len();

@@ -37,7 +37,9 @@ pub(crate) fn stated_length(body: &[u8]) -> Option<usize> {
 
 /// Gives nothing unless the body is one sound member of at most `length` bytes.
 pub(crate) fn inflate(body: &[u8], length: usize) -> Option<Vec<u8>> {
-    let (mut plain, mut read, mut written) = (Vec::<u8>::with_capacity(length), 0, 0);
+    let mut plain = Vec::<u8>::with_capacity(length);
+    let mut read = 0;
+    let mut written = 0;
     let outcome = DECOMPRESSOR.with(|decompressor| {
         // SAFETY: only this thread uses the decompressor, and each buffer has the length given.
         Some(unsafe {
@@ -67,7 +69,8 @@ mod tests {
 
     #[test]
     fn only_a_whole_body_of_one_member_is_taken() {
-        let (text, mut body) = (b"a line of text ".repeat(100), Vec::new());
+        let text = b"a line of text ".repeat(100);
+        let mut body = Vec::new();
         flate2::read::GzEncoder::new(&text[..], Default::default()).read_to_end(&mut body).unwrap();
         let quick = |body: &[u8]| inflate(body, stated_length(body)?);
         assert_eq!(quick(&body), Some(text));

@@ -115,7 +115,9 @@ impl LabelSet {
         let middle = self.text.len();
         value(&mut self.text);
         let head = head_of(&self.text.as_bytes()[start..middle]);
-        let (name, value, origin) = (start..middle, middle..self.text.len(), self.origin);
+        let name = start..middle;
+        let value = middle..self.text.len();
+        let origin = self.origin;
         self.pairs.push(Pair { head, key: name.clone(), name, value, origin, kind: 0 });
     }
 
@@ -123,7 +125,8 @@ impl LabelSet {
     #[inline]
     pub fn push_key(&mut self, key: &str, value: impl FnOnce(&mut String)) {
         self.push_with(|name| push_sanitized(name, key), value);
-        let (start, last) = (self.text.len(), self.pairs.len() - 1);
+        let start = self.text.len();
+        let last = self.pairs.len() - 1;
         self.text.push_str(key);
         self.pairs[last].key = start..self.text.len();
     }
@@ -226,7 +229,8 @@ impl LabelSet {
         if !distinct && matches!(clash, Clash::Rename | Clash::RenameInOrder) {
             return self.pack_renamed(clash);
         }
-        let (text, pairs) = (|range: &Range<usize>| &self.text[range.clone()], &self.pairs);
+        let text = |range: &Range<usize>| &self.text[range.clone()];
+        let pairs = &self.pairs;
         for same in
             self.order.chunk_by(|&a, &b| !distinct && text(&pairs[a].name) == text(&pairs[b].name))
         {
@@ -254,7 +258,8 @@ impl LabelSet {
         let mut labels: Vec<_> = (self.pairs.iter().filter(|pair| !pair.value.is_empty()))
             .map(|pair| {
                 // A protocol's own field, such as the trace id, comes before any attribute.
-                let (name, key) = (text(&pair.name), text(&pair.key));
+                let name = text(&pair.name);
+                let key = text(&pair.key);
                 (name, pair.origin, pair.key != pair.name, key != name, key, text(&pair.value))
             })
             .collect();
@@ -271,7 +276,8 @@ impl LabelSet {
         let runs = || labels.chunk_by(|a, b| a.0 == b.0);
         let mut named: BTreeMap<_, _> = runs().map(|run| (run[0].0.to_owned(), run[0].5)).collect();
         for run in runs() {
-            let (mut number, (.., first_key, first_value)) = (1, run[0]);
+            let mut number = 1;
+            let (.., first_key, first_value) = run[0];
             for &(name, origin, .., key, value) in &run[1..] {
                 if (key, value) == (first_key, first_value) {
                     continue;
@@ -302,7 +308,8 @@ impl LabelSet {
     fn sort(&mut self) -> bool {
         let mut order = std::mem::take(&mut self.order);
         let compare = |&a: &usize, &b: &usize| {
-            let (a, b) = (&self.pairs[a], &self.pairs[b]);
+            let a = &self.pairs[a];
+            let b = &self.pairs[b];
             a.head.cmp(&b.head).then_with(|| self.name(a).cmp(self.name(b)))
         };
         let rises = |order: &[usize]| order.is_sorted_by(|a, b| compare(a, b).is_lt());

@@ -140,7 +140,8 @@ fn add(all: &mut Vec<Refused>, mut new: Refused) -> bool {
         new = Refused { count, ..if old.last_time > new.last_time { old } else { new } };
     }
     all.insert(all.partition_point(|other| other.last_time > new.last_time), new);
-    let (room, mut kept) = (if is_of_service { MAX_SERVICES } else { MAX_REFUSALS }, 0);
+    let room = if is_of_service { MAX_SERVICES } else { MAX_REFUSALS };
+    let mut kept = 0;
     all.retain(|one| {
         let is_alike = one.service.is_some() == is_of_service;
         kept += usize::from(is_alike);
@@ -171,7 +172,8 @@ struct Account {
 
 impl Ledger {
     fn with<T>(&self, tenant: &Tenant, change: impl FnOnce(&mut Account) -> T) -> T {
-        let (mut accounts, now) = (self.0.lock(), Instant::now());
+        let mut accounts = self.0.lock();
+        let now = Instant::now();
         if accounts.len() >= MAX_TENANTS && !accounts.contains_key(tenant) {
             let oldest =
                 accounts.iter().min_by_key(|entry| entry.1.last_heard).map(|e| e.0.clone());
@@ -205,7 +207,9 @@ impl Ledger {
         records: Option<u64>,
         last_time: Timestamp,
     ) {
-        let (tenant, signal, name) = (&sender.tenant, signal.as_str(), sender.describe());
+        let tenant = &sender.tenant;
+        let signal = signal.as_str();
+        let name = sender.describe();
         let refused = Refused {
             signal: signal.into(),
             reason: reason.into(),

@@ -203,7 +203,8 @@ impl<'a> Lines<'a> {
                 return Ok(());
             }
         };
-        let (given, mut added_bytes) = (metadata.len(), 0);
+        let given = metadata.len();
+        let mut added_bytes = 0;
         if self.is_format_2 && metadata.get(level::LABEL).is_none() {
             level::format_2::add(metadata, stream.level.before_version_5.as_deref(), line);
             added_bytes = label_bytes(&metadata.pack(Clash::Rename), level::LABEL);
@@ -288,7 +289,8 @@ impl<'a> Lines<'a> {
 
 /// What one of the labels takes, packed.
 fn label_bytes(labels: &LabelsRef<'_>, name: &str) -> usize {
-    let (mut rest, mut before) = (labels.clone(), labels.packed().len());
+    let mut rest = labels.clone();
+    let mut before = labels.packed().len();
     while let Some((own, _)) = rest.next() {
         if own == name {
             return before - rest.packed().len();

@@ -27,14 +27,17 @@ impl<'a, 'b> Frames<'a, 'b> {
 impl io::Read for Frames<'_, '_> {
     fn read(&mut self, out: &mut [u8]) -> io::Result<usize> {
         while !out.is_empty() && (self.is_within_frame || !self.rest.is_empty()) {
-            let (mut written, mut read) = (out.len(), self.rest.len());
+            let mut written = out.len();
+            let mut read = self.rest.len();
             // SAFETY: the context is live, each buffer has the length given, and with no options
             // the library keeps its own copy of what later blocks refer to.
             let wanted = sys::check_error(unsafe {
-                let (to, from) = (out.as_mut_ptr(), self.rest.as_ptr());
+                let to = out.as_mut_ptr();
+                let from = self.rest.as_ptr();
                 sys::LZ4F_decompress(self.context, to, &mut written, from, &mut read, ptr::null())
             })?;
-            (*self.rest, self.is_within_frame) = (&self.rest[read..], wanted != 0);
+            *self.rest = &self.rest[read..];
+            self.is_within_frame = wanted != 0;
             if written > 0 {
                 return Ok(written);
             } else if read == 0 && self.is_within_frame {

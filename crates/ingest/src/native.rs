@@ -45,7 +45,8 @@ pub(crate) fn merge_buckets(
     buckets: impl Iterator<Item = (i64, f64)>,
     halvings: u32,
 ) -> (Vec<Span>, Vec<f64>) {
-    let (mut spans, mut counts) = (Vec::<Span>::new(), Vec::new());
+    let mut spans = Vec::<Span>::new();
+    let mut counts = Vec::new();
     let mut next = 0;
     for (index, count) in buckets.filter(|(_, count)| *count != 0.0) {
         let index = ((index - 1) >> halvings) + 1;
@@ -105,7 +106,8 @@ fn validate_side(
     buckets: &[f64],
     indexes: &RangeInclusive<i64>,
 ) -> Result<(), String> {
-    let (mut next, mut covered) = (0, 0);
+    let mut next = 0;
+    let mut covered = 0;
     for (position, span) in spans.iter().enumerate() {
         let first = next + i64::from(span.offset);
         next = first + i64::from(span.length);

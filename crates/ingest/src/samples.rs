@@ -206,8 +206,8 @@ impl<'a> Samples<'a> {
 
     #[inline]
     fn start(&mut self, labels: &LabelsRef<'_>, count: usize, lengths: u64) -> Result<()> {
-        let (packed, unusual) =
-            (labels.packed(), self.replica_lengths | length_bit(RECORDED_BY.len()));
+        let packed = labels.packed();
+        let unusual = self.replica_lengths | length_bit(RECORDED_BY.len());
         let leads = packed.starts_with("\x08__name__");
         if leads
             && lengths & unusual == 0
@@ -358,7 +358,8 @@ impl<'a> Samples<'a> {
             let series = self.context.relabelled(owned(series), Timestamp::from_millis(millis))?;
             let series = series.unwrap_or_default();
             let exemplar = Exemplar { series, labels: owned(labels), value };
-            let (stream, line) = (exemplar.stream(), exemplar.line());
+            let stream = exemplar.stream();
+            let line = exemplar.line();
             let new = || LogBatchBuilder::new(&self.context.tenant.internal(internal::EXEMPLARS));
             let lines = self.exemplars.get_or_insert_with(new);
             lines.stream(stream.iter());

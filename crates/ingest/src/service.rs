@@ -146,8 +146,8 @@ impl Ingest {
             let records = counter!("treering_records_total", "signal" => signal);
             (records, histogram!("treering_write_duration_seconds", "signal" => signal))
         });
-        let (spellings, fine_clocks) =
-            (Spellings::new(config.store.clone()), FineClocks::default());
+        let spellings = Spellings::new(config.store.clone());
+        let fine_clocks = FineClocks::default();
         let ingest = Arc::new(Self {
             sink,
             config,
@@ -210,7 +210,8 @@ impl Ingest {
         let unnamed = deltas.into_unnamed();
         let rows = records.places().len();
         // Lines and spans are copied into parts, and a series' labels seldom are.
-        let (tenant, signal) = (permit.tenant().clone(), permit.signal());
+        let tenant = permit.tenant().clone();
+        let signal = permit.signal();
         let copies = if signal == Signal::Metrics { 1 } else { 2 };
         let sent = rows + refusals.count() as usize;
         permit.decoded(expanded_bytes * copies + rows * ROW_BYTES);
@@ -323,9 +324,11 @@ impl Ingest {
         let outcome = write.await;
         ScopeGuard::into_inner(abandoned);
         let mut stored = outcome.inspect_err(|error| self.report_failure(sender, signal, error))?;
-        let (Config { ledger, now, .. }, name) = (&self.config, signal.as_str());
+        let Config { ledger, now, .. } = &self.config;
+        let name = signal.as_str();
         for refusal in stored.refusals.iter() {
-            let (reason, count) = (refusal.reason.as_str(), refusal.count);
+            let reason = refusal.reason.as_str();
+            let count = refusal.count;
             counter!("treering_refused_records_total", "signal" => name, "reason" => reason)
                 .increment(count);
             if refusal.reason != Reason::NoSender {
@@ -334,7 +337,8 @@ impl Ingest {
             }
         }
         for (service, &count) in &stored.unnamed {
-            let (reason, example) = (Reason::NoSender.as_str(), &otlp::no_sender_cause(service));
+            let reason = Reason::NoSender.as_str();
+            let example = &otlp::no_sender_cause(service);
             let cause = Cause { reason, example, service: Some(service) };
             ledger.note_refused(sender, signal, cause, Some(count), now());
         }
@@ -343,7 +347,8 @@ impl Ingest {
     }
 
     pub(crate) fn report_failure(&self, sender: &Sender, signal: Signal, error: &Error) {
-        let (Config { ledger, now, .. }, name) = (&self.config, signal.as_str());
+        let Config { ledger, now, .. } = &self.config;
+        let name = signal.as_str();
         let cause = match error {
             Error::Invalid(_) => "malformed",
             Error::Limit(_) | Error::TooLarge(_) => "too_large",
@@ -367,7 +372,8 @@ impl Ingest {
             let is_loki = matches!(format, Format::LokiJson);
             permit.grow(if is_loki { loki::reading_bytes(&body, usual) } else { usual })?;
         }
-        let (tenant, signal) = (permit.tenant().clone(), permit.signal());
+        let tenant = permit.tenant().clone();
+        let signal = permit.signal();
         let WritePolicy { policy, map_time } = by;
         let is_import = permit.is_import;
         // An import's run has compared its records with those that are stored, and relabelled its deltas.
@@ -378,7 +384,8 @@ impl Ingest {
         }
         let no_rules = Relabelling::default();
         let claims = (format == Format::ImportedClaims).then(|| tenant.internal(internal::DELTAS));
-        let (permit, judge) = (RefCell::new(permit), RefCell::new(judge));
+        let permit = RefCell::new(permit);
+        let judge = RefCell::new(judge);
         let replica_labels = self.config.replica_labels.iter().map(String::as_str);
         let replica_labels: Vec<_> =
             replica_labels.filter(|&name| name != treering_metrics::REPLICA_LABEL).collect();

@@ -16,7 +16,8 @@ const MAX_EXPANSION: usize = 22;
 
 /// By tag: the length, a copy's offset bits in the tag, and the mask of those that follow it.
 const ELEMENTS: [(u8, u16, u16); 256] = {
-    let (mut table, mut tag) = ([(0, 0, 0); 256], 0);
+    let mut table = [(0, 0, 0); 256];
+    let mut tag = 0;
     while tag < 256 {
         table[tag] = match tag & 3 {
             0 if tag >> 2 < 60 => ((tag >> 2) as u8 + 1, 0, 0),
@@ -60,17 +61,20 @@ pub(crate) fn decompress(mut block: &[u8]) -> Option<Bytes> {
         return None;
     }
     let start = block.len() + COPY_BYTES;
-    let (kept, end) = (KEPT.take(), start + length);
+    let kept = KEPT.take();
+    let end = start + length;
     // Every byte of the result is written before it is read, so nothing of an earlier body shows.
     let mut owner =
         Buffer(if kept.len() < end + COPY_BYTES { vec![0; end + COPY_BYTES] } else { kept });
     let buffer = &mut owner.0[..end + COPY_BYTES];
     buffer[..block.len()].copy_from_slice(block);
-    let (mut read, mut written) = (0, start);
+    let mut read = 0;
+    let mut written = start;
     while read < block.len() && written < end {
         let [tag, low, high] = *buffer[read..].first_chunk()?;
         let (count, upper, mask) = ELEMENTS[usize::from(tag)];
-        let (count, kind) = (usize::from(count), usize::from(tag & 3));
+        let count = usize::from(count);
+        let kind = usize::from(tag & 3);
         let offset = usize::from(u16::from_le_bytes([low, high]) & mask | upper);
         let is_literal = kind == 0;
         if (count == 0) | (!is_literal & (offset < count)) | (offset > written - start) {
@@ -121,8 +125,8 @@ mod tests {
         for _ in 0..3000 {
             let mut plain = Vec::new();
             for _ in 0..random.random_range(0..40) {
-                let (count, letters) =
-                    (1 << random.random_range(0..10), random.random_range(0..=255));
+                let count = 1 << random.random_range(0..10);
+                let letters = random.random_range(0..=255);
                 if plain.is_empty() || random.random_bool(0.5) {
                     plain.extend((0..count).map(|_| random.random_range(0..=letters as u8)));
                 } else {

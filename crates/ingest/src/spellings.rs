@@ -166,8 +166,10 @@ impl<'a> Judge<'a> {
 
     /// Adds to `difference`. The answer holds only if [`Self::has_read_all`] afterwards.
     pub fn compare(&mut self, spelled: &Spelled, difference: &mut Difference) -> Option<()> {
-        let (shard, [metric, labels]) = (spelled.source % SHARDS, spelled.spelling.map(u64::from));
-        let (spelling, versioned) = (metric << 32 | labels, spelled.names ^ spelled.version);
+        let shard = spelled.source % SHARDS;
+        let [metric, labels] = spelled.spelling.map(u64::from);
+        let spelling = metric << 32 | labels;
+        let versioned = spelled.names ^ spelled.version;
         let own = self.shard(shard)?;
         let first_of_series = own.first(Level::Series, spelled.series);
         let first = match own.had_no_room_for(Level::Versioned, versioned) {
@@ -202,7 +204,8 @@ impl<'a> Judge<'a> {
 
     /// Reads the objects that were missed. The request must then be decoded again.
     pub async fn read_missed(&mut self) -> Result<()> {
-        let (spellings, tenant) = (self.spellings, self.tenant);
+        let spellings = self.spellings;
+        let tenant = self.tenant;
         let read = move |shard| async move {
             let key = (tenant, shard);
             let entries = spellings.shards.get_or_insert_async(&key, spellings.read(key)).await?;

@@ -8,7 +8,8 @@ use treering_load::wire::{Batch, Encoding};
 fn main() -> std::io::Result<()> {
     let start_ns = 1_800_000_000 * SECOND_NS;
     let world = World::new(Spec::larkspur(1.0 / 18.0, start_ns));
-    let (slots, lanes) = (world.slot_count(), world.lane_count());
+    let slots = world.slot_count();
+    let lanes = world.lane_count();
     for (encoding, sources, step) in [
         (Encoding::RemoteWrite1, slots, 80),
         (Encoding::RemoteWrite2, slots, 80),
@@ -17,7 +18,10 @@ fn main() -> std::io::Result<()> {
         (Encoding::OtlpLogs, slots, 100),
         (Encoding::OtlpTraces, lanes, 2),
     ] {
-        let (mut seconds, mut records, mut bytes, mut compressed) = (0.0, 0, 0, 0);
+        let mut seconds = 0.0;
+        let mut records = 0;
+        let mut bytes = 0;
+        let mut compressed = 0;
         for first in (0..sources).step_by(step) {
             let window_ns = start_ns..start_ns + 6 * SECOND_NS;
             let batch = Batch {
@@ -34,17 +38,21 @@ fn main() -> std::io::Result<()> {
                 compressed += zstd::bulk::compress(&request.body, 3)?.len();
             }
         }
-        let (rate, size, packed) =
-            (records as f64 / seconds, bytes / records, compressed / records);
+        let rate = records as f64 / seconds;
+        let size = bytes / records;
+        let packed = compressed / records;
         println!(
             "{encoding:?}: {records} records, {rate:.0} a second, {size} bytes each, {packed} with zstd"
         );
     }
-    let (mut line, mut bytes, mut lines) = (Line::default(), 0, 0);
+    let mut line = Line::default();
+    let mut bytes = 0;
+    let mut lines = 0;
     for slot in 0..slots {
         for number in world.lines(slot).within(&(start_ns..start_ns + 6 * SECOND_NS)) {
             world.line(slot, number, &mut line);
-            (bytes, lines) = (bytes + line.text.len(), lines + 1);
+            bytes = bytes + line.text.len();
+            lines = lines + 1;
         }
         if slot < 10 {
             println!("{}", line.text);

@@ -15,8 +15,9 @@ const SCALE: f64 = 0.0005;
 /// Sends all three signals to these nodes until it is dropped. The trace ids in the log lines are of traces that it sends.
 pub async fn demo(urls: Vec<String>) -> anyhow::Result<()> {
     let company = Company::single(Spec::larkspur(SCALE, now_ns() / SECOND_NS * SECOND_NS));
-    let (pool, mut tasks, mut senders) =
-        (Pool::new(&urls, &Default::default(), false)?, JoinSet::new(), Vec::new());
+    let pool = Pool::new(&urls, &Default::default(), false)?;
+    let mut tasks = JoinSet::new();
+    let mut senders = Vec::new();
     pool.watch_health(&mut tasks);
     for signal in Signal::ALL {
         let plan = Plan {

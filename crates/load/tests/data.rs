@@ -48,7 +48,8 @@ fn rates_match_the_spec_and_triple_in_a_surge() {
 
 #[test]
 fn a_fall_changes_nothing_before_it_and_leaves_only_the_usual_pods() {
-    let (lasting, mut spec) = (world(), world().spec);
+    let lasting = world();
+    let mut spec = world().spec;
     spec.surge.as_mut().unwrap().fall_ns = Some(seconds(150..170));
     let calming = World::new(spec.clone());
     let usual = World::new(Spec { surge: None, ..spec });
@@ -79,7 +80,9 @@ fn adjacent_windows_share_no_record_and_miss_none() {
 #[test]
 fn counters_fall_only_when_the_pod_is_replaced() {
     let world = world();
-    let (mut earlier, mut later, mut replaced) = (Scrape::default(), Scrape::default(), 0);
+    let mut earlier = Scrape::default();
+    let mut later = Scrape::default();
+    let mut replaced = 0;
     for (slot, number) in (0..20).flat_map(|slot| (0..300).map(move |number| (slot, number))) {
         world.scrape(slot, number, &mut earlier);
         world.scrape(slot, number + 1, &mut later);
@@ -120,7 +123,9 @@ fn series_and_service_names_are_distinct_and_labels_sorted() {
 
 #[test]
 fn a_unique_word_is_in_one_line_and_json_lines_parse() {
-    let (world, mut line, mut words) = (world(), Line::default(), HashSet::new());
+    let world = world();
+    let mut line = Line::default();
+    let mut words = HashSet::new();
     for (slot, number) in (0..90).flat_map(|slot| (0..200).map(move |number| (slot, number))) {
         world.line(slot, number, &mut line);
         if let Some(word) = line.unique_word.clone() {
@@ -151,7 +156,8 @@ fn otlp_bodies_decode_and_traces_are_whole_trees_spread_over_requests() {
             request.records
         );
     }
-    let (mut request_of, mut children) = (HashMap::new(), Vec::new());
+    let mut request_of = HashMap::new();
+    let mut children = Vec::new();
     for (index, request) in encode(&world, Encoding::OtlpTraces, seconds(0..10)).iter().enumerate()
     {
         let groups = ExportTraceServiceRequest::decode(&*request.body).unwrap().resource_spans;

@@ -27,8 +27,10 @@ fn free_address() -> std::net::SocketAddr {
 #[tokio::test]
 async fn dashboards_end_where_the_slowest_part_is_and_follow_it_closely() {
     let start_s = Timestamp::now().as_second() - 30;
-    let (newest_s, released) = (Arc::new(AtomicI64::new(0)), Arc::new(AtomicBool::new(false)));
-    let (newest, is_released) = (newest_s.clone(), released.clone());
+    let newest_s = Arc::new(AtomicI64::new(0));
+    let released = Arc::new(AtomicBool::new(false));
+    let newest = newest_s.clone();
+    let is_released = released.clone();
     let query = async move |Query(pairs): Query<Vec<(String, String)>>| {
         for (_, time_ns) in pairs.iter().filter(|(name, _)| name == "time" || name == "end") {
             newest.fetch_max(time_ns.parse::<i64>().unwrap() / 1_000_000_000, Relaxed);
@@ -42,7 +44,8 @@ async fn dashboards_end_where_the_slowest_part_is_and_follow_it_closely() {
         }
     };
     let held = serve(Router::new().route("/{*path}", post(hold).get(async || "{}"))).await;
-    let (start, meet) = (Timestamp::from_second(start_s).unwrap(), free_address());
+    let start = Timestamp::from_second(start_s).unwrap();
+    let meet = free_address();
     let flags = format!("--signals logs --duration 42s --start {start} --meet {meet}");
     let first = format!("{flags} --part 1/2 --url {quick} --dashboards 20");
     let second = format!("{flags} --part 2/2 --url {held} --dashboards 0");
@@ -69,7 +72,8 @@ async fn a_part_of_another_run_is_refused_and_a_missing_one_is_named() {
         "--flat-out --start 2026-01-01T00:00:00Z --url {url} --meet {} --give-up 5s",
         free_address()
     );
-    let (first, second) = (format!("{flags} --part 1/2"), format!("{flags} --part 2/2 --seed 2"));
+    let first = format!("{flags} --part 1/2");
+    let second = format!("{flags} --part 2/2 --seed 2");
     let ((_, first_error), (_, second_error)) = tokio::join!(bench(&first), bench(&second));
     assert!(first_error.contains("part 2 was not heard to finish"), "{first_error}");
     assert!(second_error.contains("refused this part"), "{second_error}");
@@ -77,8 +81,9 @@ async fn a_part_of_another_run_is_refused_and_a_missing_one_is_named() {
 
 #[tokio::test]
 async fn the_parts_records_add_up_to_the_whole_run_and_its_whole_audit() {
-    let (folder, start, meet) =
-        (tempfile::tempdir().unwrap(), Timestamp::now() - Duration::from_secs(70), free_address());
+    let folder = tempfile::tempdir().unwrap();
+    let start = Timestamp::now() - Duration::from_secs(70);
+    let meet = free_address();
     let file = |part| folder.path().join(format!("{part}.jsonl")).display().to_string();
     let mut parts = Vec::new();
     for part in 1..=3 {
@@ -117,8 +122,11 @@ async fn the_parts_records_add_up_to_the_whole_run_and_its_whole_audit() {
 #[tokio::test]
 async fn writes_avoid_a_gateway_that_is_not_ready_and_move_on_from_one_that_is_paused() {
     let (good, _) = receiver(Duration::ZERO, accept).await;
-    let (early, stuck) = (Arc::new(AtomicU64::new(0)), Arc::new(AtomicU64::new(0)));
-    let (early_writes, stuck_writes, stuck_probe) = (early.clone(), stuck.clone(), stuck.clone());
+    let early = Arc::new(AtomicU64::new(0));
+    let stuck = Arc::new(AtomicU64::new(0));
+    let early_writes = early.clone();
+    let stuck_writes = stuck.clone();
+    let stuck_probe = stuck.clone();
     let write = async move || early_writes.fetch_add(1, Relaxed).to_string();
     let not_ready = post(write).get(async || StatusCode::SERVICE_UNAVAILABLE);
     let not_ready = serve(Router::new().route("/{*path}", not_ready)).await;

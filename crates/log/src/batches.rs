@@ -41,7 +41,8 @@ impl Batches {
         if range.end - range.start > SMALL_BYTES {
             return download(range).await;
         }
-        let (queue, (sender, mut receiver)) = (self.queue_of(slot), oneshot::channel());
+        let queue = self.queue_of(slot);
+        let (sender, mut receiver) = oneshot::channel();
         queue.wanted.lock().push((range.clone(), sender));
         let shared = tokio::select! {
             biased;

@@ -32,7 +32,8 @@ pub(super) struct End {
 
 impl Log {
     pub(super) async fn keep_noting_end(&self) {
-        let (mut noted_below, mut was_idle) = (0, true);
+        let mut noted_below = 0;
+        let mut was_idle = true;
         let slot_from = |first| self.queue.until(move |queue| queue.stored_below > first);
         loop {
             if was_idle {
@@ -52,7 +53,8 @@ impl Log {
             let is_idle = is_idle && self.queue.read(|queue| queue.in_flight.is_empty());
             let body = layout::encode(MAGIC, &(is_idle, footer));
             if self.cx.data.try_put(&self.id.end(), body.into()).await {
-                (noted_below, was_idle) = (stored_below, is_idle);
+                noted_below = stored_below;
+                was_idle = is_idle;
             }
             sleep(LEAST_GAP).await;
         }

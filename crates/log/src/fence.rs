@@ -65,7 +65,8 @@ impl Log {
 
     /// Begins the look of a hurried slot before that leaves, if so far only reads wait for it.
     pub(super) fn look_early(self: &Arc<Self>) -> Option<Look> {
-        let (cx, log) = (&self.cx, self.clone());
+        let cx = &self.cx;
+        let log = self.clone();
         let is_due = self.queue.read(|queue| cx.now() < queue.hurry_until && queue.bytes == 0);
         is_due.then(|| cx.run(Lane::Log, async move { log.look().await }).boxed())
     }
@@ -78,7 +79,8 @@ impl Log {
         targets: Arc<[Target]>,
         early: Option<Look>,
     ) -> Result<()> {
-        let (cx, path) = (&self.cx, layout::slot(&self.id.folder(), slot));
+        let cx = &self.cx;
+        let path = layout::slot(&self.id.folder(), slot);
         cx.count(|counters| {
             counters.log_slots += 1;
             counters.log_bytes += body.content_length() as u64;
@@ -97,7 +99,8 @@ impl Log {
 
     /// Ends once it is known that no successor of these databases was serving when it began.
     async fn prove(self: Arc<Self>, targets: Arc<[Target]>) -> Result<()> {
-        let (cx, began) = (&self.cx, self.cx.now());
+        let cx = &self.cx;
+        let began = self.cx.now();
         let look = async {
             if self.witnesses(&cx.view.map(), &targets).1 == Standing::Vouched {
                 sleep(LOOK_AFTER).await;
@@ -159,7 +162,8 @@ impl Log {
         let map = self.cx.view.map();
         let (standbys, most) = self.witnesses(&map, targets);
         let ask = async |(standby, leases): (MemberId, Vec<[Target; 2]>)| {
-            let (address, request) = (map.address(standby), Request::Vouch(leases.concat()));
+            let address = map.address(standby);
+            let request = Request::Vouch(leases.concat());
             let word = self.cx.call(address.unwrap_or_default(), &request, PING_TIMEOUT).await;
             let word: BTreeSet<Target> = word.unwrap_or_default();
             match [0, 1].map(|whose| leases.iter().all(|own| word.contains(&own[whose]))) {

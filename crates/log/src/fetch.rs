@@ -35,7 +35,8 @@ async fn fetch_sections(
 ) -> Result<[Result<Vec<Record>>; 3]> {
     let download = |range: Option<Range<u64>>| {
         let bytes = range.as_ref().map_or(slot.size, |range| range.end - range.start);
-        let (bucket, path) = (bucket.clone(), slot.path());
+        let bucket = bucket.clone();
+        let path = slot.path();
         budget::download(bytes, async move { bucket.download(&path, range).await })
     };
     if slot.cut_at.is_some() {

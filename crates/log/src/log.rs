@@ -117,13 +117,15 @@ impl Log {
     /// Nothing can be acknowledged before the oldest slot, so in a store that fails or on a link that
     /// is full, others would only compete with it.
     fn has_room(&self, queue: &Queue) -> bool {
-        let (bytes, data) = (queue.in_flight.iter().map(|slot| slot.1).sum(), &self.cx.data);
+        let bytes = queue.in_flight.iter().map(|slot| slot.1).sum();
+        let data = &self.cx.data;
         let is_full = bytes >= FULL_SLOT_BYTES && data.upload_outlasts(bytes, LONGEST_QUEUE);
         queue.in_flight.is_empty() || !(is_full || data.slowdown() > 1)
     }
 
     async fn send_slots(self: &Arc<Self>, flights: mpsc::Sender<Flight>) {
-        let (mut past, mut newest) = (Past { directories: Vec::new() }, Timestamp::MIN);
+        let mut past = Past { directories: Vec::new() };
+        let mut newest = Timestamp::MIN;
         loop {
             self.queue.until(Queue::has_work).await;
             let early = self.look_early();
@@ -137,7 +139,8 @@ impl Log {
             let early = early.filter(|_| sections.is_empty());
             let ends = directory.sections.iter().map(|section| section.time.end);
             newest = ends.fold(newest, Timestamp::max);
-            let (log, directories) = (self.id, vec![Arc::new(directory.clone())]);
+            let log = self.id;
+            let directories = vec![Arc::new(directory.clone())];
             let seals = self.queue.read(Queue::seals);
             let mut footer =
                 Footer { log, slot, stored_below, needed_from, newest, directories, seals };
@@ -168,7 +171,9 @@ impl Log {
     /// Deletes the slots that a stored one says are not needed. A new owner of an idle database learns
     /// only from that slot that they were not lost. Returns once no manifest lists the log.
     async fn keep_trimming(&self) {
-        let (folder, mut due_below, mut due) = (self.id.folder(), 0, Vec::new());
+        let folder = self.id.folder();
+        let mut due_below = 0;
+        let mut due = Vec::new();
         loop {
             sleep(TRIM_EVERY).await;
             let (trim_below, is_finished) = self.queue.update(|queue| {
@@ -210,7 +215,8 @@ impl Past {
 }
 
 fn encode_sections(landings: &BTreeMap<Target, Landing>) -> (Vec<bytes::Bytes>, Directory) {
-    let (mut chunks, mut directory) = (Vec::new(), Directory::default());
+    let mut chunks = Vec::new();
+    let mut directory = Directory::default();
     for (&target, landing) in landings {
         for (signal, queued) in Signal::ALL.into_iter().zip(&landing.records) {
             if queued.is_empty() {

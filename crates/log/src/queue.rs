@@ -199,7 +199,8 @@ impl Queue {
 
     pub fn close(&mut self, target: Target) {
         if let Some(database) = self.databases.get_mut(&target).filter(|d| d.stage == Stage::Open) {
-            (database.stage, self.has_news) = (Stage::Closing, true);
+            database.stage = Stage::Closing;
+            self.has_news = true;
         }
     }
 
@@ -252,7 +253,8 @@ impl Queue {
                 self.entries.push_back((target, Entry::Release));
             }
         }
-        let (mut landings, mut taken) = (BTreeMap::new(), 0);
+        let mut landings = BTreeMap::new();
+        let mut taken = 0;
         while taken < FULL_SLOT_BYTES
             && let Some((target, entry)) = self.entries.pop_front()
         {
@@ -272,7 +274,8 @@ impl Queue {
                 Entry::Release => (landing.is_last, database.release_slot) = (true, Some(slot)),
             }
         }
-        (self.bytes, self.has_news) = (self.bytes - taken, false);
+        self.bytes = self.bytes - taken;
+        self.has_news = false;
         self.in_flight.push_back((now, taken));
         self.needed_from = self.first_needed();
         (slot, landings)
@@ -288,7 +291,8 @@ impl Queue {
     ) {
         self.last_footer = footer;
         self.last_flight = self.in_flight.pop_front().map_or(now, |(left_at, _)| left_at)..now;
-        (self.stored_below, self.trim_below) = (self.stored_below + 1, needed_from);
+        self.stored_below = self.stored_below + 1;
+        self.trim_below = needed_from;
         for (target, landing) in landings {
             let Some(database) = self.databases.get_mut(&target) else { continue };
             if landing.is_last {

@@ -27,14 +27,17 @@ impl Recent {
 
     /// Returns whether it is a repeat.
     pub fn note(&mut self, digest: u128, now: Duration) -> bool {
-        let ([newer, older], key) = (&mut self.generations, digest.to_le_bytes());
+        let [newer, older] = &mut self.generations;
+        let key = digest.to_le_bytes();
         if now >= self.renewed_at + 2 * KEEP_FOR {
             *newer = HashMap::default();
         }
         if now >= self.renewed_at + KEEP_FOR || newer.len() >= MAX_DIGESTS {
-            (*older, self.renewed_at) = (std::mem::take(newer), now);
+            *older = std::mem::take(newer);
+            self.renewed_at = now;
         }
-        let (earlier, count) = (older.get(&key).copied(), newer.len());
+        let earlier = older.get(&key).copied();
+        let count = newer.len();
         newer.entry(key).or_insert(earlier.unwrap_or(u64::MAX));
         earlier.is_some() || newer.len() == count
     }

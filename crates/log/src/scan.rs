@@ -251,7 +251,8 @@ impl Scanner {
     /// Goes by the place where an earlier owner found the seal. Returns false if it is too late for that.
     pub fn expect_seal(&mut self, place: u64) -> bool {
         let fits = self.sealed_at.map_or(self.next <= place, |own| own == place);
-        (self.sealed_at, self.is_at_tail) = (Some(place), false);
+        self.sealed_at = Some(place);
+        self.is_at_tail = false;
         self.has_ended |= self.next >= place;
         fits
     }
@@ -264,7 +265,9 @@ impl Scanner {
 
     /// Its writer has just said what lies before `slot`.
     pub fn skip_to(&mut self, slot: u64) {
-        (self.next, self.is_at_tail, self.has_listed) = (self.next.max(slot), true, false);
+        self.next = self.next.max(slot);
+        self.is_at_tail = true;
+        self.has_listed = false;
     }
 
     /// For no database, from the first slot that may still have been on its way when `objects` were listed.
@@ -284,7 +287,8 @@ impl Scanner {
         let Some(log) = self.source.log() else { return Ok(None) };
         let describe = |(number, whole): (u64, Bytes)| {
             let directory = Footer::of_whole(&whole, log, number).ok()?.directories.pop()?;
-            let (size, spans) = (whole.len() as u64, Some(directory.spans(self.owner)));
+            let size = whole.len() as u64;
+            let spans = Some(directory.spans(self.owner));
             Some(Slot {
                 size,
                 spans,
@@ -299,7 +303,8 @@ impl Scanner {
     /// Seals the log, unless the database's part of it has ended, and returns the rest of that part.
     pub async fn seal(&mut self) -> Result<Vec<Slot>> {
         let was_told = self.is_at_announced_tail();
-        let (mut slots, mut seals) = (Vec::new(), if was_told { UNANNOUNCED_SLOTS + 1 } else { 1 });
+        let mut slots = Vec::new();
+        let mut seals = if was_told { UNANNOUNCED_SLOTS + 1 } else { 1 };
         while !self.has_ended {
             if self.is_at_tail && !safeguard::holds(Safeguard::Seal) {
                 break;
@@ -341,7 +346,8 @@ impl Scanner {
             && self.next < limit
             && (self.next < index.stored_below || index.sizes.contains_key(&self.next))
         {
-            let (number, directory) = (self.next, index.directories.get(&self.next));
+            let number = self.next;
+            let directory = index.directories.get(&self.next);
             let spans = directory.map(|directory| directory.spans(self.owner));
             if spans.as_ref().is_none_or(|spans| spans.iter().any(Option::is_some)) {
                 let size = index.sizes.get(&number).copied().unwrap_or(0);
@@ -370,7 +376,8 @@ impl Scanner {
                 (true, self.sealed_at.or(is_known.then_some(self.next)));
         }
         self.has_ended |= self.sealed_at.is_some_and(|place| self.next >= place);
-        (self.is_at_tail, self.has_listed) = (true, true);
+        self.is_at_tail = true;
+        self.has_listed = true;
         Ok(slots)
     }
 
@@ -439,7 +446,8 @@ impl Scanner {
             index.cut_at = is_cut.then_some(last.slot);
         }
         if let Some(place) = self.sealed_at.filter(|_| is_kept) {
-            (index.stored_below, index.cut_at) = (place, None);
+            index.stored_below = place;
+            index.cut_at = None;
         }
         match self.source {
             Source::Shared { log, .. } => self.read_footers(log, &mut index).await?,
@@ -484,7 +492,8 @@ impl Scanner {
 
     /// Whether to read the listed slots whole, which saves each replayer a request for its sections.
     fn is_short(&self, sizes: &BTreeMap<u64, u64>) -> bool {
-        let (slots, bytes) = (sizes.len() as u64, sizes.values().sum::<u64>());
+        let slots = sizes.len() as u64;
+        let bytes = sizes.values().sum::<u64>();
         self.replayer.as_ref().is_some_and(|replayer| {
             let saved_bytes = slots * (replayer.count() - 1) * REQUEST_BYTES;
             slots <= FOOTERS_AT_ONCE as u64 && bytes <= SHORT_LOG_BYTES
@@ -522,8 +531,9 @@ impl Scanner {
 async fn read_footer(bucket: Bucket, log: LogId, slot: u64, size: u64, is_whole: bool) -> Found {
     let path = layout::slot(&log.folder(), slot);
     let last = |bytes: u64| {
-        let (bucket, path, range) =
-            (bucket.clone(), path.clone(), size.saturating_sub(bytes)..size);
+        let bucket = bucket.clone();
+        let path = path.clone();
+        let range = size.saturating_sub(bytes)..size;
         budget::download(bytes.min(size), async move { bucket.download(&path, Some(range)).await })
     };
     let directories = if slot.is_multiple_of(INDEX_EVERY) { INDEX_EVERY + 1 } else { 2 };

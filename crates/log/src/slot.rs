@@ -178,7 +178,8 @@ impl Record {
     /// Adds a section to `chunks`, and returns its length: a count, each record's length and times,
     /// the records, and a CRC-32.
     pub fn encode_all(records: &[Self], chunks: &mut Vec<Bytes>) -> u32 {
-        let (first, mut small) = (chunks.len(), Vec::new());
+        let first = chunks.len();
+        let mut small = Vec::new();
         small.put_u32_le(records.len() as u32);
         for Self { packed, time } in records {
             let flag = if packed.is_compressed { COMPRESSED } else { 0 };
@@ -234,7 +235,8 @@ mod tests {
 
     /// With one bit flipped, and cut short.
     fn damaged(sound: &Bytes, random: &mut StdRng) -> [Bytes; 2] {
-        let (at, mut flipped) = (random.random_range(0..sound.len()), sound.to_vec());
+        let at = random.random_range(0..sound.len());
+        let mut flipped = sound.to_vec();
         flipped[at] ^= 1 << random.random_range(0..8);
         [flipped.into(), sound.slice(..at)]
     }
@@ -262,9 +264,10 @@ mod tests {
 
     #[test]
     fn a_footer_that_is_damaged_or_another_slots_is_noticed() {
-        let (log, mut random) =
-            (LogId { member: MemberId(1), number: 0 }, StdRng::seed_from_u64(1));
-        let (newest, directories) = (Timestamp(5), vec![Arc::default(); 2]);
+        let log = LogId { member: MemberId(1), number: 0 };
+        let mut random = StdRng::seed_from_u64(1);
+        let newest = Timestamp(5);
+        let directories = vec![Arc::default(); 2];
         let footer = Footer {
             log,
             slot: 7,

@@ -77,7 +77,8 @@ impl Stream {
     ) -> BoxFuture<'static, Result<()>> {
         let bytes = packed.as_ref().map_or(plain.len() / USUAL_SHRINKAGE, |own| own.bytes.len());
         let packed = Arc::new(packed.map_or_else(OnceLock::new, OnceLock::from));
-        let ((waiter, applied), target) = (oneshot::channel(), self.target);
+        let (waiter, applied) = oneshot::channel();
+        let target = self.target;
         let queued = Queued { plain: plain.clone(), packed: packed.clone(), time, waiter };
         self.log.queue.update_quietly_unless(|queue| {
             let was_idle = !queue.has_work();
@@ -93,7 +94,8 @@ impl Stream {
 
     /// Ends when a slot that leaves after this call has been applied. Fails after a release or a seal.
     pub fn barrier(&self) -> BoxFuture<'static, Result<()>> {
-        let ((waiter, applied), target) = (oneshot::channel(), self.target);
+        let (waiter, applied) = oneshot::channel();
+        let target = self.target;
         self.log.queue.update(|queue| queue.push_barrier(target, waiter));
         Box::pin(async move { applied.await.map_err(|_| target.moved()) })
     }

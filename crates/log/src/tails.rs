@@ -66,7 +66,8 @@ impl Tail {
             (slot.size, slot.spans) = (*size, Some(directory.spans(slot.owner)));
             return;
         }
-        let (bucket, path) = (bucket.clone(), slot.path());
+        let bucket = bucket.clone();
+        let path = slot.path();
         let download =
             join(&self.downloads, slot.number, async move { bucket.download(&path, None).await });
         slot.whole = download.clone().wait().await.ok();
@@ -179,13 +180,16 @@ mod tests {
     }
 
     async fn store(bucket: &Bucket, slot: u64) {
-        let (mut chunks, mut directory) = (Vec::new(), Directory::default());
+        let mut chunks = Vec::new();
+        let mut directory = Directory::default();
         for range in 0..2 {
             let length = Record::encode_all(&[record(slot, range)], &mut chunks);
-            let (target, time) = (target(range), TimeRange::ALL);
+            let target = target(range);
+            let time = TimeRange::ALL;
             directory.sections.push(Section { target, signal: Signal::Metrics, length, time });
         }
-        let (newest, directories) = (Timestamp::MAX, vec![directory.into()]);
+        let newest = Timestamp::MAX;
+        let directories = vec![directory.into()];
         let footer = Footer {
             log: LOG,
             slot,
@@ -202,7 +206,8 @@ mod tests {
 
     #[tokio::test]
     async fn a_database_that_lags_behind_the_others_fetches_only_its_own_sections_of_large_slots() {
-        let (bucket, tail) = (Bucket::data(Arc::new(InMemory::new())), Tail::default());
+        let bucket = Bucket::data(Arc::new(InMemory::new()));
+        let tail = Tail::default();
         let kept = KEPT_SLOTS as u64;
         for number in 0..2 * kept {
             store(&bucket, number).await;

@@ -203,10 +203,12 @@ async fn range_aggregation(
 
 /// Reads the lines once, and again for as long as some quantile is known only to lie in a bracket.
 async fn quantiles(source: Source<'_>, mut samples: Samples, rank: f64) -> Result<Vec<Series>> {
-    let (steps, mut columns) = (samples.grid.len, BTreeMap::<String, Vec<f64>>::new());
+    let steps = samples.grid.len;
+    let mut columns = BTreeMap::<String, Vec<f64>>::new();
     for _ in 0..MAX_READINGS {
         let mut partials = samples.clone().fetch(source).await?;
-        let (mut open, mut focus) = (samples.focus.take(), BTreeMap::new());
+        let mut open = samples.focus.take();
+        let mut focus = BTreeMap::new();
         for (labels, panes) in partials.take_groups() {
             let mut brackets = match &mut open {
                 Some(open) => open.remove(labels.packed()).unwrap_or_default(),

@@ -220,7 +220,8 @@ impl Panes {
 
     /// Works out the quantile at each step whose bracket is open, or else narrows that bracket.
     pub async fn settle_quantiles(&self, rank: f64, values: &mut [f64], brackets: &mut [Bracket]) {
-        let (mut later, mut window) = (self.distributions.iter().peekable(), Vec::new());
+        let mut later = self.distributions.iter().peekable();
+        let mut window = Vec::new();
         let mut scratch = Vec::new();
         for (step, (value, bracket)) in values.iter_mut().zip(brackets).enumerate() {
             window.extend(later.peeking_take_while(|(pane, _)| pane.steps().start <= step));
@@ -343,7 +344,10 @@ impl Panes {
     /// Slides over the panes with two stacks, so each is merged twice whatever the width. The
     /// cells before `split` hold the summary from themselves to it, and `newer` holds the rest.
     fn slide_chain(cells: &mut [(Pane, Cell)], steps: &mut [Option<Cell>]) {
-        let (mut oldest, mut split, mut end, mut newer) = (0, 0, 0, None::<Cell>);
+        let mut oldest = 0;
+        let mut split = 0;
+        let mut end = 0;
+        let mut newer = None::<Cell>;
         let joined = |cell: Option<Cell>, next: Cell| {
             cell.map_or(next, |mut cell| {
                 cell.merge(next);
@@ -353,7 +357,8 @@ impl Panes {
         for (total, step) in steps.iter_mut().zip(0..) {
             while let Some(&(_, cell)) = cells.get(end).filter(|(pane, _)| pane.first_step <= step)
             {
-                (newer, end) = (Some(joined(newer, cell)), end + 1);
+                newer = Some(joined(newer, cell));
+                end = end + 1;
             }
             oldest +=
                 cells[oldest..end].iter().take_while(|(pane, _)| pane.end_step <= step).count();
@@ -362,7 +367,8 @@ impl Panes {
                     let later = cells[index].1;
                     cells[index - 1].1.merge(later);
                 }
-                (split, newer) = (end, None);
+                split = end;
+                newer = None;
             }
             if oldest < end {
                 *total = Some(joined(*total, joined(newer, cells[oldest].1)));

@@ -38,7 +38,8 @@ async fn fields_take_no_more_than_their_query_may_hold() {
         let line = |(n, text): (i64, &String)| Line::new(r#"app="a""#, START + n, text, "");
         let mut store = Store::new(Layout::Head, &(0..).zip(&texts).map(line).collect_vec()).await;
         store.limits.memory_bytes = (QUERY_MIB << 20) as u64;
-        let (start, end) = (START.to_string(), (START + SECOND).to_string());
+        let start = START.to_string();
+        let end = (START + SECOND).to_string();
         let query = if path == "query_range" { "{app=`a`} | json" } else { "{app=`a`}" };
         let limits = [("line_limit", "5000"), ("field_limit", "1000000")];
         let params = [&[("query", query), ("start", &start), ("end", &end)], &limits[..]].concat();

@@ -26,7 +26,8 @@ type Request = Vec<(Labels, Vec<Line>)>;
 /// The slots whose streams have keys in the lowest `share` of them.
 fn slots_of(world: &World, share: f64) -> Vec<usize> {
     let is_own = |&slot: &usize| {
-        let (mut pod, mut builder) = (Pod::default(), LogBatchBuilder::new(&Tenant::default()));
+        let mut pod = Pod::default();
+        let mut builder = LogBatchBuilder::new(&Tenant::default());
         world.pod(slot, START_NS, &mut pod);
         builder.stream(Labels::from_sorted(world.stream_labels(&pod)).iter());
         builder.push(Timestamp(START_NS), "", LabelsRef::default());
@@ -37,7 +38,9 @@ fn slots_of(world: &World, share: f64) -> Vec<usize> {
 
 fn requests(world: &World, slots: &[usize], second: i64) -> Vec<Request> {
     let window = START_NS + second * SECOND_NS..START_NS + (second + 1) * SECOND_NS;
-    let (mut requests, mut room, mut pod) = (Vec::new(), 0, Pod::default());
+    let mut requests = Vec::new();
+    let mut room = 0;
+    let mut pod = Pod::default();
     for &slot in slots {
         let lines = world.lines(slot).within(&window).map(|number| {
             let mut line = Line::default();
@@ -70,7 +73,8 @@ fn stored_bytes(local: &Local) -> f64 {
 
 /// Counts a selection's entries, from the index where it can.
 async fn count(local: &Local, query: &Query, select: Select) -> Result<u64> {
-    let (mut entries, counts_only) = (0, !select.lines);
+    let mut entries = 0;
+    let counts_only = !select.lines;
     for mut unit in scan(&local.shard(query), select, Order::NewestFirst).await?.units {
         unit.take_tallies(|tally| {
             entries += if counts_only { tally.entries } else { 0 };
@@ -116,13 +120,14 @@ async fn report_queries(local: &Local, service: &str, needles: &[(&str, String)]
         "CPU ms", "entries", "cold", "warm", "requests", "read %"
     );
     for (name, select) in queries {
-        let (local, query) = (local.cold(), Query::default());
+        let local = local.cold();
+        let query = Query::default();
         let [mut cold, mut warm] = [Duration::ZERO; 2];
         let entries = timed(&mut cold, count(&local, &query, select.clone())).await?;
         timed(&mut warm, count(&local, &Query::default(), select)).await?;
         let [cold, warm] = [cold, warm].map(|time| time.as_secs_f64() * 1e3);
-        let (requests, share) =
-            (query.stats().requests, query.stats().bytes_fetched as f64 / stored_bytes(&local));
+        let requests = query.stats().requests;
+        let share = query.stats().bytes_fetched as f64 / stored_bytes(&local);
         println!("{name:26} {entries:9} {cold:8.1} {warm:8.1} {requests:8} {:6.1}", share * 100.0);
     }
     Ok(())
@@ -138,7 +143,10 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
     let local = Local::new(Arc::new(LogEngine::default())).await?;
 
     let [mut build, mut write, mut pack, mut flush, mut compact, mut close] = [Duration::ZERO; 6];
-    let (mut lines, mut line_bytes, mut trace_id, mut word) = (0.0, 0.0, None, None);
+    let mut lines = 0.0;
+    let mut line_bytes = 0.0;
+    let mut trace_id = None;
+    let mut word = None;
     for second in 0..flushes * FLUSH_SECONDS {
         for request in requests(&world, &slots, second) {
             let building = async {
@@ -161,7 +169,8 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
             timed(&mut write, local.write(timed(&mut build, building).await)).await?;
             timed(&mut pack, local.tidy()).await?;
             for line in request.iter().flat_map(|(_, lines)| lines) {
-                (lines, line_bytes) = (lines + 1.0, line_bytes + line.text.len() as f64);
+                lines = lines + 1.0;
+                line_bytes = line_bytes + line.text.len() as f64;
                 trace_id = trace_id.or(line.trace_id);
                 let short = line.unique_word.clone().filter(|place| place.len() == 16);
                 word = word.or_else(|| short.map(|place| line.text[place].to_owned()));

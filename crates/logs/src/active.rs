@@ -90,7 +90,8 @@ impl Past {
             self.streams = self.by_period.values().map(Arrivals::len).sum();
         }
         let own = self.by_period.entry(period).or_default();
-        let (before, is_admitted) = (own.len(), own.admit(stream, service, limit));
+        let before = own.len();
+        let is_admitted = own.admit(stream, service, limit);
         self.streams += own.len() - before;
         is_admitted
     }
@@ -116,7 +117,9 @@ impl ActiveStreams {
         cluster_time: Timestamp,
         tenure: &Tenure,
     ) -> Vec<usize> {
-        let (mut state, now, limit) = (self.state.lock(), Instant::now(), self.limit(tenant_seed));
+        let mut state = self.state.lock();
+        let now = Instant::now();
+        let limit = self.limit(tenant_seed);
         state.advance(now);
         let wave = state.wave_of(tenure, now);
         let mut by_tenant = wave.as_ref().map(|wave| wave.by_tenant.lock());
@@ -124,7 +127,8 @@ impl ActiveStreams {
         let [recent, earlier] = state.tenants.entry(tenant_seed).or_default();
         let mut refused = Vec::new();
         for (position, &(id, last)) in streams.iter().enumerate() {
-            let (hash, service) = (id.label_hash() as u64, id.service());
+            let hash = id.label_hash() as u64;
+            let service = id.service();
             let is_active = |of: &Period| of.streams.contains(&hash) || of.carried.contains(&hash);
             // A late stream that its own period has no room for is judged like a live one.
             if last.plus_nanos(nanos(PERIOD)) < cluster_time

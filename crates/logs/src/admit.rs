@@ -47,7 +47,8 @@ pub(crate) fn admit(
         return Ok(Admitted { record, time, refusals, first_rows });
     }
 
-    let (mut kept, mut time) = (PartWriter::new(&tenant, 0), TimeRange::EMPTY);
+    let mut kept = PartWriter::new(&tenant, 0);
+    let mut time = TimeRange::EMPTY;
     for (position, CheckedSection { section, rows }) in sections.into_iter().enumerate() {
         let body = Body::parse(section.body)?;
         if refused.binary_search(&position).is_err() {
@@ -83,8 +84,10 @@ struct CheckedSection<'a> {
 
 /// Once in the log, a part must flush, so all of it is checked first.
 fn check(part: Part<'_>, tenant_seed: u64, bounds: Bounds) -> Result<Checked<'_>> {
-    let (mut streams, mut sections) = (Vec::new(), Vec::new());
-    let (mut time, mut row) = (TimeRange::EMPTY, 0);
+    let mut streams = Vec::new();
+    let mut sections = Vec::new();
+    let mut time = TimeRange::EMPTY;
+    let mut row = 0;
     for section in part {
         let section = section?;
         let body = Body::parse(section.body)?;
@@ -94,11 +97,14 @@ fn check(part: Part<'_>, tenant_seed: u64, bounds: Bounds) -> Result<Checked<'_>
         }
         bounds.check(section.key, section.first)?;
         bounds.check(section.key, section.last)?;
-        let (mut first, mut last) = (Timestamp::MAX, Timestamp::MIN);
+        let mut first = Timestamp::MAX;
+        let mut last = Timestamp::MIN;
         let first_row = row;
         for entry in body {
             let own = Timestamp(entry?.time);
-            (first, last, row) = (first.min(own), last.max(own), row + 1);
+            first = first.min(own);
+            last = last.max(own);
+            row = row + 1;
         }
         if (first, last) != (section.first, section.last) || first > last {
             return Err(damaged("a section's times"));

@@ -107,7 +107,8 @@ impl LogBatchBuilder {
 
     /// Names the stream of the entries that follow. A stream may be named again later.
     pub fn stream(&mut self, labels: LabelsRef<'_>) {
-        let (id, batch) = (StreamId::new(self.tenant_seed, &labels), &mut self.batch);
+        let id = StreamId::new(self.tenant_seed, &labels);
+        let batch = &mut self.batch;
         self.current = Some(*self.stream_numbers.entry(id).or_insert_with(|| {
             let start = batch.labels.len();
             batch.labels.push_str(labels.packed());
@@ -125,7 +126,8 @@ impl LogBatchBuilder {
     /// Adds a sender's line to the stream named last.
     #[inline]
     pub fn push_line(&mut self, line: &Line<'_>) {
-        let (count, texts) = (line.dropped % (1 << COUNT_BITS), &mut self.batch.texts);
+        let count = line.dropped % (1 << COUNT_BITS);
+        let texts = &mut self.batch.texts;
         // Short lines grow to many times their request, which doubling would make half as much again.
         let bytes = line.text.len() + line.metadata.packed().len() + USUAL_DERIVED_BYTES;
         if texts.capacity() - texts.len() < bytes {
@@ -199,7 +201,9 @@ impl LogBatch {
     /// This batch's lines before `time`, and those of `later` from then on.
     #[must_use]
     pub fn until(mut self, time: Timestamp, later: Self) -> Self {
-        let (streams, labels, texts) = (self.streams.len(), self.labels.len(), self.texts.len());
+        let streams = self.streams.len();
+        let labels = self.labels.len();
+        let texts = self.texts.len();
         let moved = |range: Range<usize>, by| range.start + by..range.end + by;
         self.rows.retain(|row| row.time < time);
         self.rows.extend(later.rows.into_iter().filter(|row| row.time >= time).map(|row| Row {

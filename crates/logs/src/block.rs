@@ -111,7 +111,8 @@ impl Draft {
 
     /// Moves entries from the front of `entries` into a run. Returns whether the block is full.
     pub fn fill(&mut self, stream: &Stream, entries: &mut &[Entry<'_>], room: Room) -> bool {
-        let (row, mut line_bytes) = (self.rows(), 0);
+        let row = self.rows();
+        let mut line_bytes = 0;
         let is_full = |draft: &Self| {
             draft.rows() >= room.rows
                 || draft.text_bytes() >= room.text_bytes
@@ -128,7 +129,8 @@ impl Draft {
             line_bytes += length as u64;
         }
         if let Some(&first) = self.times.nanos.get(row) {
-            let (first, last) = (Timestamp(first), Timestamp(self.times.nanos[self.rows() - 1]));
+            let first = Timestamp(first);
+            let last = Timestamp(self.times.nanos[self.rows() - 1]);
             self.label_bytes += stream.labels.packed().len();
             let (row, count) = (row as u32, (self.rows() - row) as u32);
             let run = RunEntry { stream: 0, row, count, first, last, line_bytes };
@@ -142,7 +144,8 @@ impl Draft {
         let mut columns: [Vec<u8>; COLUMNS] = array::from_fn(|_| Vec::new());
         encoder.integers(&self.steps(second_of), &mut columns[LEVELS]);
         self.levels.encode(&mut encoder, &mut columns[LEVELS]);
-        let (runs, mut sizes) = (self.runs.iter().map(|own| &own.1), Vec::new());
+        let runs = self.runs.iter().map(|own| &own.1);
+        let mut sizes = Vec::new();
         let length = |row: usize| self.line_lengths[row];
         each_cell(runs, &self.times, &self.levels, length, |cell| sizes.push(cell.sum.into()));
         encoder.integers(&sizes, &mut columns[LEVELS]);
@@ -150,7 +153,8 @@ impl Draft {
         self.times.encode_ordinals_and_edges(&mut encoder, &mut columns[TIMES]);
         let sieve = encoder.text(&self.texts, &self.times.nanos, &mut columns[TEXT]);
         columns.iter_mut().zip(sieve.lanes).for_each(|(column, lane)| *column = lane);
-        let (longest_id, escapes) = (sieve.longest_id, escapes_in(self.texts.as_bytes()));
+        let longest_id = sieve.longest_id;
+        let escapes = escapes_in(self.texts.as_bytes());
         let long_ids = (sieve.long_ids.len() <= MAX_LONG_IDS).then(|| Arc::new(sieve.long_ids));
         let entry = BlockEntry {
             longest_id,

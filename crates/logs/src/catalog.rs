@@ -95,7 +95,8 @@ pub async fn volumes(
     time: TimeRange,
 ) -> Result<Vec<StreamVolume>> {
     let select = Select { metadata: Some(Vec::new()), ..Select::all(matchers.to_vec(), time) };
-    let (mut volumes, mut charge) = (HashMap::<_, StreamVolume>::new(), Charge::new(&shard.query));
+    let mut volumes = HashMap::<_, StreamVolume>::new();
+    let mut charge = Charge::new(&shard.query);
     let mut add = |more: StreamVolume| {
         if let Some(own) = volumes.get_mut(&more.labels) {
             own.blocks += more.blocks;

@@ -78,12 +78,15 @@ pub(crate) async fn merge(
         source.held().get(*block).map_or(stored, Held::memory_bytes)
     };
     let expected_bytes = pieces.iter().map(stored_bytes).sum();
-    let (mut writer, mut repeats) = (SegmentWriter::new(out, meta, ids, expected_bytes), 0);
-    let (mut pending, mut rest) = (Pending { floor, ..Pending::default() }, pieces.as_slice());
+    let mut writer = SegmentWriter::new(out, meta, ids, expected_bytes);
+    let mut repeats = 0;
+    let mut pending = Pending { floor, ..Pending::default() };
+    let mut rest = pieces.as_slice();
     let [window_bytes, window_rows, pending_bytes] =
         [WINDOW_BYTES, WINDOW_ROWS, MAX_PENDING_BYTES].map(|size| out.workspace().scaled(size));
     while !rest.is_empty() {
-        let (mut bytes, mut rows) = (0, 0);
+        let mut bytes = 0;
+        let mut rows = 0;
         let count = rest.iter().take_while(|piece| {
             let fits = bytes < window_bytes && rows < window_rows;
             if piece.is_contested() || !piece.source.index.blocks[piece.block].settled {
@@ -203,7 +206,8 @@ impl DecodedRun<'_> {
     }
 
     fn bytes(&self) -> usize {
-        let (texts, Range { start, end }) = (&self.block.texts, self.rows.clone());
+        let texts = &self.block.texts;
+        let Range { start, end } = self.rows.clone();
         texts.span(end - 1).end - texts.span(start).start + self.rows.len() * size_of::<Entry<'_>>()
     }
 }

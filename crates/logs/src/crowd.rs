@@ -61,8 +61,8 @@ impl Crowd {
                 let ties = instants(piece, rows).filter(|own| tied.contains(&own.2)).collect_vec();
                 let texts = rows.texts(&ties.iter().map(|tie| tie.0).collect_vec())?;
                 for (&(row, stream, _), text) in ties.iter().zip(texts.iter()) {
-                    let (time, ordinal) =
-                        (rows.times.nanos[row as usize], rows.times.ordinal(row as usize));
+                    let time = rows.times.nanos[row as usize];
+                    let ordinal = rows.times.ordinal(row as usize);
                     if !seen.insert((stream, time), digests(text, ordinal)) {
                         repeats[member].push(row);
                     }
@@ -84,8 +84,8 @@ impl Crowd {
         let batches = of_sources.flat_map(|own| own.chunks(BLOCKS_AT_ONCE)).collect_vec();
         let mut member = 0;
         for pieces in batches {
-            let (source, blocks) =
-                (&pieces[0].source, pieces.iter().map(|p| p.block).collect_vec());
+            let source = &pieces[0].source;
+            let blocks = pieces.iter().map(|p| p.block).collect_vec();
             for (piece, rows) in pieces.iter().zip(source.open(&blocks, columns).await?) {
                 visit(member, piece, &rows).map_err(|error| source.blame(error))?;
                 member += 1;

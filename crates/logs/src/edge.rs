@@ -24,7 +24,8 @@ impl Edge {
     /// Sets the edges of a section's entries, which are in time order.
     pub fn set(entries: &mut [Entry<'_>]) {
         let mut instants = entries.chunk_by_mut(|a, b| a.time == b.time);
-        let (first, last) = (instants.next(), instants.next_back());
+        let first = instants.next();
+        let last = instants.next_back();
         let first_side = if last.is_some() { FIRST } else { FIRST | LAST };
         for (instant, side) in [(first, first_side), (last, LAST)] {
             let instant = instant.unwrap_or_default();

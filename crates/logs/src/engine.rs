@@ -116,10 +116,12 @@ impl Engine for LogEngine {
 
     async fn compact(&self, job: &Job, files: &Files, out: &FileWriter) -> Result<Vec<FileMeta>> {
         let mut next = tiers::successor(&job.inputs);
-        let (mut floor, mut erased) = (Timestamp::MIN, ErasedByTenant::new());
+        let mut floor = Timestamp::MIN;
+        let mut erased = ErasedByTenant::new();
         if !job.detail.is_empty() {
             // The rest of its run stays at its level.
-            (next.level, (floor, erased)) = (job.inputs[0].level, wire::decode(&job.detail)?);
+            next.level = job.inputs[0].level;
+            (floor, erased) = wire::decode(&job.detail)?;
         }
         let erased = erased.into_iter().map(|(tenant, own)| (tenant, own.compiled())).collect();
         compact(&job.inputs, (next, floor), &erased, files, out).await
@@ -127,7 +129,8 @@ impl Engine for LogEngine {
 
     async fn verify(&self, files: &Files, list: &[FileMeta], bounds: Bounds) -> Result<u64> {
         for file in list {
-            let (files, mut records) = (files.passing(), 0);
+            let files = files.passing();
+            let mut records = 0;
             for source in sources_of(&files, file).await? {
                 records += verify(&source, file, bounds).await?;
             }
@@ -174,7 +177,8 @@ fn most_index_bytes(workspace: Workspace) -> u64 {
 /// large as its index is, and a flush that is too much by itself counts as compacted.
 fn as_planned(list: &[FileMeta], workspace: Workspace) -> Vec<FileMeta> {
     let most_bytes = most_index_bytes(workspace);
-    let (mut planned, mut by_run) = (list.to_vec(), HashMap::<u64, u64>::new());
+    let mut planned = list.to_vec();
+    let mut by_run = HashMap::<u64, u64>::new();
     for file in &mut planned {
         let index_bytes = index_bytes(file);
         file.size = file.size.max(index_bytes * (TIERS.max_job_bytes / most_bytes));

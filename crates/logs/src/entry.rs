@@ -45,7 +45,9 @@ pub(crate) fn put_text(line: &str, metadata: LabelsRef<'_>, out: &mut Vec<u8>) {
 pub(crate) fn put_derived_text(line: &Line<'_>, out: &mut Vec<u8>) -> bool {
     out.extend_from_slice(line.text.as_bytes());
     out.push(END);
-    let (mut metadata, mut has_position, mut observed) = (line.metadata.clone(), false, None);
+    let mut metadata = line.metadata.clone();
+    let mut has_position = false;
+    let mut observed = None;
     while let Some((name, value)) = metadata.next() {
         has_position |= POSITIONS.contains(&name) || name == OFFSET;
         // An agent that reads a file again observes its lines anew. Positions sort before this name.
@@ -155,7 +157,8 @@ pub(crate) fn sort_and_deduplicate(all: &mut Vec<Entry<'_>>, start: usize) -> us
         return 0;
     }
     entries.sort_by_key(|entry| entry.time);
-    let (mut seen, mut kept) = (Seen::default(), 0);
+    let mut seen = Seen::default();
+    let mut kept = 0;
     for index in 0..entries.len() {
         let entry = entries[index];
         let follows = kept > 0 && entries[kept - 1].time == entry.time;

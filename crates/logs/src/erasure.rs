@@ -13,7 +13,8 @@ impl Piece {
         let index = &self.source.index;
         self.picks.retain_mut(|pick| {
             let run = &index.runs[pick.run as usize];
-            let (stream, time) = (index.stream_of(run), run.time());
+            let stream = index.stream_of(run);
+            let time = run.time();
             let Some(erased) = erased(&stream.tenant).filter(|own| own.reaches(time)) else {
                 return true;
             };
@@ -34,7 +35,8 @@ impl Piece {
 
     /// Rising.
     pub async fn erased_rows(&self) -> Result<Vec<u32>> {
-        let (source, mut erased) = (&self.source, Vec::new());
+        let source = &self.source;
+        let mut erased = Vec::new();
         let runs =
             || self.holes.iter().map(|(run, holes)| (&source.index.runs[*run as usize], holes));
         let needs_text = runs().any(|(run, holes)| holes.need_text(run.time()));

@@ -102,7 +102,8 @@ impl Generation {
         let mut gathered = Gathered::default();
         for part in batch.iter().flat_map(|chunk| &chunk.parts) {
             let part = Part::parse(part)?;
-            let (tenant, seed) = (part.tenant, Tenant::from_stored(part.tenant).seed());
+            let tenant = part.tenant;
+            let seed = Tenant::from_stored(part.tenant).seed();
             for section in part {
                 let section = section?;
                 gathered.push(tenant, seed, &section, Body::parse(section.body)?);
@@ -133,8 +134,10 @@ async fn select<'a>(
     search: &'a Search,
     time: TimeRange,
 ) -> Result<Gathered<'a>> {
-    let (selector, mut found) = (&search.selector, Vec::new());
-    let (tenant, seed) = (selector.tenant.as_str(), selector.tenant.seed());
+    let selector = &search.selector;
+    let mut found = Vec::new();
+    let tenant = selector.tenant.as_str();
+    let seed = selector.tenant.seed();
     let mut pacer = MatchPacer::default();
     for chunk in chunks {
         chunk.select(selector, time, &mut pacer, &mut found).await?;

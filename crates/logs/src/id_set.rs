@@ -78,7 +78,8 @@ pub(crate) struct Input {
 
 impl Input {
     fn new(files: &Files, file: &FileMeta, set: &IdSet) -> Self {
-        let (pages, (fetched, keys)) = (set.pages.clone().into(), Default::default());
+        let pages = set.pages.clone().into();
+        let (fetched, keys) = Default::default();
         Self { files: files.clone(), file: file.clone(), count: set.count, pages, fetched, keys }
     }
 
@@ -141,14 +142,16 @@ impl IdSetWriter {
         if most * LEAST_BYTES_PER_KEY > file_bytes {
             return Ok(None);
         }
-        let (pages, mut fresh) = (most.div_ceil(PAGE_KEYS).clamp(1, MAX_PAGES), &fresh[..]);
+        let pages = most.div_ceil(PAGE_KEYS).clamp(1, MAX_PAGES);
+        let mut fresh = &fresh[..];
         let mut set = IdSet { count: 0, pages: Vec::new(), escapes };
         let mut encoder = Encoder::new(Effort::Fast);
         for page in 0..pages {
             let is_due = |key| page_of(key, pages) <= page;
             let own;
             (own, fresh) = fresh.split_at(fresh.partition_point(|&key| is_due(key)));
-            let (mut keys, mut stored) = (own.to_vec(), Vec::new());
+            let mut keys = own.to_vec();
+            let mut stored = Vec::new();
             for input in &mut inputs {
                 input.take(is_due, &mut keys).await?;
             }

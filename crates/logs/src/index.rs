@@ -112,7 +112,8 @@ pub(crate) struct IndexBuilder {
 
 impl IndexBuilder {
     pub fn push(&mut self, block: BlockEntry, runs: Vec<(Stream, RunEntry)>) {
-        let (start, index) = (self.index.runs.len(), &mut self.index);
+        let start = self.index.runs.len();
+        let index = &mut self.index;
         for (stream, run) in runs {
             let stream = *self.numbers.entry(stream).or_insert_with_key(|stream| {
                 index.derived.label_bytes += stream.labels.packed().len();
@@ -181,7 +182,8 @@ impl Index {
     }
 
     pub fn encode(&self) -> Vec<u8> {
-        let (mut encoder, mut out) = (Encoder::new(Effort::Tight), Vec::new());
+        let mut encoder = Encoder::new(Effort::Tight);
+        let mut out = Vec::new();
         for count in [self.streams.len(), self.blocks.len(), self.runs.len()] {
             put_varint(&mut out, count as u64);
         }
@@ -244,9 +246,11 @@ impl Index {
         let [streams, counts, firsts, spans, line_bytes] = columns(input, run_count)?;
 
         for (block, count) in index.blocks.iter_mut().zip(run_counts) {
-            let (start, mut row) = (index.runs.len(), 0);
+            let start = index.runs.len();
+            let mut row = 0;
             for run in (start..run_count).take(count as usize) {
-                let (first, last) = (firsts[run], firsts[run].wrapping_add(spans[run]));
+                let first = firsts[run];
+                let last = firsts[run].wrapping_add(spans[run]);
                 let fits = (1..=block::MAX_ROWS as i64 - i64::from(row)).contains(&counts[run]);
                 if !fits || streams[run] as usize >= stream_count || first > last {
                     return Err(damaged("an index's runs"));
@@ -299,12 +303,13 @@ pub(crate) fn encode_streams(streams: &[Stream], encoder: &mut Encoder, out: &mu
 
 pub(crate) fn decode_streams(input: &mut &[u8], count: usize) -> Result<Vec<Stream>> {
     let text = |bytes| simdutf8::basic::from_utf8(bytes).map_err(|_| damaged("an index's streams"));
-    let (names, labels) = (decode_dictionary(input, count)?, decode_strings(input, count)?);
+    let names = decode_dictionary(input, count)?;
+    let labels = decode_strings(input, count)?;
     let tenants = names.values.iter().map(|name| text(name).map(Tenant::from_stored));
     let tenants = tenants.collect::<Result<Vec<_>>>()?;
     let streams = names.ids.iter().zip(labels.iter()).map(|(&tenant, labels)| {
-        let (tenant, labels) =
-            (tenants[tenant as usize].clone(), Labels::from_packed(text(labels)?));
+        let tenant = tenants[tenant as usize].clone();
+        let labels = Labels::from_packed(text(labels)?);
         Ok(Stream { id: StreamId::new(tenant.seed(), &labels.iter()), tenant, labels })
     });
     streams.collect()
@@ -331,12 +336,13 @@ mod tests {
     /// Checksums catch damage first. This is for what a faulty writer would have checksummed.
     #[test]
     fn a_damaged_index_or_block_never_panics() {
-        let (mut draft, mut builder) = (Draft::default(), IndexBuilder::default());
+        let mut draft = Draft::default();
+        let mut builder = IndexBuilder::default();
         let texts: Vec<_> =
             (0..40).map(|n| format!("took {n}ms id={:016x}", n * 0xabcdef)).collect();
         for pod in 0..30 {
-            let (tenant, labels) =
-                (Tenant::default(), Labels::from_pairs([("pod", format!("p{pod}"))]));
+            let tenant = Tenant::default();
+            let labels = Labels::from_pairs([("pod", format!("p{pod}"))]);
             let stream =
                 Stream { id: StreamId::new(tenant.seed(), &labels.iter()), tenant, labels };
             let entries = (0..).zip(&texts[pod..]).map(|(n, text)| Entry {
@@ -353,7 +359,8 @@ mod tests {
         let [levels, times, text] = [LEVELS, TIMES, TEXT].map(|at| encoded.content[at].to_vec());
         let sound = [index, levels, times, text];
 
-        let (rng, mut refused) = (&mut StdRng::seed_from_u64(1), 0);
+        let rng = &mut StdRng::seed_from_u64(1);
+        let mut refused = 0;
         for round in 0..12_000 {
             let mut stored = sound.clone();
             let at = rng.random_range(0..stored[round % 4].len());

@@ -106,7 +106,8 @@ fn values_in(after_line: &[u8]) -> [&[u8]; 2] {
     }
     let mut values = [&[][..]; 2];
     for at in ENDING.find_iter(after_line) {
-        let (before, own) = (&after_line[..at], value(&after_line[at + ENDING.needle().len()..]));
+        let before = &after_line[..at];
+        let own = value(&after_line[at + ENDING.needle().len()..]);
         if before.ends_with(b"\xffdetected_") {
             values[0] = own;
         } else if before.ends_with(&[END]) {

@@ -177,7 +177,8 @@ impl Origin {
 
     /// The origins that a copy of this line may have, besides its own.
     fn aliases(self) -> [Option<Self>; 4] {
-        let (later, any_first) = (Some(Self::FORMAT_2_LATER), Some(Self::ANY_FORMAT_2_FIRST));
+        let later = Some(Self::FORMAT_2_LATER);
+        let any_first = Some(Self::ANY_FORMAT_2_FIRST);
         let others = match self {
             Self::BY_CHANCE => [None; 3],
             Self::OBSERVED => [later, any_first, None],
@@ -283,7 +284,8 @@ pub(crate) fn share_key(first: u64, second: u64) -> bool {
 
 /// Whether two lines that differ in nothing but these ordinals are one line.
 pub(crate) fn are_copies(first: u64, second: u64) -> bool {
-    let ((first, count), (second, other_count)) = (split(first), split(second));
+    let (first, count) = split(first);
+    let (second, other_count) = split(second);
     count == other_count
         && (first == second || second.sought().any(|mark| first.left().any(|own| own == mark)))
 }
@@ -306,7 +308,8 @@ impl<K: Copy + Hash + Eq> Seen<K> {
     }
 
     fn insert_one(&mut self, key: K, digest: u128, ordinal: u64) -> bool {
-        let ((origin, count), number) = (split(ordinal), self.firsts.len() as u32);
+        let (origin, count) = split(ordinal);
+        let number = self.firsts.len() as u32;
         let group = match self.firsts.entry((key, digest, count)) {
             Entry::Occupied(known) => *known.get(),
             Entry::Vacant(new) => {
@@ -328,19 +331,23 @@ impl<K: Copy + Hash + Eq> Seen<K> {
 
 /// Adds to each ordinal how many identical entries came before. `rows` are by stream and time.
 pub(crate) fn count_identical(rows: &mut [Row], texts: &[u8]) {
-    let (mut counts, mut seen) = (HashMap::new(), Seen::default());
+    let mut counts = HashMap::new();
+    let mut seen = Seen::default();
     let instants = rows.chunk_by_mut(|a, b| (a.stream, a.time) == (b.stream, b.time));
     for rows in instants.filter(|rows| rows.len() > 1) {
         let has_one_origin =
             rows.iter().all(|row| split(row.ordinal).0 == split(rows[0].ordinal).0);
         for row in rows {
-            let (text, key) = (&texts[row.text.clone()], (row.stream, row.time));
+            let text = &texts[row.text.clone()];
+            let key = (row.stream, row.time);
             let line = (key, row.ordinal, identity_of(text));
-            let (before, (origin, count)) = (counts.entry(line).or_insert(0), split(row.ordinal));
+            let before = counts.entry(line).or_insert(0);
+            let (origin, count) = split(row.ordinal);
             // A collector may batch a retry beside its original.
             while *before == 0 || !is_known_by_position(text) {
                 let count = (u64::from(count) + *before) % (1 << COUNT_BITS);
-                (row.ordinal, *before) = (origin.first_ordinal() | count, *before + 1);
+                row.ordinal = origin.first_ordinal() | count;
+                *before = *before + 1;
                 // A twin whose origin is an alias of its own may have taken this count.
                 if has_one_origin || seen.insert_one(key, xxh3_128(line.2), row.ordinal) {
                     break;

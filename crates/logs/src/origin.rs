@@ -60,18 +60,22 @@ pub(crate) fn set_origins(
     // One line alone says nothing of its clock, but a request of several whole seconds does.
     let all_are_coarse = rows.iter().all(is_whole) && rows.iter().any(|r| r.time != rows[0].time);
     let observes_each_line = observes_each_line(rows, texts);
-    let (mut request, mut ordinals, mut start) = (None, Vec::new(), 0);
+    let mut request = None;
+    let mut ordinals = Vec::new();
+    let mut start = 0;
     for stream in by_stream(rows) {
         let is_coarse = all_are_coarse || has_coarse_clock(stream);
         let first_until = is_coarse.then(|| edges(stream.iter().filter(|row| is_whole(row))).0);
-        let (storm, own_hash) = (Storm::of(stream, texts), stream_hash(stream[0].stream));
+        let storm = Storm::of(stream, texts);
+        let own_hash = stream_hash(stream[0].stream);
         if !is_coarse && !stream.iter().all(is_whole) {
             fine_clocks.insert(own_hash);
         }
         let has_unknown_clock = stream.len() == 1 && !fine_clocks.contains(own_hash);
         let offsets = if has_positions { count_offsets(stream, texts) } else { 0 };
         for (at, row) in (start..).zip(stream) {
-            let (text, is_whole) = (&texts[row.text.clone()], is_whole(row));
+            let text = &texts[row.text.clone()];
+            let is_whole = is_whole(row);
             let mut hashed = || *request.get_or_insert_with(|| hash(rows, texts, &stream_hash));
             let mut of = |place| Origin::of(hashed(), place);
             let origin = match first_until.filter(|_| is_whole) {
@@ -129,7 +133,8 @@ pub(crate) fn set_exact_origins(
             if is_known_by_position(&texts[row.text.clone()]) {
                 row.ordinal = Origin::NONE.first_ordinal();
             } else if let Some((request, key)) = keyed {
-                let (key, is_coarse) = (key ^ u64::from(row.gaps), is_coarse && is_whole(row));
+                let key = key ^ u64::from(row.gaps);
+                let is_coarse = is_coarse && is_whole(row);
                 row.ordinal = Origin::keyed_early(request, key, is_coarse).first_ordinal();
             }
         }
@@ -140,7 +145,8 @@ pub(crate) fn set_exact_origins(
 fn hash(rows: &[Row], texts: &[u8], stream_hash: impl Fn(u32) -> u64) -> Request {
     let mut request = Request::default();
     for stream in by_stream(rows) {
-        let (seed, mut chain) = (stream_hash(stream[0].stream), 0);
+        let seed = stream_hash(stream[0].stream);
+        let mut chain = 0;
         for row in stream {
             let own = row.hash(texts, seed ^ row.time.0 as u64);
             request.lines = request.lines.wrapping_add(own);
@@ -208,7 +214,9 @@ fn has_coarse_clock(rows: &[Row]) -> bool {
 
 /// The first and the last time sent, each moved inwards by as much as the rows step back in time.
 fn edges<'a>(rows: impl Iterator<Item = &'a Row>) -> (Timestamp, Timestamp) {
-    let (mut first, mut latest, mut disorder) = (None, i64::MIN, 0);
+    let mut first = None;
+    let mut latest = i64::MIN;
+    let mut disorder = 0;
     for row in rows {
         first.get_or_insert(row.time);
         latest = latest.max(row.time.0);

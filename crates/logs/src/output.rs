@@ -61,7 +61,8 @@ impl Projection {
             return Ok(Some(Fields { values: Vec::new(), templates: &[], template_count: 0 }));
         } else if let Some((slots, levels)) = self.levels().zip(rows.levels.as_ref()) {
             let values = slots.into_iter().map(|slot| levels.field(slot)).collect();
-            let (templates, template_count) = (&levels.kinds[..], levels.values.len());
+            let templates = &levels.kinds[..];
+            let template_count = levels.values.len();
             return Ok(Some(Fields { values, templates, template_count }));
         }
         let text = rows.text()?;
@@ -162,7 +163,8 @@ fn utf8(bytes: &[u8]) -> Result<&str> {
 
 impl Block {
     pub(crate) fn new(mut kept: Kept<'_>, projection: &Projection) -> Result<Self> {
-        let (runs, times) = (std::mem::take(&mut kept.runs), std::mem::take(&mut kept.times));
+        let runs = std::mem::take(&mut kept.runs);
+        let times = std::mem::take(&mut kept.times);
         let (text, lines, metadata, kinds) = Default::default();
         let mut block = Self {
             runs,
@@ -193,7 +195,8 @@ impl Block {
             self.kinds = vec![self.metadata.end(); rows.len()];
             return Ok(());
         }
-        let (mut known, mut first_templates) = (HashMap::new(), Vec::<usize>::new());
+        let mut known = HashMap::new();
+        let mut first_templates = Vec::<usize>::new();
         let mut kinds = Vec::with_capacity(fields.template_count);
         for template in 0..fields.template_count {
             let has_same_values = |&other: &usize| {
@@ -220,7 +223,9 @@ impl Block {
     fn add_texts(&mut self, kept: &Kept<'_>, projection: &Projection) -> Result<()> {
         self.kinds.reserve(kept.places.len());
         let wants_metadata = projection.names.as_ref().is_none_or(|names| !names.is_empty());
-        let (mut known, mut previous, mut kind) = (HashMap::new(), None, 0);
+        let mut known = HashMap::new();
+        let mut previous = None;
+        let mut kind = 0;
         let count = if kept.is_abridged { kept.texts.len() } else { kept.places.len() };
         for row in 0..count {
             let place = if kept.is_abridged { row } else { kept.places[row] as usize };

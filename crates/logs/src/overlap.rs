@@ -48,7 +48,8 @@ impl StreamNumbers {
                 while let Some(pick) =
                     picks.next_if(|p| index.streams[stream_of(p)].tenant == *tenant)
                 {
-                    let (own, labels) = (stream_of(pick), &mut self.labels);
+                    let own = stream_of(pick);
+                    let labels = &mut self.labels;
                     pick.stream = *known[own].get_or_insert_with(|| {
                         *numbers.entry(index.streams[own].id.label_hash()).or_insert_with(|| {
                             labels.push(index.streams[own].labels.clone());
@@ -88,8 +89,10 @@ pub(crate) async fn find_rivals(pieces: &mut [Piece], stream_count: usize) {
             let [earlier, later] = pair;
             let theirs = &pieces[earlier.piece];
             if !theirs.source.is_sibling(&pieces[later.piece].source) {
-                let (source, block) = (theirs.source.clone(), theirs.block);
-                let (run, own) = (theirs.picks[earlier.pick].run, &mut pieces[later.piece]);
+                let source = theirs.source.clone();
+                let block = theirs.block;
+                let run = theirs.picks[earlier.pick].run;
+                let own = &mut pieces[later.piece];
                 own.picks[later.pick].contested = true;
                 own.rivals.push(Rival { source, block, run, own_run: own.picks[later.pick].run });
             }
@@ -210,7 +213,8 @@ pub(crate) async fn open(pieces: &[&Piece], columns: Columns) -> Result<Vec<Open
                 for (at, block, ties) in tied {
                     let sides =
                         [(&*first.source, &own[&pieces[at].block]), (&**source, &theirs[&block])];
-                    let (known, more) = (&mut opened[at].repeats, shared_rows(sides, ties)?);
+                    let known = &mut opened[at].repeats;
+                    let more = shared_rows(sides, ties)?;
                     *known = known.iter().copied().merge(more).dedup().collect();
                     give_way().await;
                 }
@@ -245,7 +249,8 @@ fn ties<'a>(sides: [(&Source, &Rows); 2], rivals: impl Iterator<Item = &'a Rival
             [0, 1].map(|side| sides[side].1.within(runs[side], runs[1 - side].time()));
         let times = sides.map(|(_, rows)| &rows.times.nanos);
         while !own.is_empty() && !theirs.is_empty() {
-            let (time, their_time) = (times[0][own.start], times[1][theirs.start]);
+            let time = times[0][own.start];
+            let their_time = times[1][theirs.start];
             for (side, rows) in [&mut own, &mut theirs].into_iter().enumerate() {
                 while rows.start < rows.end && times[side][rows.start] == time.min(their_time) {
                     if time == their_time {
@@ -262,13 +267,15 @@ fn ties<'a>(sides: [(&Source, &Rows); 2], rivals: impl Iterator<Item = &'a Rival
 /// The rows of the first block that the second has too.
 fn shared_rows(sides: [(&Source, &Rows); 2], mut ties: Ties) -> Result<Vec<u32>> {
     let [own, theirs] = [0, 1].map(|side| {
-        let ((source, rows), ties) = (sides[side], &mut ties[side]);
+        let (source, rows) = sides[side];
+        let ties = &mut ties[side];
         ties.sort_unstable();
         let distinct: Vec<_> = ties.iter().map(|tie| tie.0).dedup().collect();
         let texts = rows.texts(&distinct).map_err(|error| source.blame(error))?;
         let identities =
             ties.chunk_by(|a, b| a.0 == b.0).zip(texts.iter()).flat_map(|(ties, text)| {
-                let (times, at) = (&rows.times, ties[0].0 as usize);
+                let times = &rows.times;
+                let at = ties[0].0 as usize;
                 let line = digests(text, times.ordinal(at));
                 ties.iter().map(move |&(row, run)| (row, (run, times.nanos[at]), line))
             });

@@ -57,7 +57,8 @@ impl<'a> Gathered<'a> {
         order.sort_by_cached_key(|section| section.0);
 
         let mut packer = Packer { is_compressed: purpose == Purpose::Keep, ..Packer::default() };
-        let (mut tenant, mut streams) = (Tenant::default(), Service::default());
+        let mut tenant = Tenant::default();
+        let mut streams = Service::default();
         for service in order.chunk_by(|a, b| a.0.service() == b.0.service()) {
             streams.clear();
             service.iter().for_each(|(.., body)| body.prefetch());
@@ -71,8 +72,8 @@ impl<'a> Gathered<'a> {
                     packer.packed.memory_bytes += body.labels.packed().len();
                     Labels::from_packed(body.labels.packed())
                 });
-                let (stream, entries) =
-                    (Stream { id, tenant: tenant.clone(), labels }, &mut streams.entries);
+                let stream = Stream { id, tenant: tenant.clone(), labels };
+                let entries = &mut streams.entries;
                 let start = entries.len();
                 for (.., body) in sections {
                     let first = entries.len();
@@ -125,7 +126,8 @@ impl Packer {
     }
 
     fn close_page(&mut self) {
-        let (rows, bytes) = (self.page.rows(), self.page.text_bytes());
+        let rows = self.page.rows();
+        let bytes = self.page.text_bytes();
         if rows > 0 {
             let draft =
                 std::mem::replace(&mut self.page, Draft::with_capacity(rows, bytes * 9 / 8));
@@ -143,7 +145,8 @@ impl Packer {
     }
 
     fn close_source(&mut self) {
-        let (builder, held) = (std::mem::take(&mut self.index), std::mem::take(&mut self.held));
+        let builder = std::mem::take(&mut self.index);
+        let held = std::mem::take(&mut self.held);
         if !held.is_empty() {
             let blocks: usize = held.iter().map(Held::memory_bytes).sum();
             // Labels are counted where they are made.

@@ -37,7 +37,8 @@ impl Page {
             ends.shrink_to_fit();
         }
         let (was_searched, sieve) = Default::default();
-        let (times, levels) = (Arc::new(times), Arc::new(levels));
+        let times = Arc::new(times);
+        let levels = Arc::new(levels);
         Self { times, levels, text: text.into(), is_compressed, ends, was_searched, sieve }
     }
 

@@ -34,7 +34,8 @@ impl PartWriter {
         if entries.is_empty() {
             return;
         }
-        let (start, out) = (self.0.len(), &mut self.0);
+        let start = self.0.len();
+        let out = &mut self.0;
         out.extend([0; SECTION_HEADER_BYTES]);
         put_bytes(out, labels.as_bytes());
         out.extend_from_slice(&entries.bytes);
@@ -80,7 +81,9 @@ impl EntryWriter {
     #[inline]
     pub fn push(&mut self, time: i64, ordinal: u64, text: &[u8]) {
         if self.is_empty() {
-            (self.first, self.last, self.previous) = (time, time, 0);
+            self.first = time;
+            self.last = time;
+            self.previous = 0;
         }
         put_signed(&mut self.bytes, time.wrapping_sub(self.previous));
         put_varint(&mut self.bytes, ordinal);
@@ -133,7 +136,10 @@ impl<'a> Part<'a> {
     fn section(&mut self) -> Result<Section<'a>> {
         let header = take(&mut self.rest, SECTION_HEADER_BYTES)?.as_chunks().0;
         let field = |at: usize| u64::from_le_bytes(header[at]);
-        let (key, first, last, length) = (field(0), field(1), field(2), field(3));
+        let key = field(0);
+        let first = field(1);
+        let last = field(2);
+        let length = field(3);
         let body = take(&mut self.rest, length as usize)?;
         Ok(Section {
             key: Key(key),

@@ -76,12 +76,13 @@ impl Piece {
     }
 
     pub fn drop_summed(&mut self, time: TimeRange) {
-        let (mut picks, mut rivals) =
-            (std::mem::take(&mut self.picks), std::mem::take(&mut self.rivals));
+        let mut picks = std::mem::take(&mut self.picks);
+        let mut rivals = std::mem::take(&mut self.rivals);
         let is_left = |run: u32| !self.is_summed(&self.source.index.runs[run as usize], time);
         picks.retain(|pick| is_left(pick.run));
         rivals.retain(|rival| is_left(rival.own_run));
-        (self.picks, self.rivals) = (picks, rivals);
+        self.picks = picks;
+        self.rivals = rivals;
     }
 
     pub fn is_contested(&self) -> bool {

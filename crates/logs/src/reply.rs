@@ -25,8 +25,9 @@ pub(crate) async fn encode(head: Head, selection: &Selection, query: &Query) -> 
 
     let mut sent = Vec::new();
     for pieces in pieces.chunk_by(Piece::shares_source) {
-        let (source, mut index, mut held) =
-            (&pieces[0].source, IndexBuilder::default(), Vec::new());
+        let source = &pieces[0].source;
+        let mut index = IndexBuilder::default();
+        let mut held = Vec::new();
         for &Piece { block, .. } in pieces {
             index.push(source.index.blocks[block].clone(), source.index.streams_and_runs(block));
             charge.add(source.held()[block].memory_bytes())?;

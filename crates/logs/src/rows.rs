@@ -122,10 +122,12 @@ pub(crate) fn sum_steps(
 ) -> Result<Vec<i64>> {
     let count = runs.last().map_or(0, |run| run.rows().end);
     let steps = decode_integers(input, count - runs.len())?;
-    let (mut steps, mut times) = (&steps[..], Vec::with_capacity(count));
+    let mut steps = &steps[..];
+    let mut times = Vec::with_capacity(count);
     for run in runs {
         let (mut time, own);
-        (time, (own, steps)) = (unit(run.first.0), steps.split_at(run.count as usize - 1));
+        time = unit(run.first.0);
+        (own, steps) = steps.split_at(run.count as usize - 1);
         times.push(time);
         times.extend(own.iter().map(|&step| {
             time = time.wrapping_add(step);

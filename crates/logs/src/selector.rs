@@ -85,7 +85,8 @@ impl Selector {
 
     /// Whether each stream of an index matches. `None` if none does.
     pub async fn streams_in(&self, index: &Index) -> Option<Vec<bool>> {
-        let (mut wanted, mut pacer) = (None, MatchPacer::default());
+        let mut wanted = None;
+        let mut pacer = MatchPacer::default();
         let mut add = |at: usize| {
             wanted.get_or_insert_with(|| vec![false; index.streams.len()])[at] = true;
         };

@@ -48,7 +48,8 @@ impl Held {
     pub fn open(&self, runs: &[RunEntry], columns: Columns) -> Result<Rows> {
         match self {
             Self::Page(page) => {
-                let (times, levels) = (page.times.clone(), Some(page.levels.clone()));
+                let times = page.times.clone();
+                let levels = Some(page.levels.clone());
                 Ok(Rows { times, levels, text: LazyText::Page(page.clone(), OnceLock::new()) })
             }
             Self::Encoded(stored) => {
@@ -182,7 +183,8 @@ impl Source {
         wanted: &[(&Self, usize, [bool; COLUMNS])],
     ) -> Result<Vec<[Bytes; COLUMNS]>> {
         let mut stored = vec![<[Bytes; COLUMNS]>::default(); wanted.len()];
-        let (mut slots, mut extents) = (Vec::new(), Vec::new());
+        let mut slots = Vec::new();
+        let mut extents = Vec::new();
         for (at, &(source, block, columns)) in wanted.iter().enumerate() {
             if let Some(Held::Encoded(held)) = source.held().get(block) {
                 stored[at].clone_from(held);

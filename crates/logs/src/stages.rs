@@ -103,7 +103,8 @@ impl Scans {
 
     async fn plan(&mut self, most_bytes: usize) -> Result<Scan> {
         self.lines = self.lines.or_else(|| Some(self.unread_lines()));
-        let (survey, order) = (&self.survey, self.survey.search.order);
+        let survey = &self.survey;
+        let order = self.survey.search.order;
         let loading = self.loading.get_or_insert_with(|| {
             sort_in(order, self.unread.make_contiguous(), |own| own.time);
             survey.load(self.unread.clone().into(), |pieces, _| std::future::ready(Ok(pieces)))
@@ -155,7 +156,8 @@ impl Stage {
         all: &[Candidate],
         read: &HashMap<Place, Vec<usize>>,
     ) -> Vec<Candidate> {
-        let (mut neighbours, mut spans) = (Vec::new(), None);
+        let mut neighbours = Vec::new();
+        let mut spans = None;
         for other in all.iter().filter(|own| read.get(&own.place) != Some(&own.partitions)) {
             let later = spans.get_or_insert_with(|| self.spans(survey)).iter().filter(|own| {
                 own.0.database == other.place.database
@@ -167,7 +169,8 @@ impl Stage {
             if later.is_empty() {
                 continue;
             }
-            let (mut neighbour, mut time) = (other.clone(), TimeRange::EMPTY);
+            let mut neighbour = other.clone();
+            let mut time = TimeRange::EMPTY;
             neighbour
                 .partitions
                 .retain(|at| read.get(&other.place).is_none_or(|own| !own.contains(at)));
@@ -186,7 +189,8 @@ impl Stage {
     /// For each source, the times of the entries that are read of it: of all, and by service.
     fn spans(&self, survey: &Survey) -> Vec<(Place, TimeRange, HashMap<u32, TimeRange>)> {
         let each = self.sources.iter().map(|(place, pieces, _)| {
-            let (time, mut services) = (survey.time_in(place.database), HashMap::new());
+            let time = survey.time_in(place.database);
+            let mut services = HashMap::new();
             for piece in pieces {
                 for run in piece.runs().filter(|run| !piece.is_summed(run, time)) {
                     let service = piece.source.index.stream_of(run).id.service();
@@ -201,13 +205,17 @@ impl Stage {
 
     async fn into_scan(mut self, survey: &Survey, unflushed: Charge) -> Scan {
         self.sources.sort_by_key(|own| own.0);
-        let (search, order) = (survey.search.clone(), survey.search.order);
-        let (query, _charges) = (survey.query.clone(), vec![self.charge, unflushed]);
+        let search = survey.search.clone();
+        let order = survey.search.order;
+        let query = survey.query.clone();
+        let _charges = vec![self.charge, unflushed];
         let context = Arc::new(Context { query, search, _charges });
-        let (mut numbers, mut units) = (StreamNumbers::default(), Vec::new());
+        let mut numbers = StreamNumbers::default();
+        let mut units = Vec::new();
         for database in self.sources.chunk_by_mut(|a, b| a.0.database == b.0.database) {
             let time = survey.time_in(database[0].0.database);
-            let (mut pieces, mut are_read) = (Vec::new(), Vec::new());
+            let mut pieces = Vec::new();
+            let mut are_read = Vec::new();
             for (_, own, is_read) in database {
                 pieces.append(own);
                 are_read.resize(pieces.len(), *is_read);

@@ -136,7 +136,8 @@ mod tests {
 
     #[test]
     fn a_services_keys_are_those_that_its_name_gives() {
-        let (tenant, labels) = (Tenant::default(), Labels::from_pairs([(SERVICE_NAME, "cart")]));
+        let tenant = Tenant::default();
+        let labels = Labels::from_pairs([(SERVICE_NAME, "cart")]);
         let service = StreamId::new(tenant.seed(), &labels.iter()).service();
         assert_eq!(
             service_keys(service..=service).collect::<KeySet>(),

@@ -99,13 +99,12 @@ impl Survey {
             Vec::from_iter(fetches.filter(|own| is_worth_a_summary(own)).map(|own| async {
                 self.fetch_totals(own[0].place, None).await.map(|found| (own, found))
             }));
-        let (mut fetched, mut pacer) = (
-            stream::iter(fetches).buffer_unordered(4 * PARALLEL_FETCHES).boxed(),
-            MatchPacer::default(),
-        );
+        let mut fetched = stream::iter(fetches).buffer_unordered(4 * PARALLEL_FETCHES).boxed();
+        let mut pacer = MatchPacer::default();
         while let Some((siblings, found)) = fetched.try_next().await? {
             let Some((file, pages)) = found else { continue };
-            let (database, mut open) = (siblings[0].place.database, BTreeSet::new());
+            let database = siblings[0].place.database;
+            let mut open = BTreeSet::new();
             let time = self.time_in(database);
             for page in pages {
                 let blame = |error| self.snapshots[database].files.blame(file, error);
@@ -142,13 +141,16 @@ impl Survey {
             Result::<_>::Ok((own, found))
         }));
         let mut fetched = stream::iter(fetches).buffered(PARALLEL_FETCHES).boxed();
-        let (mut all, mut pacer, mut database) =
-            (HashMap::new(), MatchPacer::default(), usize::MAX);
+        let mut all = HashMap::new();
+        let mut pacer = MatchPacer::default();
+        let mut database = usize::MAX;
         // The times of the database's earlier files: by stream, and of those that have no totals.
-        let (mut earlier, mut unknown) = (HashMap::new(), TimeRange::EMPTY);
+        let mut earlier = HashMap::new();
+        let mut unknown = TimeRange::EMPTY;
         while let Some((siblings, found)) = fetched.try_next().await? {
             if std::mem::replace(&mut database, siblings[0].place.database) != database {
-                (earlier, unknown) = (HashMap::new(), TimeRange::EMPTY);
+                earlier = HashMap::new();
+                unknown = TimeRange::EMPTY;
             }
             let Some((file, stored)) = found else {
                 unknown = siblings.iter().map(|own| own.time).fold(unknown, TimeRange::hull);
@@ -163,8 +165,9 @@ impl Survey {
                 })
             });
             let mut pages = stream::iter(pages).buffered(PARALLEL_PAGES).boxed();
-            let (time, mut open, mut left) =
-                (self.time_in(database), BTreeSet::new(), HashMap::new());
+            let time = self.time_in(database);
+            let mut open = BTreeSet::new();
+            let mut left = HashMap::new();
             let blame = |error| self.snapshots[database].files.blame(file, error);
             while let Some((streams, cells)) = pages.try_next().await.map_err(blame)? {
                 for (at, (stream, lines)) in streams.into_iter().enumerate() {
@@ -172,7 +175,8 @@ impl Survey {
                         continue;
                     }
                     let known = earlier.entry(stream.id.label_hash()).or_insert(TimeRange::EMPTY);
-                    let (before, mut wanted) = (known.hull(unknown), time);
+                    let before = known.hull(unknown);
+                    let mut wanted = time;
                     *known = known.hull(lines);
                     if before.overlaps(lines) {
                         wanted.start = wanted.start.max(before.end);

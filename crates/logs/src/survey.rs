@@ -73,7 +73,8 @@ pub(crate) struct Found {
 
 impl Survey {
     pub async fn new(shard: &Shard, mut select: Select, order: Order) -> Result<Arc<Self>> {
-        let (query, time) = (shard.query.clone(), select.time);
+        let query = shard.query.clone();
+        let time = select.time;
         let shard = shard.within(&selector_keys(query.tenant(), &select.matchers));
         let mut snapshots = Vec::new();
         if !shard.keys.is_empty() && !time.is_empty() {
@@ -114,7 +115,9 @@ impl Survey {
     }
 
     pub async fn find(&self) -> Result<Found> {
-        let (mut charge, mut heads, mut candidates) = (Charge::new(&self.query), vec![], vec![]);
+        let mut charge = Charge::new(&self.query);
+        let mut heads = vec![];
+        let mut candidates = vec![];
         for database in 0..self.snapshots.len() {
             let (pieces, time) = self.unflushed(database, &mut charge).await?;
             let place = Place { database, sequence: u64::MAX, position: usize::MAX };
@@ -143,8 +146,8 @@ impl Survey {
             let all = own.summary.partitions.len() as u64;
             own.summary.index_memory_bytes * own.partitions.len() as u64 / all
         });
-        let (width, survey) =
-            (PARALLEL_INDEX_BYTES / largest.max().unwrap_or(0).max(1), self.clone());
+        let width = PARALLEL_INDEX_BYTES / largest.max().unwrap_or(0).max(1);
+        let survey = self.clone();
         let tasks =
             candidates.into_iter().map(move |Candidate { place, time, summary, partitions }| {
                 let survey = survey.clone();
@@ -169,7 +172,8 @@ impl Survey {
 
     /// Drops the files whose set lacks a sought id. One that is lost rules nothing out.
     async fn consult_id_sets(&self, candidates: &mut Vec<Candidate>) -> Result<()> {
-        let (test, mut checks) = (&self.search.test, Vec::new());
+        let test = &self.search.test;
+        let mut checks = Vec::new();
         for siblings in candidates.chunk_by_mut(|a, b| self.are_siblings(a.place, b.place)) {
             if is_worth_a_summary(siblings)
                 && let Some((file, summary, _)) = self.last_sibling(siblings[0].place)
@@ -204,7 +208,8 @@ impl Survey {
         database: usize,
         charge: &mut Charge,
     ) -> Result<(Vec<Piece>, TimeRange)> {
-        let (Snapshot { view, unflushed, .. }, search) = (&self.snapshots[database], &self.search);
+        let Snapshot { view, unflushed, .. } = &self.snapshots[database];
+        let search = &self.search;
         let time = self.time_in(database);
         let sources = match view {
             Some(view) => {
@@ -222,8 +227,8 @@ impl Survey {
     }
 
     fn candidates(&self, database: usize, time: TimeRange) -> Result<Vec<Candidate>> {
-        let (Snapshot { files, list, .. }, selector) =
-            (&self.snapshots[database], &self.search.selector);
+        let Snapshot { files, list, .. } = &self.snapshots[database];
+        let selector = &self.search.selector;
         let mut candidates = Vec::new();
         for (position, file) in list.iter().enumerate() {
             if !file.time.overlaps(time) || !selector.keys.overlaps(file.keys) {
@@ -237,7 +242,8 @@ impl Survey {
             let partitions: Vec<_> = (0..summary.partitions.len()).filter(is_wanted).collect();
             if !partitions.is_empty() {
                 let place = Place { database, sequence: file.sequence, position };
-                let (time, summary) = (time.intersect(file.time), Arc::new(summary));
+                let time = time.intersect(file.time);
+                let summary = Arc::new(summary);
                 candidates.push(Candidate { place, time, summary, partitions });
             }
         }

@@ -110,7 +110,8 @@ impl LogTable {
             let Some((chunks, packed)) = before.pack_batch(is_frozen).await? else {
                 return Ok(before);
             };
-            let (packed, mut head) = (Arc::new(packed), self.head.lock());
+            let packed = Arc::new(packed);
+            let mut head = self.head.lock();
             if of(&mut head).number == before.number {
                 of(&mut head).replace(chunks, packed.clone());
                 count_repeats(packed.repeats);

@@ -56,7 +56,8 @@ pub(crate) fn each_cell<'a>(
     amount: impl Fn(usize) -> u32,
     mut visit: impl FnMut(BlockCell),
 ) {
-    let (mut sums, mut kinds) = (vec![None; levels.values.len()], Vec::new());
+    let mut sums = vec![None; levels.values.len()];
+    let mut kinds = Vec::new();
     for (run, entry) in runs.enumerate() {
         let mut rows = entry.rows().peekable();
         while let Some(&first) = rows.peek() {
@@ -112,8 +113,8 @@ impl TotalsWriter {
     ) -> Option<Self> {
         let entries = runs.iter().map(|own| own.1).collect_vec();
         let times = Times::decode_rounded(&mut stored, &entries).ok()?;
-        let (levels, mut cells) =
-            (Levels::decode(&mut stored, times.nanos.len()).ok()?, Vec::new());
+        let levels = Levels::decode(&mut stored, times.nanos.len()).ok()?;
+        let mut cells = Vec::new();
         each_cell(entries.iter(), &times, &levels, |_| 1, |cell| cells.push(cell));
         // A block of format 2 ends here.
         let sizes = decode_integers(&mut stored, cells.len()).ok()?;
@@ -153,7 +154,8 @@ impl TotalsWriter {
     }
 
     fn coarsened(mut self) -> Option<Self> {
-        (self.finest, self.cells) = (self.finest + 1, 0);
+        self.finest = self.finest + 1;
+        self.cells = 0;
         let minutes = *CELL_MINUTES.get(self.finest)?;
         for cells in self.streams.values_mut().flat_map(|own| own.series.values_mut()) {
             let number = |cell: Cell| cell_of(cell.0.into(), minutes);
@@ -171,9 +173,11 @@ impl TotalsWriter {
     pub async fn write(self, file_bytes: usize, file: &mut FileBuilder) -> Vec<TotalsPage> {
         let mut streams = self.streams.into_iter().collect_vec();
         streams.sort_unstable_by(|a, b| a.0.cmp(&b.0));
-        let (mut pages, mut cells) = (Vec::new(), 0);
-        let (room, mut sizes, mut finest) =
-            (ALWAYS_BYTES.max(file_bytes / MAX_SHARE), [0; 4], self.finest);
+        let mut pages = Vec::new();
+        let mut cells = 0;
+        let room = ALWAYS_BYTES.max(file_bytes / MAX_SHARE);
+        let mut sizes = [0; 4];
+        let mut finest = self.finest;
         let fills_page = |(_, own): &(Stream, StreamCells)| {
             cells += CELLS_PER_STREAM + own.series.values().map(Vec::len).sum::<usize>();
             cells >= PAGE_CELLS && std::mem::take(&mut cells) > 0
@@ -203,7 +207,8 @@ impl TotalsWriter {
 }
 
 fn encode(streams: &mut [(Stream, StreamCells)], finest: usize) -> [Vec<u8>; 4] {
-    let (mut encoder, mut head) = (Encoder::new(Effort::Tight), Vec::new());
+    let mut encoder = Encoder::new(Effort::Tight);
+    let mut head = Vec::new();
     put_varint(&mut head, streams.len() as u64);
     encode_streams(&streams.iter().map(|own| own.0.clone()).collect_vec(), &mut encoder, &mut head);
     let times = || streams.iter().map(|own| own.1.time);
@@ -227,12 +232,14 @@ fn encode_cells(
     minutes: i64,
     encoder: &mut Encoder,
 ) -> Vec<u8> {
-    let (number, mut body) = (|cell: &Cell| cell_of(cell.0.into(), minutes), Vec::new());
+    let number = |cell: &Cell| cell_of(cell.0.into(), minutes);
+    let mut body = Vec::new();
     let [mut lengths, mut firsts, mut steps, mut lines, mut bytes] =
         [const { Vec::<i64>::new() }; 5];
     for cells in streams.iter_mut().flat_map(|own| own.1.series.values_mut()) {
         cells.sort_by_key(|cell| cell.0);
-        let (start, mut minute) = (steps.len(), number(&cells[0]));
+        let start = steps.len();
+        let mut minute = number(&cells[0]);
         firsts.push(minute);
         for cells in cells.chunk_by(|a, b| number(a) == number(b)) {
             steps.push(number(&cells[0]) - std::mem::replace(&mut minute, number(&cells[0])));
@@ -285,7 +292,8 @@ pub struct Totals<'a> {
 
 /// Takes a column of lengths, and returns the stretches that they make and their sum.
 fn take_stretches(input: &mut &[u8], count: usize) -> Result<(Vec<Range<usize>>, usize)> {
-    let (lengths, mut end) = (decode_integers(input, count)?, 0usize);
+    let lengths = decode_integers(input, count)?;
+    let mut end = 0usize;
     let stretch = |length| std::mem::replace(&mut end, length)..end;
     let ends = lengths.iter().scan(0usize, |end, &own| {
         *end = end.saturating_add(own as usize);
@@ -350,7 +358,8 @@ mod tests {
 
     #[test]
     fn giving_up_a_table_leaves_the_coarser_ones_as_they_were() {
-        let (tenant, labels) = (Tenant::default(), Labels::from_pairs([("pod", "a")]));
+        let tenant = Tenant::default();
+        let labels = Labels::from_pairs([("pod", "a")]);
         let stream = Stream { id: StreamId::new(tenant.seed(), &labels.iter()), tenant, labels };
         let tables = |given_up, finest| {
             let cells = (0..900).map(|at| (at * 7 % 301, at as u32, (at as u32) << 20));

@@ -123,13 +123,15 @@ impl Unit {
     }
 
     fn columns(&self) -> Columns {
-        let (leaves, slots) = (&self.context.search.test.leaves, self.projection.levels());
+        let leaves = &self.context.search.test.leaves;
+        let slots = self.projection.levels();
         let Some(slots) = slots.filter(|_| leaves.iter().all(|leaf| leaf.level().is_some())) else {
             return Columns::TEXT;
         };
         let is_between_seconds = |edge: Timestamp| edge.0.rem_euclid(SECOND_NANOS) == 1;
         let is_cut_well = |piece: &Piece| {
-            let (own, TimeRange { start, end }) = (piece.time(), self.time);
+            let own = piece.time();
+            let TimeRange { start, end } = self.time;
             (start <= own.start || is_between_seconds(start))
                 && (end >= own.end || is_between_seconds(end))
         };
@@ -184,7 +186,8 @@ impl Blocks {
     }
 
     fn keep<'a>(&self, piece: &Piece, opened: &'a Opened) -> Result<Kept<'a>> {
-        let (rows, times) = (&opened.rows, &opened.rows.times.nanos);
+        let rows = &opened.rows;
+        let times = &opened.rows.times.nanos;
         let Candidates { mut runs, rows: mut kept, doubts } = self.candidates(piece, opened)?;
         let fields = if kept.is_empty() { None } else { self.projection.fixed_fields(rows)? };
         let names = self.projection.fields.as_ref().filter(|_| fields.is_none());
@@ -221,7 +224,8 @@ impl Blocks {
             && let Some((classes, texts, own)) =
                 rows.text()?.classes((names, self.projection.measured.as_ref()), &kept, times)?
         {
-            (is_abridged, measures) = (true, own);
+            is_abridged = true;
+            measures = own;
             (texts, classes)
         } else {
             (rows.texts(&kept)?, (0..kept.len() as u32).collect())
@@ -239,8 +243,10 @@ impl Blocks {
 
     /// The wanted rows, as far as their times, levels and templates tell.
     fn candidates(&self, piece: &Piece, opened: &Opened) -> Result<Candidates<'_>> {
-        let (Context { query, search, .. }, rows) = (&*self.context, &opened.rows);
-        let (index, test) = (&piece.source.index, &search.test);
+        let Context { query, search, .. } = &*self.context;
+        let rows = &opened.rows;
+        let index = &piece.source.index;
+        let test = &search.test;
         let scanned: usize = piece.runs().map(|run| rows.within(run, self.time).len()).sum();
         query.record(|stats| stats.records_scanned += scanned as u64);
 
@@ -258,7 +264,8 @@ impl Blocks {
         let mut doubts = all.doubts.iter().peekable();
         let sure = (0..).zip(&all.rows).filter(|(at, _)| doubts.next_if_eq(&at).is_none());
         let mut times: Vec<_> = sure.map(|(_, &row)| rows.times.nanos[row as usize]).collect();
-        let (TimeRange { start, end }, beyond) = (self.time, times.len() - limit.max(1));
+        let TimeRange { start, end } = self.time;
+        let beyond = times.len() - limit.max(1);
         Ok(pick_rows(match search.order {
             Order::OldestFirst => TimeRange::inclusive(
                 start,
@@ -276,10 +283,12 @@ impl Blocks {
         (test, verdicts): (&'a Test, &[Vec<Verdict>]),
         time: TimeRange,
     ) -> Candidates<'a> {
-        let (mut runs, mut kept, mut doubts) = (Vec::new(), Vec::new(), Vec::new());
+        let mut runs = Vec::new();
+        let mut kept = Vec::new();
+        let mut doubts = Vec::new();
         let spans = piece.picks.iter().flat_map(|pick| {
-            let (all, summed) =
-                (rows.within(piece.run(pick), time), piece.summed_of(piece.run(pick)));
+            let all = rows.within(piece.run(pick), time);
+            let summed = piece.summed_of(piece.run(pick));
             let skipped = match summed.overlaps(time) {
                 true => rows.within(piece.run(pick), summed.intersect(time)),
                 false => all.end..all.end,

@@ -131,8 +131,8 @@ impl<'a> SegmentWriter<'a> {
         if self.file.is_full(self.out.workspace()) {
             self.close_file(false).await?;
         }
-        let (Finished { mut entry, runs, content: [columns @ .., text] }, file) =
-            (block, &mut self.file);
+        let Finished { mut entry, runs, content: [columns @ .., text] } = block;
+        let file = &mut self.file;
         self.totals = self
             .totals
             .take()
@@ -173,10 +173,12 @@ impl<'a> SegmentWriter<'a> {
         }
         drop(columns);
 
-        let (mut id, mut partitions, mut filters) = (0, Vec::new(), Vec::new());
+        let mut id = 0;
+        let mut partitions = Vec::new();
+        let mut filters = Vec::new();
         for index in &indexes {
-            let (stored, (first_service, last_service)) =
-                (index.encode(), index.derived.service_span);
+            let stored = index.encode();
+            let (first_service, last_service) = index.derived.service_span;
             id = token_hash(&stored, id);
             partitions.push(Partition { index: bytes.push(&stored), first_service, last_service });
             filters.push(Directory::filter_of(index));

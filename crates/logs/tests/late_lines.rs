@@ -31,7 +31,8 @@ impl Log for Applying {
 fn part(streams: Range<i64>, times: &[i64]) -> Bytes {
     let mut builder = LogBatchBuilder::new(&Tenant::default());
     for stream in streams {
-        let (pod, image) = (stream.to_string(), "x".repeat(8000));
+        let pod = stream.to_string();
+        let image = "x".repeat(8000);
         let labels = [(SERVICE_NAME, "shop"), ("pod", &pod), ("image", &image)];
         builder.stream(Labels::from_pairs(labels).iter());
         times.iter().for_each(|&time| builder.push(Timestamp(time), "done", Default::default()));
@@ -107,7 +108,9 @@ async fn the_retry_of_late_lines_waits_for_the_search_that_outlasted_its_first_a
 
 #[tokio::test(start_paused = true)]
 async fn slow_files_of_some_databases_hold_up_no_late_lines_of_another() {
-    let (engine, cache, mut slow) = (LogEngine::default(), Cache::new(16 << 20), Vec::new());
+    let engine = LogEngine::default();
+    let cache = Cache::new(16 << 20);
+    let mut slow = Vec::new();
     for folder in ["a", "b", "c"] {
         slow.push(Applying::over(&engine, files(folder, &cache, 6), 1, 100).await);
     }

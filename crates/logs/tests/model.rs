@@ -75,8 +75,8 @@ impl World {
     }
 
     fn line(&mut self, service: &str) -> Line {
-        let (id, number) =
-            (format!("{:032x}", self.rng.random::<u128>()), self.rng.random_range(0..900));
+        let id = format!("{:032x}", self.rng.random::<u128>());
+        let number = self.rng.random_range(0..900);
         let level = self.pick(&["info", "info", "error"]);
         let line = match self.rng.random_range(0..5) {
             0 => String::new(),
@@ -87,13 +87,15 @@ impl World {
         };
         let metadata =
             self.pick(&[[("level", ""), ("trace_id", "")], [("level", level), ("trace_id", &id)]]);
-        let (pod, zone) = (self.pick(&["a", "b", "c"]), self.pick(&["", "", "", "info"]));
+        let pod = self.pick(&["a", "b", "c"]);
+        let zone = self.pick(&["", "", "", "info"]);
         let stream = Labels::from_pairs([(SERVICE_NAME, service), ("pod", pod), ("level", zone)]);
         Line { stream, time: self.time(), line, metadata: Labels::from_pairs(metadata) }
     }
 
     async fn send(&mut self, tenant: Tenant, lines: Vec<Line>) {
-        let (mut builder, mut counts) = (LogBatchBuilder::new(&tenant), BTreeMap::new());
+        let mut builder = LogBatchBuilder::new(&tenant);
+        let mut counts = BTreeMap::new();
         for line in &lines {
             builder.stream(line.stream.iter());
             builder.push(line.time, &line.line, line.metadata.iter());
@@ -109,7 +111,8 @@ impl World {
     async fn step(&mut self) {
         match self.rng.random_range(0..14) {
             0..4 => {
-                let (tenant, count) = (self.tenant(), self.pick(&[1, 30, 30, 300]));
+                let tenant = self.tenant();
+                let count = self.pick(&[1, 30, 30, 300]);
                 let services: Vec<_> =
                     (0..count).map(|_| self.pick(&["cart", "mail", "auth", ""])).collect();
                 let lines = services.into_iter().map(|service| self.line(service)).collect();
@@ -152,7 +155,8 @@ impl World {
             0 => self.pick(&[Prefilter::All, Prefilter::EscapeOf("ab".into())]),
             1 => Prefilter::Contains(self.pick(&["error", "absent", "", "level", "é"]).into()),
             2 | 3 => {
-                let (skipped, length) = (self.rng.random_range(0..50), self.pick(&[5, 16, 32, 45]));
+                let skipped = self.rng.random_range(0..50);
+                let length = self.pick(&[5, 16, 32, 45]);
                 let text: String = line.line.chars().skip(skipped).take(length).collect();
                 match self.rng.random_bool(0.25) {
                     true => Prefilter::ContainsAnyCase(text.to_ascii_uppercase()),
@@ -182,13 +186,15 @@ impl World {
             vec![Matcher::equal("pod", "b"), Matcher::equal("level", "")],
             vec![Matcher::new("pod", MatchOp::Regex, "c|17|901").unwrap()],
         ]);
-        let (one, other) = (self.time(), self.time());
+        let one = self.time();
+        let other = self.time();
         let time = self.pick(&[
             TimeRange::ALL,
             TimeRange::new(one.min(other), one.max(other)),
             TimeRange::inclusive(one, one),
         ]);
-        let (lines, prefilter) = (self.rng.random(), self.prefilter(2));
+        let lines = self.rng.random();
+        let prefilter = self.prefilter(2);
         let metadata = self.pick(&[None, None, Some(Vec::new()), Some(vec!["level".into()])]);
         Select { matchers, time, prefilter, lines, metadata, limit: None }
     }
@@ -213,7 +219,8 @@ impl World {
     }
 
     async fn check(&mut self) {
-        let (tenant, select) = (self.tenant(), self.select());
+        let tenant = self.tenant();
+        let select = self.select();
         let names =
             self.pick(&[None, None, Some(&[][..]), Some(&["level"]), Some(&["trace_id", "level"])]);
         let order = self.pick(&[Order::OldestFirst, Order::NewestFirst]);
@@ -262,7 +269,8 @@ impl World {
         });
         let mut expected: Vec<_> = projected.collect();
         self.check_limit(&shard, &select, order, &expected).await;
-        let (mut found, mut tallied) = (Vec::new(), 0);
+        let mut found = Vec::new();
+        let mut tallied = 0;
         let takes_tallies = self.rng.random_bool(0.3);
         let scan = scan(&shard, select.clone(), order).await.unwrap();
         assert!(scan.units.is_sorted_by(|a, b| match order {

@@ -95,7 +95,8 @@ async fn counts_and_searches_for_ids_read_a_small_share_of_a_file() {
 
 #[tokio::test]
 async fn a_damaged_file_is_named_and_never_gives_a_wrong_answer() {
-    let (local, rng) = (stored([requests(0..5000)]).await, &mut StdRng::seed_from_u64(1));
+    let local = stored([requests(0..5000)]).await;
+    let rng = &mut StdRng::seed_from_u64(1);
     let path = local.store().list(None).try_next().await.unwrap().unwrap().location;
     let sound = local.store().get(&path).await.unwrap().bytes().await.unwrap();
     let expected = lines_with(&local, &Query::default(), &trace_id(9)).await.unwrap();
@@ -129,7 +130,8 @@ async fn a_bad_or_misrouted_part_is_refused_before_it_can_block_a_flush() {
     let later = Bounds { time: TimeRange::new(Timestamp(1), Timestamp::MAX), ..Bounds::ALL };
     assert!(matches!(log.0.write(part.clone(), later, &log).await, Err(Error::Stale(_))));
 
-    let (rng, mut refused) = (&mut StdRng::seed_from_u64(2), 0);
+    let rng = &mut StdRng::seed_from_u64(2);
+    let mut refused = 0;
     for _ in 0..5000 {
         let mut damaged = part.to_vec();
         damaged[rng.random_range(0..part.len())] = rng.random();
@@ -174,7 +176,8 @@ async fn overlapping_runs_are_compared_once_unless_they_hold_a_repeat() {
     let lines = |times: [i64; 3]| batch(times.map(|time| (time, "tick".to_owned())));
     let local = stored([lines([1, 3, 5]), lines([2, 4, 6])]).await;
     let count = async || {
-        let (query, mut entries) = (Query::default(), 0);
+        let query = Query::default();
+        let mut entries = 0;
         let all = Select::all(Vec::new(), TimeRange::ALL);
         for mut unit in scan(&local.shard(&query), all, Order::OldestFirst).await.unwrap().units {
             unit.take_tallies(|tally| {
@@ -214,7 +217,8 @@ fn joined_parts_hold_the_same_sections_unless_they_are_damaged_or_of_two_tenants
         }
         builder.finish()
     };
-    let (own, other) = (of_tenant(&Tenant::default()), of_tenant(&Tenant::from_stored("other")));
+    let own = of_tenant(&Tenant::default());
+    let other = of_tenant(&Tenant::from_stored("other"));
     let join = |first: Bytes| {
         LogEngine::default().join(&mut [first, own.encode(&[2, 3, 4, 5], &[])].iter())
     };
@@ -229,7 +233,8 @@ async fn fleet(flushes: i64) -> Local {
     for flush in 0..flushes {
         let mut builder = LogBatchBuilder::new(&Tenant::default());
         for pod in 0..3000 {
-            let (service, name) = (format!("s{}", pod / 30), format!("p{}", trace_id(pod)));
+            let service = format!("s{}", pod / 30);
+            let name = format!("p{}", trace_id(pod));
             builder.stream(Labels::from_pairs([(SERVICE_NAME, service), ("pod", name)]).iter());
             for line in 0..20 {
                 let number = (flush * 3000 + pod) * 20 + line;
@@ -253,7 +258,8 @@ async fn levels_pods_and_escaped_values_are_read_from_a_small_share_of_the_bytes
     let size: u64 = local.list().iter().map(|file| file.size).sum();
     // The entries, those of them that are errors, and the bytes that it took.
     let read = async |select: Select| {
-        let (query, mut counts) = (Query::default(), [0; 2]);
+        let query = Query::default();
+        let mut counts = [0; 2];
         let shard = local.cold().shard(&query);
         for mut unit in scan(&shard, select, Order::OldestFirst).await.unwrap().units {
             unit.round_times();
@@ -330,7 +336,8 @@ async fn one_pod_of_a_large_service_is_read_from_a_small_share_of_its_bytes() {
     }
     local.flush().await.unwrap();
     let read = async |name: &str, value: &str| {
-        let (query, mut lines) = (Query::default(), 0);
+        let query = Query::default();
+        let mut lines = 0;
         let select = Select::all(vec![Matcher::equal(name, value)], TimeRange::ALL);
         for unit in
             scan(&local.cold().shard(&query), select, Order::OldestFirst).await.unwrap().units
@@ -340,7 +347,8 @@ async fn one_pod_of_a_large_service_is_read_from_a_small_share_of_its_bytes() {
         }
         (lines, query.stats().bytes_fetched)
     };
-    let (pod, service) = (read("pod", "p7").await, read(SERVICE_NAME, "large").await);
+    let pod = read("pod", "p7").await;
+    let service = read(SERVICE_NAME, "large").await;
     assert_eq!((pod.0, service.0), (3200, 80_000));
     assert!(pod.1 < service.1 / 2, "{pod:?} of {service:?}");
 }

@@ -79,7 +79,8 @@ impl DerefMut for SharedEpoch {
     /// Takes it out of the archive.
     fn deref_mut(&mut self) -> &mut Epoch {
         let epoch = Arc::make_mut(&mut self.0);
-        (epoch.volume, epoch.summary) = (None, None);
+        epoch.volume = None;
+        epoch.summary = None;
         epoch
     }
 }
@@ -169,7 +170,8 @@ mod tests {
     fn a_map_of_400_days_is_stored_in_under_100_kb_and_needs_every_volume() {
         let epochs = Vec::from_iter((0..800).map(written));
         let mut map = Map { floor: epochs[0].start, epochs, ..Map::empty(0, [0; 32]) };
-        let (whole, mut volumes) = (map.encode().len(), Vec::new());
+        let whole = map.encode().len();
+        let mut volumes = Vec::new();
         for (nonce, found) in
             (0..).zip(map.clone().epochs[..795].chunks(EPOCHS_PER_VOLUME as usize))
         {

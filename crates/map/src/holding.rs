@@ -135,7 +135,8 @@ impl Map {
         let unpublished = Token(self.generation);
         if let Some(Holding::Owned { standby, is_moving, dismissed, .. }) = self.holding_mut(id) {
             let ended = standby.take().map(|lease| lease.token).filter(|&own| own < unpublished);
-            (*is_moving, *dismissed) = (false, ended.or(*dismissed));
+            *is_moving = false;
+            *dismissed = ended.or(*dismissed);
         }
     }
 

@@ -129,8 +129,8 @@ impl Epoch {
     /// An epoch of new, empty databases.
     pub fn new(id: u32, start: Timestamp, firsts: Vec<Key>) -> Self {
         let holdings = vec![Holding::Dormant(Dormant::default()); firsts.len()];
-        let (woken_from, (volume, summary, archived_at)) =
-            (vec![0; firsts.len()], Default::default());
+        let woken_from = vec![0; firsts.len()];
+        let (volume, summary, archived_at) = Default::default();
         Self {
             id,
             start,
@@ -345,7 +345,8 @@ impl Map {
     }
 
     pub fn database(&self, id: DatabaseId) -> Option<Placement> {
-        let (index, range) = (self.index_of(id.epoch)?, id.range as usize);
+        let index = self.index_of(id.epoch)?;
+        let range = id.range as usize;
         (range < self.epochs[index].firsts.len()).then(|| self.placement(index, range))
     }
 

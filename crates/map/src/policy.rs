@@ -143,7 +143,8 @@ impl PolicyState {
         }
         let purged = self.purged(database.id);
         let has_expired = |&period: &Duration| {
-            let (time, own) = (self.expired_since(purged, period), database.bounds.time);
+            let time = self.expired_since(purged, period);
+            let own = database.bounds.time;
             let slack = nanos(LEAST_PURGE_GAP.max(period / PURGES_PER_PERIOD));
             may_have(database, time) && time.start.max(own.start).plus_nanos(slack) <= time.end
         };
@@ -164,7 +165,8 @@ impl Map {
             match request {
                 PolicyRequest::Replace { from, to, until, horizon, periods, erases } => {
                     if from == state.id && self.time <= until && self.horizon <= horizon {
-                        (state.id, state.periods) = (to, periods);
+                        state.id = to;
+                        state.periods = periods;
                         state.unpurged.extend((!erases.is_empty()).then_some((to.version, erases)));
                     }
                 }

@@ -19,7 +19,9 @@ fn parse(line: &str) -> Option<(Labels, f64, i64)> {
 #[tokio::main(flavor = "current_thread")]
 async fn main() -> Result<(), Box<dyn Error>> {
     let local = Local::new(Arc::new(MetricsEngine::default())).await?;
-    let (mut batch, mut last, mut checksum) = (SampleBatch::new(&Tenant::default()), None, 0u64);
+    let mut batch = SampleBatch::new(&Tenant::default());
+    let mut last = None;
+    let mut checksum = 0u64;
     let digest = |time_ms: i64, value: f64| value.to_bits().rotate_left(17) ^ time_ms as u64;
     for line in io::stdin().lines() {
         let (labels, value, time_ms) = parse(&line?).ok_or("a line is not from promtool")?;
@@ -34,10 +36,8 @@ async fn main() -> Result<(), Box<dyn Error>> {
     local.flush().await?;
     local.compact(Phase::Closed).await?;
 
-    let (mut parts, mut series) = (
-        select(&local.shard(&Query::default()), &[], TimeRange::ALL, Default::default()).await?,
-        0,
-    );
+    let mut parts = select(&local.shard(&Query::default()), &[], TimeRange::ALL, Default::default()).await?;
+    let mut series = 0;
     while let Some(part) = parts.try_next().await? {
         let mut reader = part.read();
         while let Some(read) = reader.next().await? {
@@ -47,7 +47,8 @@ async fn main() -> Result<(), Box<dyn Error>> {
         }
     }
     assert_eq!(checksum, 0, "what was read differs from what was written");
-    let (list, samples) = (local.list(), local.verify().await?);
+    let list = local.list();
+    let samples = local.verify().await?;
     for (what, has_samples) in [("samples", true), ("labels", false)] {
         let files = list.iter().filter(|file| (file.records > 0) == has_samples);
         let bytes: u64 = files.map(|file| file.size + file.summary.len() as u64).sum();

@@ -74,13 +74,16 @@ impl Request {
 
 async fn report_read(local: &Local, title: &str, matchers: &[Matcher]) -> Result<()> {
     for warm in [false, true] {
-        let (start, shard) = (ProcessTime::now(), local.shard(&Query::default()));
-        let (mut parts, mut series, mut samples) =
-            (select(&shard, matchers, TimeRange::ALL, Default::default()).await?, 0, 0);
+        let start = ProcessTime::now();
+        let shard = local.shard(&Query::default());
+        let mut parts = select(&shard, matchers, TimeRange::ALL, Default::default()).await?;
+        let mut series = 0;
+        let mut samples = 0;
         while let Some(part) = parts.try_next().await? {
             let mut reader = part.read();
             while let Some(own) = reader.next().await? {
-                (series, samples) = (series + 1, samples + own.times.len());
+                series = series + 1;
+                samples = samples + own.times.len();
             }
         }
         if warm {
@@ -105,7 +108,8 @@ async fn report(local: &Local, title: &str, world: &World) -> Result<()> {
     report_read(local, "one name", std::slice::from_ref(&name)).await?;
     report_read(local, "one name of one service", &[name, service]).await?;
     for cache in ["cold", "warm"] {
-        let (start, shard) = (ProcessTime::now(), local.shard(&Query::default()));
+        let start = ProcessTime::now();
+        let shard = local.shard(&Query::default());
         let names = label_values(&shard, "__name__", &[], TimeRange::ALL).await?;
         println!("  {} metric names, {cache}: {:.1?}", names.len(), start.elapsed());
     }
@@ -116,10 +120,13 @@ async fn report(local: &Local, title: &str, world: &World) -> Result<()> {
 async fn main() -> Result<()> {
     let argument =
         |n, default| std::env::args().nth(n).map_or(default, |a| a.parse().expect("a number"));
-    let (pods, scrapes, per_flush) = (argument(1, 2000), argument(2, 50), argument(3, 3));
+    let pods = argument(1, 2000);
+    let scrapes = argument(2, 50);
+    let per_flush = argument(3, 3);
     let world = World::new(Spec { pods, ..Spec::larkspur(1.0, 1_800_000_000 * SECOND_NS) });
     let local = Local::new(Arc::new(MetricsEngine::default())).await?;
-    let (mut stages, series) = (Stages::default(), pods * SERIES_PER_POD);
+    let mut stages = Stages::default();
+    let series = pods * SERIES_PER_POD;
 
     let mut request = Request::default();
     for number in 0..scrapes {

@@ -153,7 +153,8 @@ impl Engine for MetricsEngine {
             return Ok(Vec::new());
         };
         let series = ErasedSeries::find(files, list, time, erased).await?;
-        let (detail, mut jobs) = (wire::encode(&Purpose::Erase(series.clone())), Vec::new());
+        let detail = wire::encode(&Purpose::Erase(series.clone()));
+        let mut jobs = Vec::new();
         for file in unchecked {
             let has_erased = match f64::holds(file) {
                 true => series.have_samples_in::<f64>(files, file).await?,

@@ -33,7 +33,8 @@ impl ErasedSeries {
         time: TimeRange,
         erased: &ErasedOf<'_>,
     ) -> Result<Self> {
-        let (mut by_tenant, mut found) = (HashMap::default(), BTreeMap::<_, Vec<_>>::new());
+        let mut by_tenant = HashMap::default();
+        let mut found = BTreeMap::<_, Vec<_>>::new();
         let sound = list.iter().filter(|own| Labels::holds(own) && own.size > 0).cloned();
         let (cut_off, others): (Vec<_>, Vec<_>) = sound.partition(is_cut_off);
         // Readers join orphans to the series whose labels were once lost.
@@ -93,8 +94,8 @@ impl ErasedSeries {
         let template = FileMeta { level: inputs[0].level, ..tiers::successor(inputs) };
         let mut writer =
             SegmentWriter::new(out, &template, Effort::Packed, LIVE_INLINE_INDEX_BYTES);
-        let (mut merge, erased) =
-            (Merge::<V>::open(files, inputs).await?, self.within(inputs[0].time));
+        let mut merge = Merge::<V>::open(files, inputs).await?;
+        let erased = self.within(inputs[0].time);
         while let Some((Run { id, times, values }, is_piece)) = merge.next_piece().await? {
             let holes =
                 Vec::from_iter(erased.iter().filter(|own| own.1.binary_search(&id).is_ok()));

@@ -83,7 +83,8 @@ impl PartWriter {
         let checksum = &mut self.checksums[position / GROUP_SERIES];
         *checksum = checksum.wrapping_add(checksum_term(position % GROUP_SERIES, hash.check));
         self.prefixes.extend_from_slice(&hash.prefix.to_le_bytes());
-        (self.starts_series, self.value) = (true, 0.0);
+        self.starts_series = true;
+        self.value = 0.0;
     }
 
     /// Starts a series with its labels. It adds nothing to the checksum.
@@ -145,7 +146,8 @@ impl PartWriter {
 
 /// One part with the rows of several, if they are of one tenant.
 pub fn join(parts: &mut dyn Iterator<Item = &Bytes>) -> Option<Bytes> {
-    let (mut tenant, mut pieces) = (None, Vec::new());
+    let mut tenant = None;
+    let mut pieces = Vec::new();
     for part in parts {
         let mut cursor = Cursor(part);
         let own = cursor.bytes().ok()?;
@@ -212,8 +214,10 @@ impl<'a> ParsedPart<'a> {
     /// Any other series had its key checked when the database first saw it.
     pub fn parse(part: &'a [u8], bounds: Bounds) -> Result<Self> {
         let mut cursor = Cursor(part);
-        let (tenant, guess) = (cursor.text()?, (part.len() / 7).min(MAX_RESERVED_ROWS));
-        let (series, rows) = (Vec::with_capacity(guess), Vec::with_capacity(guess));
+        let tenant = cursor.text()?;
+        let guess = (part.len() / 7).min(MAX_RESERVED_ROWS);
+        let series = Vec::with_capacity(guess);
+        let rows = Vec::with_capacity(guess);
         let (groups, labelled, seeds, pieces) = Default::default();
         let mut this =
             Self { tenant, series, groups, labelled, rows, seeds, time: Millis::EMPTY, pieces };
@@ -227,9 +231,11 @@ impl<'a> ParsedPart<'a> {
     }
 
     fn take_piece(&mut self, cursor: &mut Cursor<'a>, bounds: Bounds) -> Result<()> {
-        let (bytes, first_series, first_row) =
-            (cursor.0, self.series.len(), self.rows.len() as u32);
-        let (series_count, row_count) = (cursor.count()?, cursor.count()?);
+        let bytes = cursor.0;
+        let first_series = self.series.len();
+        let first_row = self.rows.len() as u32;
+        let series_count = cursor.count()?;
+        let row_count = cursor.count()?;
         let unlabelled =
             |&bytes| PartSeries { prefix: u32::from_le_bytes(bytes), labelled: None, first_row: 0 };
         self.series.extend(cursor.take(4 * series_count)?.as_chunks().0.iter().map(unlabelled));
@@ -253,7 +259,8 @@ impl<'a> ParsedPart<'a> {
     }
 
     fn take_labels(&mut self, cursor: &mut Cursor<'a>, first: usize, bounds: Bounds) -> Result<()> {
-        let (mut hasher, mut groups) = (None, None);
+        let mut hasher = None;
+        let mut groups = None;
         for _ in 0..cursor.count()? {
             let position = cursor.varint()? as usize;
             let variant = Variant::from_bits(cursor.varint()?);
@@ -261,8 +268,10 @@ impl<'a> ParsedPart<'a> {
             let found = hasher.get_or_insert_with(|| Hasher::new(self.tenant)).identify(packed);
             Bounds { keys: bounds.keys, ..Bounds::ALL }.check(found.key, Timestamp(0))?;
             let series = self.series[first..].get_mut(position).ok_or_else(malformed)?;
-            let (hash, family) = (ShortHash::of(found.hash, variant), family_of(found.key.0));
-            (series.prefix, series.labelled) = (hash.prefix, Some(self.labelled.len() as u32));
+            let hash = ShortHash::of(found.hash, variant);
+            let family = family_of(found.key.0);
+            series.prefix = hash.prefix;
+            series.labelled = Some(self.labelled.len() as u32);
             let group = groups.get_or_insert_with(Groups::default).of(packed);
             self.labelled.push(Labelled {
                 hash,
@@ -277,13 +286,16 @@ impl<'a> ParsedPart<'a> {
     }
 
     fn take_rows(&mut self, cursor: &mut Cursor<'a>, first: usize, count: usize) -> Result<()> {
-        let (mut started, mut time_ms, mut value) = (first, 0i64, 0.0);
+        let mut started = first;
+        let mut time_ms = 0i64;
+        let mut value = 0.0;
         for _ in 0..count {
             let code = Decoded::take(cursor)?;
             if code.flag {
                 self.series.get_mut(started).ok_or_else(malformed)?.first_row =
                     self.rows.len() as u32;
-                (started, value) = (started + 1, 0.0);
+                started = started + 1;
+                value = 0.0;
             } else if started == first {
                 return Err(malformed());
             }

@@ -52,7 +52,8 @@ pub async fn run(
 
     let mut merge = Merge::<Labels>::open(files, inputs).await?;
     while let Some(Run { id, times, values }) = merge.next().await? {
-        let (first_ms, labels) = (marks.first_ms(id, times[0]), &values[0]);
+        let first_ms = marks.first_ms(id, times[0]);
+        let labels = &values[0];
         marks.began_ms.remove(&id);
         if let Some(last_ms) = marks.ended_ms.remove(&id) {
             // The mark of a series that never had a sample may be earlier than its labels.

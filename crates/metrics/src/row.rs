@@ -176,7 +176,8 @@ static CONTROLS: [Control; 128] = {
         [Control { time_mask: 0, value_mask: 0, rise: 0, time_bytes: 0, all_bytes: 0 }; 128];
     let mut control = 0;
     while control < 128u8 {
-        let (time_bytes, class) = (TIME_BYTES[(control >> TIME_SHIFT) as usize], control & 31);
+        let time_bytes = TIME_BYTES[(control >> TIME_SHIFT) as usize];
+        let class = control & 31;
         let value_bytes = if class < HISTOGRAM { class } else { 0 };
         all[control as usize] = Control {
             time_mask: !(u64::MAX << (8 * time_bytes)),
@@ -225,14 +226,18 @@ impl Decoder {
         (times, values): (&mut Vec<i64>, &mut Vec<f64>),
     ) -> bool {
         let word = |at: usize| codes[at..].first_chunk().map_or(0, |own| u64::from_le_bytes(*own));
-        let (end, start) = (codes.len().saturating_sub(PADDING.len()), times.len());
+        let end = codes.len().saturating_sub(PADDING.len());
+        let start = times.len();
         times.reserve(end);
         values.reserve(end);
         let mut slots = times.spare_capacity_mut().iter_mut().zip(values.spare_capacity_mut());
-        let (mut at, mut count, mut has_histograms) = (0, 0, false);
+        let mut at = 0;
+        let mut count = 0;
+        let mut has_histograms = false;
         let Self { mut time_ms, mut step_ms, mut integer, mut bits } = *self;
         while at < end {
-            let (byte, control) = (codes[at], &CONTROLS[usize::from(codes[at] & !FLAG)]);
+            let byte = codes[at];
+            let control = &CONTROLS[usize::from(codes[at] & !FLAG)];
             let step = unzigzag(word(at + 1) & control.time_mask);
             let payload = word(at + 1 + usize::from(control.time_bytes)) & control.value_mask;
             at += usize::from(control.all_bytes);
@@ -241,7 +246,10 @@ impl Decoder {
                 time_ms = time_ms.wrapping_add(step_ms);
             } else {
                 std::hint::cold_path();
-                (time_ms, step_ms, integer, bits) = (base_ms.wrapping_add(step), 0, 0, 0);
+                time_ms = base_ms.wrapping_add(step);
+                step_ms = 0;
+                integer = 0;
+                bits = 0;
             }
             if byte & 31 == HISTOGRAM {
                 std::hint::cold_path();
@@ -250,7 +258,8 @@ impl Decoder {
                 has_histograms = true;
                 continue;
             } else if control.value_mask == u64::MAX {
-                (integer, bits) = (f64::from_bits(payload) as i64, payload);
+                integer = f64::from_bits(payload) as i64;
+                bits = payload;
             } else {
                 integer = integer.wrapping_add(unzigzag(payload)).wrapping_add(control.rise);
                 bits = std::hint::select_unpredictable(
@@ -290,7 +299,9 @@ mod tests {
         for (index, (&base, &value)) in
             values.iter().flat_map(|a| values.iter().map(move |b| (a, b))).enumerate()
         {
-            let (flag, step_ms, mut out) = (index % 3 == 0, steps[index % steps.len()], Vec::new());
+            let flag = index % 3 == 0;
+            let step_ms = steps[index % steps.len()];
+            let mut out = Vec::new();
             let code = Code::float(flag, step_ms, base, value);
             assert_eq!(code.bytes >> (8 * code.length), 0);
             code.put(&mut out);

@@ -90,9 +90,12 @@ fn verify_block<V: Value>(
     mut opened: V::Opened,
     is_valid: &mut impl FnMut(&Run<'_, V>) -> bool,
 ) -> Result<u64> {
-    let (time, mut pieces, mut records, mut weight) =
-        (V::rounded(block.time), Pieces::default(), 0, 0);
-    let (mut is_sound, mut last_id) = (true, None);
+    let time = V::rounded(block.time);
+    let mut pieces = Pieces::default();
+    let mut records = 0;
+    let mut weight = 0;
+    let mut is_sound = true;
+    let mut last_id = None;
     for row in 0..opened.rows() {
         pieces.clear();
         opened.append(row, &mut pieces)?;
@@ -102,7 +105,8 @@ fn verify_block<V: Value>(
             && !run.times.is_empty()
             && run.times.iter().all(|&ms| time.contains(ms))
             && is_valid(&run);
-        (records, weight) = (records + run.times.len() as u64, weight + V::weight(run.values));
+        records = records + run.times.len() as u64;
+        weight = weight + V::weight(run.values);
     }
     if !is_sound || weight != block.weight as usize {
         return Err(damaged("a record that does not belong there"));

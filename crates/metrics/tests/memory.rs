@@ -72,7 +72,8 @@ async fn write(local: &Local, pods: Range<i64>, mut add: impl FnMut(&mut SampleB
 /// The time and sum of each histogram, in a query of 32 MiB.
 async fn sums(local: &Local, time: TimeRange) -> Result<Vec<(i64, f64)>> {
     let limits = QueryLimits { memory_bytes: 32 << 20, ..QueryLimits::default() };
-    let (shard, mut found) = (local.shard(&Query::new(Tenant::default(), limits)), Vec::new());
+    let shard = local.shard(&Query::new(Tenant::default(), limits));
+    let mut found = Vec::new();
     let mut parts = select(&shard, &[], time, Default::default()).await?;
     while let Some(part) = parts.try_next().await? {
         let mut reader = part.read();
@@ -87,7 +88,8 @@ async fn sums(local: &Local, time: TimeRange) -> Result<Vec<(i64, f64)>> {
 #[tokio::test]
 async fn a_long_history_of_one_histogram_is_flushed_merged_and_read_in_pieces() {
     const SAMPLES: i64 = 240_000;
-    let (_turn, local) = (TURN.lock().await, Local::new(Arc::new(MetricsEngine::default())));
+    let _turn = TURN.lock().await;
+    let local = Local::new(Arc::new(MetricsEngine::default()));
     let local = local.await.unwrap();
     let mut histogram = Histogram {
         positive_spans: vec![Span { offset: -80, length: 160 }],
@@ -124,7 +126,8 @@ async fn a_long_history_of_one_histogram_is_flushed_merged_and_read_in_pieces() 
 async fn late_samples_at_scattered_times_are_looked_up_a_block_at_a_time() {
     const PODS: i64 = 500;
     const STEPS: i64 = 10_000;
-    let (_turn, local) = (TURN.lock().await, Local::new(Arc::new(MetricsEngine::default())));
+    let _turn = TURN.lock().await;
+    let local = Local::new(Arc::new(MetricsEngine::default()));
     let local = local.await.unwrap();
     for first in (0..STEPS).step_by(2000) {
         let add = |batch: &mut SampleBatch, _| {
@@ -142,8 +145,8 @@ async fn late_samples_at_scattered_times_are_looked_up_a_block_at_a_time() {
 /// 120 MB of labels that hardly compress, in the workspace of a node with 256 MiB.
 async fn with_long_labels() -> Local {
     let local = Local::new(Arc::new(MetricsEngine::default())).await.unwrap();
-    let (local, mut rng) =
-        (local.within(Workspace { bytes: 64 << 20 }), SmallRng::seed_from_u64(1));
+    let local = local.within(Workspace { bytes: 64 << 20 });
+    let mut rng = SmallRng::seed_from_u64(1);
     for request in 1..=LONG_SERIES / 1000 {
         let mut batch = SampleBatch::new(&Tenant::default());
         for _ in 0..1000 {
@@ -160,7 +163,8 @@ async fn with_long_labels() -> Local {
 }
 
 async fn seed_long_labels_within(most_mib: usize) {
-    let (_turn, local) = (TURN.lock().await, with_long_labels().await);
+    let _turn = TURN.lock().await;
+    let local = with_long_labels().await;
     local.reopen().await.unwrap();
     let seeds = local.tables()[0].seeds(0).0;
     let keys = seeds.map_ok(|own| Vec::from_iter(own.places().iter().map(|place| place.0)));

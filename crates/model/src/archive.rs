@@ -107,7 +107,8 @@ impl Model for Archive {
 
     fn next_state(&self, last: &State, step: Step) -> Option<State> {
         let lacks = |safeguard| self.removed == Some(safeguard);
-        let (mut state, map) = (*last, last.map);
+        let mut state = *last;
+        let map = last.map;
         let generation = map.generation + 1;
         let next = |epoch| Map { generation, epoch, ..map };
         let allows_owner = |backed_up: Map| {
@@ -150,13 +151,16 @@ impl Model for Archive {
                     | if lacks(Safeguard::SparesLaterVolumes) { 0 } else { later };
             }
             (Step::Elect, epoch) => {
-                (state.map, state.offer, state.backed_up) = (next(epoch), None, None);
+                state.map = next(epoch);
+                state.offer = None;
+                state.backed_up = None;
             }
             (Step::Restore, _) => {
                 let is_archived = last.backup.named_volumes() != 0;
                 let epoch = if is_archived { last.backup.epoch } else { Epoch::Vacant };
                 state.map = Map { generation, epoch, ..last.backup };
-                (state.offer, state.backed_up) = (None, None);
+                state.offer = None;
+                state.backed_up = None;
             }
             _ => return None,
         }

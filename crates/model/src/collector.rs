@@ -101,7 +101,8 @@ impl Collector {
             Round::AskingLog if state.has_section => kept_by(Safeguard::UnreadableKeeps),
             Round::AskingManifest | Round::AskingLog => Round::Deleting,
             Round::Deleting => {
-                (state.is_sealed, state.is_collected) = (true, true);
+                state.is_sealed = true;
+                state.is_collected = true;
                 Round::Idle
             }
         }
@@ -127,7 +128,8 @@ impl Model for Collector {
             (Step::Advance, Database::Dormant) => state.database = Database::Granted,
             (Step::Advance, Database::Granted) => state.database = Database::Claimed,
             (Step::Advance, Database::Claimed) => {
-                (state.database, state.is_sealed) = (Database::TakenOver, true);
+                state.database = Database::TakenOver;
+                state.is_sealed = true;
             }
             // A gap lists the log too.
             (Step::Advance, Database::TakenOver) if !last.are_slots_away => {

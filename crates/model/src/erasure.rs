@@ -171,7 +171,9 @@ impl Model for Erasure {
             Step::TakeOver if !last.is_taken_over && last.phase != Phase::Purged => {
                 // The new owner may have an older map. The former one's last output is litter.
                 state.compaction.take().into_iter().for_each(|own| _ = state.put(own.1));
-                (state.is_taken_over, state.in_flight, state.phase) = (true, 0, Phase::Unaware);
+                state.is_taken_over = true;
+                state.in_flight = 0;
+                state.phase = Phase::Unaware;
             }
             _ => return None,
         }

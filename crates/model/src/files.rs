@@ -146,8 +146,8 @@ impl FileLife {
         let output = token * FILES[0] + owner.files_written;
         let mut job = Job { output, inputs: 0, replay_from: [0; SIGNALS], has_landed: false };
         if index == COMPACTION {
-            (job.inputs, state.files[output]) =
-                (owner.manifest.files, state.read(owner.manifest.files)?);
+            job.inputs = owner.manifest.files;
+            state.files[output] = state.read(owner.manifest.files)?;
         } else {
             let other = 1 - index;
             let is_idle = owner.unfrozen & of_signal(other) == 0 && owner.jobs[other].is_none();
@@ -176,7 +176,8 @@ impl FileLife {
             |found: Manifest| found.token <= token || !self.holds(Safeguard::ManifestToken);
         match step {
             Step::WriteBackup if may_write(state.backup) => {
-                (state.backup, owner.backup) = (owner.manifest, Some(owner.manifest));
+                state.backup = owner.manifest;
+                owner.backup = Some(owner.manifest);
             }
             Step::Append if state.manifest.token == token && state.slots < SLOTS.len() => {
                 state.slots += 1;
@@ -225,7 +226,8 @@ impl Model for FileLife {
             self.step(&mut state, &mut owner, token, step)?;
         } else if step == Step::Claim && state.manifest.token <= token {
             state.manifest.token = token;
-            let (manifest, unfrozen) = (state.manifest, state.unflushed(state.manifest));
+            let manifest = state.manifest;
+            let unfrozen = state.unflushed(state.manifest);
             owner = Owner { manifest, unfrozen, applied_below: state.slots, ..owner };
         } else {
             return None;

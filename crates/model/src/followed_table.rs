@@ -108,10 +108,12 @@ impl Model for FollowedTable {
     }
 
     fn next_state(&self, last: &State, step: Step) -> Option<State> {
-        let (mut state, holds) = (*last, |safeguard| self.removed != Some(safeguard));
+        let mut state = *last;
+        let holds = |safeguard| self.removed != Some(safeguard);
         let State { applied_below, frozen_at, manifest, .. } = *last;
         let news = Announcement { applied_below, frozen_at, version: manifest.version };
-        let (own, version) = (&mut state.follower, manifest.version + 1);
+        let own = &mut state.follower;
+        let version = manifest.version + 1;
         match step {
             Step::Write if applied_below < SLOTS => state.applied_below += 1,
             Step::Freeze if frozen_at == manifest.replay_from => state.frozen_at = applied_below,

@@ -308,7 +308,8 @@ impl Model for FreshReads {
             state.acknowledged = 0;
         }
         if let Query::AtOwner { .. } | Query::Answered(_) = state.query {
-            (state.seen_dormant, state.confirmed) = (None, None);
+            state.seen_dormant = None;
+            state.confirmed = None;
         }
         (state != *last).then_some(state)
     }

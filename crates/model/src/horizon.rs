@@ -128,7 +128,8 @@ impl Model for Horizon {
     }
 
     fn next_state(&self, last: &State, step: Step) -> Option<State> {
-        let (mut state, State { key, time, .. }) = (*last, *last);
+        let mut state = *last;
+        let State { key, time, .. } = *last;
         let map = &mut state.map;
         match step {
             Step::Open { ranges } => {

@@ -175,13 +175,15 @@ impl Model for LostClaims {
         let mut state = *last;
         match step {
             Step::Claim if !last.has_claimed => {
-                (state.has_claimed, state.manifest.lists_owner) = (true, true);
+                state.has_claimed = true;
+                state.manifest.lists_owner = true;
             }
             Step::Claim => return None,
             Step::Log => state.has_logged = last.has_claimed,
             Step::WriteBackup if last.has_claimed => {
                 // The newer copy stands in for the other.
-                (state.is_backed_up, state.manifest.lists_owner) = (true, true);
+                state.is_backed_up = true;
+                state.manifest.lists_owner = true;
             }
             Step::WriteBackup => return None,
             Step::Acknowledge => state.is_acknowledged |= last.has_logged && last.is_backed_up,

@@ -118,7 +118,8 @@ impl Model for LostSeals {
     }
 
     fn next_state(&self, last: &State, step: Step) -> Option<State> {
-        let (mut state, next) = (*last, last.acknowledged);
+        let mut state = *last;
+        let next = last.acknowledged;
         let serves = last.replayed().is_some();
         let seems_open = last.mark == Mark::Open
             || last.mark == Mark::Lost && !self.holds(Safeguard::LookNeedsOpenMark);
@@ -140,7 +141,8 @@ impl Model for LostSeals {
             }
             Step::Put if last.places[next] != Place::Seal => {
                 let attempt = state.attempt.as_mut().filter(|own| !own.is_stored)?;
-                (state.places[next], attempt.is_stored) = (Place::Slot, true);
+                state.places[next] = Place::Slot;
+                attempt.is_stored = true;
                 attempt.is_proven &= !(attempt.is_slow && self.holds(Safeguard::LookAfterSlowPut));
             }
             Step::Acknowledge => {

@@ -97,7 +97,8 @@ impl Model for Repeats {
 
     fn next_state(&self, last: &State, step: Step) -> Option<State> {
         let holds = |safeguard| self.removed != Some(safeguard);
-        let (mut state, end) = (last.clone(), last.end());
+        let mut state = last.clone();
+        let end = last.end();
         match step {
             Step::Send => {
                 let is_repeat = std::mem::replace(&mut state.is_recent, true);

@@ -89,7 +89,8 @@ impl Model for Retention {
     }
 
     fn next_state(&self, last: &State, step: Step) -> Option<State> {
-        let (mut state, map) = (*last, last.map);
+        let mut state = *last;
+        let map = last.map;
         match step {
             Step::Shorten => {
                 (state.map.is_expired, state.is_sent, state.is_owed) = (true, false, false)

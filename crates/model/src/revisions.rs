@@ -130,7 +130,8 @@ impl Model for Revisions {
     }
 
     fn next_state(&self, last: &State, step: Step) -> Option<State> {
-        let (mut state, changes) = (last.clone(), self.changes(last));
+        let mut state = last.clone();
+        let changes = self.changes(last);
         match step {
             Step::LateRecord => state.input += 1,
             Step::Start(node) => {
@@ -146,7 +147,8 @@ impl Model for Revisions {
             Step::Evaluate(node) => state.evaluators[node].input = Some(last.input),
             Step::Write(node) | Step::TimeOut(node) => {
                 let own = last.evaluators[node];
-                let (place, input) = (own.read_back?, own.input?);
+                let place = own.read_back?;
+                let input = own.input?;
                 let value = RESULTS[input];
                 let differs = value != last.value(place)
                     && (value.is_some() || self.holds(Safeguard::Withdraw));

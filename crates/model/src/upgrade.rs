@@ -240,7 +240,8 @@ impl Model for Upgrade {
     }
 
     fn next_state(&self, last: &State, step: Step) -> Option<State> {
-        let (mut state, has_served) = (*last, last.switches().next().is_some());
+        let mut state = *last;
+        let has_served = last.switches().next().is_some();
         match step {
             Step::OldClaims if !last.is_manifest_closed && last.listed_logs < OLD_LOGS as u8 => {
                 state.logs[..last.listed_logs as usize]

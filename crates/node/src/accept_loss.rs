@@ -23,7 +23,8 @@ const OWNER_WITHIN: Duration = Duration::from_secs(10);
 
 /// Returns a line for each table that has lost records.
 pub(crate) async fn accept_loss(node: &Node, object: &str) -> Result<Vec<String>> {
-    let (cx, membership) = (&*node.0.cx, &node.0.membership);
+    let cx = &*node.0.cx;
+    let membership = &node.0.membership;
     // Errors name an object by its path in the cluster's prefix, and stores by its whole key.
     let parts: Vec<_> = object.split('/').collect();
     let start = parts
@@ -95,7 +96,9 @@ async fn ask(
 }
 
 async fn give_up_manifest(node: &Node, id: DatabaseId, lost: &Path) -> Result<Vec<String>> {
-    let (cx, path, map) = (&*node.0.cx, layout::manifest(id), node.map());
+    let cx = &*node.0.cx;
+    let path = layout::manifest(id);
+    let map = node.map();
     check_lost(cx, &map, id).await?;
     let owner = BTreeSet::from_iter(map.holding(id).and_then(Holding::owner));
     match ask(cx, &map, owner, &path, OWNER_WITHIN).await.pop() {

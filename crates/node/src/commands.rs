@@ -22,7 +22,8 @@ const FLOOR_SLACK: Duration = Duration::from_secs(300);
 
 /// Logs the flags of this node that are not in force, whenever those change.
 pub(crate) async fn keep_warning_of_ignored_flags(cx: Arc<Context>) {
-    let (flags, mut logged) = (cx.config.settings(), Vec::new());
+    let flags = cx.config.settings();
+    let mut logged = Vec::new();
     loop {
         // The map that admits this node has taken in its flags.
         let has_admitted = |map: &Map| map.is_founded() && map.members.contains_key(&cx.id);
@@ -92,7 +93,8 @@ impl Node {
         (before, subject): (&Map, fn(&Map) -> T),
         is_done: impl Fn(&Map) -> bool,
     ) -> Result<Arc<Map>> {
-        let (cx, given_on) = (&self.0.cx, Mutex::new(before.generation));
+        let cx = &self.0.cx;
+        let given_on = Mutex::new(before.generation);
         let follow = |map: &Map| {
             let mut on = given_on.lock();
             if (map.generation == *on + 1 || map.changed <= *on) && subject(map) == subject(before)

@@ -161,8 +161,8 @@ impl Followers {
     /// need not wait for that after a promotion: `journal/warm-standbys.md`.
     pub async fn keep_preheating(self: Arc<Self>) {
         let Shared { cx, budget, .. } = &*self.shared;
-        let (mut cores, margin) =
-            (SpareCores::new(cx), cx.config.memory_bytes / PREHEAT_MARGIN_SHARE);
+        let mut cores = SpareCores::new(cx);
+        let margin = cx.config.memory_bytes / PREHEAT_MARGIN_SHARE;
         loop {
             let mut has_more = false;
             if budget.has_room_to_spare(self.memory_bytes() + margin) {
@@ -182,13 +182,15 @@ impl Followers {
 
     /// Starts and stops followers. One whose node has become the owner is kept for its promotion.
     pub fn follow(&self, map: &Map) {
-        let (own, mut followed) = (self.shared.cx.id, self.followed.lock());
+        let own = self.shared.cx.id;
+        let mut followed = self.followed.lock();
         let token_in =
             |id| Some(map.holding(id)?.leases().find(|lease| lease.member == own)?.token);
         let is_named = |id| map.followers(id).any(|member| member == own);
         let before = followed.len();
         followed.retain(|&id, known| {
-            let (token, is_stopped) = (token_in(id), known.follower.is_stopped());
+            let token = token_in(id);
+            let is_stopped = known.follower.is_stopped();
             let is_spent = std::mem::replace(&mut known.token, token) != token && is_stopped;
             (token.is_some() || is_named(id)) && !is_spent
         });
@@ -200,9 +202,11 @@ impl Followers {
 
     fn start(&self, id: DatabaseId, token: Option<Token>) -> Followed {
         let cx = &self.shared.cx;
-        let (follower, positions) = (Follower::start(self.shared.clone(), id), Arc::default());
+        let follower = Follower::start(self.shared.clone(), id);
+        let positions = Arc::default();
         let followed = Followed { follower: follower.clone(), token, positions };
-        let (caller, positions) = (cx.clone(), followed.positions.clone());
+        let caller = cx.clone();
+        let positions = followed.positions.clone();
         cx.spawn_until(followed.follower.stopping(), Lane::Ingest, async move {
             positions.keep_running(POSITION_GAPS, || ask_position(&caller, id, &follower)).await;
         });
@@ -262,7 +266,8 @@ impl Followers {
     }
 
     async fn poll(&self, owner: MemberId, targets: &[Target]) -> Option<()> {
-        let (cx, map) = (&self.shared.cx, self.shared.cx.view.map());
+        let cx = &self.shared.cx;
+        let map = self.shared.cx.view.map();
         let heard = |&target: &Target| Some((target, self.get(target.database)?.heard()));
         let heard = wire::encode(&Vec::from_iter(targets.iter().filter_map(heard)));
         let call = cx.exchange::<()>(map.address(owner)?, &Request::Follow, Some(heard));
@@ -280,14 +285,13 @@ impl Followers {
 
 /// The owner answers once it knows that it had not been replaced when the call came.
 async fn ask_position(cx: &Context, database: DatabaseId, follower: &Follower) -> Result<u64> {
-    let (map, ownerless) = (cx.view.map(), || Error::Stale(format!("{database} has no owner")));
+    let map = cx.view.map();
+    let ownerless = || Error::Stale(format!("{database} has no owner"));
     let owner = cx.view.owner(database).ok_or_else(ownerless)?;
     let address = map.address(owner.member).ok_or_else(ownerless)?;
     let target = Target { database, token: owner.token };
-    let (request, heard) = (
-        Request::Position { target, known: map.holding(database) },
-        wire::encode(&follower.heard()),
-    );
+    let request = Request::Position { target, known: map.holding(database) };
+    let heard = wire::encode(&follower.heard());
     let call = cx.exchange::<()>(address, &request, Some(heard));
     let ((), news) = tokio::select! {
         biased;

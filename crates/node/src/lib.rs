@@ -180,7 +180,8 @@ impl Node {
 
     /// Where a member can be called without going through this crate.
     pub fn direct_address(&self, member: MemberId) -> Option<String> {
-        let (map, links) = (self.map(), &self.0.cx.links);
+        let map = self.map();
+        let links = &self.0.cx.links;
         map.address(member).filter(|to| links.is_direct(to) && !links.is_cut(to)).map(Into::into)
     }
 
@@ -357,7 +358,9 @@ impl Parts {
     }
 
     fn report(&self) -> NodeReport {
-        let (cx, map, databases) = (&self.cx, self.cx.view.map(), self.writer.usage());
+        let cx = &self.cx;
+        let map = self.cx.view.map();
+        let databases = self.writer.usage();
         let efforts = [&cx.control.effort, &cx.data.effort];
         let usages = || databases.iter().map(|(_, usage)| usage);
         let totals = cx.counters.lock().clone();

@@ -28,7 +28,8 @@ const WELL_PER_SLOW: usize = 5;
 impl Node {
     /// Whether this node can take writes and reads now, or else why not.
     pub fn ready(&self) -> Result<()> {
-        let (cx, map) = (&self.0.cx, self.map());
+        let cx = &self.0.cx;
+        let map = self.map();
         if let Some(damage) = cx.view.damage() {
             return Err(Error::Unavailable(format!("the node is not ready: {damage}")));
         }

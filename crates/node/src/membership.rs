@@ -70,14 +70,16 @@ impl Membership {
     }
 
     fn ask_for(&self, needs: Needs) {
-        let (cx, map) = (&self.cx, self.cx.view.map());
+        let cx = &self.cx;
+        let map = self.cx.view.map();
         if self.add_to_next_heartbeat(needs)
             && self.silence().0 >= SUSPECT_AFTER
             && let Some(coordinator) = map.coordinator.and_then(|lease| map.address(lease.member))
         {
             // This node's own heartbeats are not getting through.
             for other in cx.go_betweens(&map, coordinator) {
-                let (caller, other) = (cx.clone(), other.clone());
+                let caller = cx.clone();
+                let other = other.clone();
                 cx.spawn(Lane::Control, async move {
                     let _ = caller.call::<()>(&other, &Request::PassOn(needs), CALL_TIMEOUT).await;
                 });
@@ -104,7 +106,8 @@ impl Membership {
     /// Its databases are handed over once it no longer `is_flushing`.
     pub fn set_leaving(&self, is_flushing: bool) {
         let mut state = self.state.lock();
-        (state.is_leaving, state.is_flushing) = (true, is_flushing);
+        state.is_leaving = true;
+        state.is_flushing = is_flushing;
         self.writer.news.notify_one();
     }
 
@@ -120,7 +123,8 @@ impl Membership {
 
     /// Shares of its cores, over each of [`CPU_MEMORIES`].
     fn cpu_shares(&self) -> [f64; 3] {
-        let (now, times) = (self.cx.now(), cpu_times(&self.cx));
+        let now = self.cx.now();
+        let times = cpu_times(&self.cx);
         let (read_at, last_times, averages) = &mut self.state.lock().cpu;
         let elapsed = now.saturating_sub(std::mem::replace(read_at, now));
         let before = std::mem::replace(last_times, times);
@@ -134,9 +138,11 @@ impl Membership {
 
     /// Sends each heartbeat without waiting for the last, so that one slow reply delays no other.
     pub async fn keep_beating(self: Arc<Self>) {
-        let (cx, mut due_at) = (&self.cx, Instant::now());
+        let cx = &self.cx;
+        let mut due_at = Instant::now();
         loop {
-            let (started, map) = (Instant::now(), cx.view.map());
+            let started = Instant::now();
+            let map = cx.view.map();
             let stall = started - std::mem::replace(&mut due_at, started + HEARTBEAT_EVERY);
             if let Some(coordinator) = map.coordinator
                 && let Some(address) = map.address(coordinator.member)
@@ -174,14 +180,16 @@ impl Membership {
 
     async fn beat(self: Arc<Self>, coordinator: Lease, address: String, heartbeat: Heartbeat) {
         let sent_at = heartbeat.sent_at;
-        let (cx, request) = (&self.cx, Request::Heartbeat(Box::new(heartbeat)));
+        let cx = &self.cx;
+        let request = Request::Heartbeat(Box::new(heartbeat));
         let HeartbeatReply { changed, is_wake_overdue, light, is_epoch_open } =
             match cx.call(&address, &request, LEASE).await {
                 Ok(reply) => reply,
                 Err(Error::Unavailable(_)) => return cx.view.poll_soon(),
                 Err(_) => return,
             };
-        let (map, now) = (cx.view.map(), cx.now());
+        let map = cx.view.map();
+        let now = cx.now();
         *self.writer.others_wait.lock() = is_wake_overdue.then_some(light);
         if changed > map.generation {
             cx.view.poll_soon();
@@ -214,7 +222,8 @@ impl Candidate for Membership {
     }
 
     fn silence(&self) -> (Duration, Duration) {
-        let (coordinator, now) = (self.cx.view.map().coordinator, self.cx.now());
+        let coordinator = self.cx.view.map().coordinator;
+        let now = self.cx.now();
         let state = self.state.lock();
         let since = state.unanswered_since.filter(|_| state.coordinator == coordinator);
         (now.saturating_sub(since.unwrap_or(now)), state.lapses.timeout(now))
@@ -226,8 +235,10 @@ impl Candidate for Membership {
     }
 
     fn describe(&self) -> Heartbeat {
-        let (cx, config) = (&self.cx, &self.cx.config);
-        let (leaving, address) = (self.is_leaving(), config.address.clone());
+        let cx = &self.cx;
+        let config = &self.cx.config;
+        let leaving = self.is_leaving();
+        let address = config.address.clone();
         let is_flushing = self.state.lock().is_flushing;
         let [busy, lately_busy, stolen] = self.cpu_shares();
         let budget = &self.writer.shared.budget;

@@ -36,9 +36,11 @@ pub(crate) fn spread(cx: &Arc<Context>, targets: Vec<Target>) {
         relays.sort_by_key(|relay| (relay.leaving, relay.zone != cx.config.zone));
         let relays =
             Vec::from_iter((0..RELAYS_TRIED).zip(relays.iter().map(|own| own.address.clone())));
-        let (own, request) = (cx.clone(), Request::TellPromoted(targets.clone(), group.to_vec()));
+        let own = cx.clone();
+        let request = Request::TellPromoted(targets.clone(), group.to_vec());
         cx.spawn(Lane::Control, async move {
-            let (cx, request) = (&own, &request);
+            let cx = &own;
+            let request = &request;
             let calls = relays.into_iter().map(|(rank, address)| async move {
                 sleep(HEDGE_AFTER * rank).await;
                 cx.call::<()>(&address, request, CALL_TIMEOUT).await.is_ok()
@@ -49,9 +51,12 @@ pub(crate) fn spread(cx: &Arc<Context>, targets: Vec<Target>) {
 }
 
 fn tell(cx: &Arc<Context>, targets: Vec<Target>, members: impl IntoIterator<Item = MemberId>) {
-    let (map, request) = (cx.view.map(), Arc::new(Request::Promoted(targets)));
+    let map = cx.view.map();
+    let request = Arc::new(Request::Promoted(targets));
     for address in members.into_iter().filter_map(|member| map.address(member)) {
-        let (own, address, request) = (cx.clone(), address.to_owned(), request.clone());
+        let own = cx.clone();
+        let address = address.to_owned();
+        let request = request.clone();
         cx.spawn(Lane::Control, async move {
             _ = own.call::<()>(&address, &request, CALL_TIMEOUT).await;
         });
@@ -67,7 +72,8 @@ pub(crate) struct Relay(Arc<Mutex<Option<Untold>>>);
 impl Relay {
     pub fn pass_on(&self, cx: &Arc<Context>, targets: Vec<Target>, members: Vec<MemberId>) {
         let mut state = self.0.lock();
-        let (is_idle, untold) = (state.is_none(), state.get_or_insert_default());
+        let is_idle = state.is_none();
+        let untold = state.get_or_insert_default();
         untold.0.extend(targets);
         untold.1.extend(members);
         if is_idle {

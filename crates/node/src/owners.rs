@@ -41,7 +41,8 @@ impl<'a> Attempts<'a> {
         map: &Map,
         request: impl FnOnce(Lease, Target) -> F,
     ) -> Result<Option<T>> {
-        let (view, database) = (&self.cx.view, self.database);
+        let view = &self.cx.view;
+        let database = self.database;
         let holding = map.holding(database);
         if let Some(Holding::Owned { lease: owner, standby, .. }) = holding {
             let is_promoted = standby.is_some() && view.owner(database) == standby;

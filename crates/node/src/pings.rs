@@ -20,7 +20,8 @@ pub(crate) struct Pings {
 
 pub(crate) async fn keep_pinging(cx: Arc<Context>, pings: Arc<Mutex<Pings>>) {
     loop {
-        let (began, map) = (cx.now(), cx.view.map());
+        let began = cx.now();
+        let map = cx.view.map();
         let ring = map.members.range(cx.id..).chain(map.members.range(..cx.id));
         let others = ring.filter(|(_, member)| member.address != cx.config.address).take(WATCHED);
         let ping =

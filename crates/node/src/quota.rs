@@ -172,7 +172,8 @@ struct Round<'a> {
 impl Round<'_> {
     fn grant(&self, quota: Quota, own: &mut Use, may_refuse: bool) -> Grant {
         let theirs = self.totals.get(&quota).copied().unwrap_or_default();
-        let (used, waiting) = (own.used + theirs.used, own.waiting + theirs.waiting);
+        let used = own.used + theirs.used;
+        let waiting = own.waiting + theirs.waiting;
         let mut sure = Others { used: theirs.used, runaway: theirs.runaway };
         for other in self.sharing.iter().filter_map(|report| report.uses.get(&quota)) {
             sure.used -= other.used;
@@ -263,8 +264,8 @@ mod tests {
             let own = Use { limit: 1000, used: 1, ..Use::default() };
             let answer = |turn| {
                 let uses = (0..1000).map(|seed| ((0, seed), own)).collect();
-                let (report, started) =
-                    (Report { databases: Vec::new(), uses }, cpu_time::ThreadTime::now());
+                let report = Report { databases: Vec::new(), uses };
+                let started = cpu_time::ThreadTime::now();
                 quotas.deal_among(|_| &[], Duration::ZERO, MemberId(turn % writers), report);
                 started.elapsed()
             };

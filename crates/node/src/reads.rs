@@ -55,7 +55,8 @@ impl Node {
 
     /// Whether this node follows a current database with some of these keys, and cannot answer for it yet.
     pub fn is_catching_up(&self, keys: &KeySet) -> bool {
-        let (cold, map) = (self.0.writer.followers.catching_up(), self.map());
+        let cold = self.0.writer.followers.catching_up();
+        let map = self.map();
         let mut cold = cold.into_iter().filter_map(|id| map.database(id));
         cold.any(|own| own.is_current(&map) && keys.overlaps(own.bounds.keys))
     }

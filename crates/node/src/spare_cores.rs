@@ -23,7 +23,8 @@ impl<'a> SpareCores<'a> {
     }
 
     pub async fn until_spare(&mut self) {
-        let (cores, most) = (self.cx.config.cores.max(1) as f64, CARRIED.as_secs_f64());
+        let cores = self.cx.config.cores.max(1) as f64;
+        let most = CARRIED.as_secs_f64();
         loop {
             let now = Self::new(self.cx);
             let earned = now.read_at.saturating_sub(self.read_at).as_secs_f64() * MOST_BUSY;

@@ -134,7 +134,8 @@ fn stays_archived(map: &Map, roster: &Roster, index: usize, expired_below: Times
 
 fn wake(map: &mut Map, index: usize, range: usize, dormant: Dormant) {
     let epoch = &mut map.epochs[index];
-    (epoch.holdings[range], epoch.woken_from[range]) = (Holding::Vacant, dormant.manifest_version);
+    epoch.holdings[range] = Holding::Vacant;
+    epoch.woken_from[range] = dormant.manifest_version;
 }
 
 /// Whether standbys have loaded all that `owner` serves. A promotion of one seals the log of all.

@@ -112,7 +112,8 @@ impl Planner {
         }
         self.roster.update_members(&mut map, self.term.member, now);
         // A new cluster waits for the nodes that start together, so that the first does not found it alone.
-        let (is_gathered, mut is_commanded) = (self.roster.is_gathered(&map, now), false);
+        let is_gathered = self.roster.is_gathered(&map, now);
+        let mut is_commanded = false;
         if map.is_founded() || is_gathered {
             settings::follow_flags(&mut map, &self.roster);
             if let Some(sample) = self.scale(&mut map, base, now) {
@@ -146,7 +147,8 @@ impl Planner {
         }
         self.roster.requests.policy.clear();
         self.roster.requests.archive.clear();
-        (self.decided_at, self.held_since) = (now, None);
+        self.decided_at = now;
+        self.held_since = None;
         Step::Store(map.into())
     }
 
@@ -209,7 +211,8 @@ impl Planner {
     }
 
     fn advance_time(&mut self, map: &mut Map, facts: Facts<'_>, delete_before: Option<Timestamp>) {
-        let (Facts { now, store_time, backed_up, .. }, roster) = (facts, &mut self.roster);
+        let Facts { now, store_time, backed_up, .. } = facts;
+        let roster = &mut self.roster;
         let clocks = time::Clocks {
             elapsed: now - self.decided_at,
             store: store_time,
@@ -225,7 +228,8 @@ impl Planner {
     /// Brings the leases up to date with the members, and with a floor that has jumped.
     fn deal(&mut self, map: &mut Map, base: &Map, is_gathered: bool, facts: Facts<'_>) {
         let Facts { now, backed_up, .. } = facts;
-        let (roster, is_cut) = (&mut self.roster, time::is_cut(base, map));
+        let roster = &mut self.roster;
+        let is_cut = time::is_cut(base, map);
         if is_cut {
             roster.requests.cut.extend(leases::straddling(map, map.floor));
         }

@@ -123,7 +123,8 @@ impl Roster {
 
     /// Readies a candidate's roster for the write that would elect it.
     pub(super) fn resume(&mut self, now: Duration) {
-        (self.running_at, self.unasked_since) = (now, now);
+        self.running_at = now;
+        self.unasked_since = now;
     }
 
     /// Where silences have lately been long, they count as usual until each member's own have been seen.
@@ -133,7 +134,8 @@ impl Roster {
 
     /// Members that voted, or were not asked, can only now learn where to send their heartbeats.
     pub(super) fn begin_term(&mut self, now: Duration) {
-        (self.unasked_since, self.is_failover) = (now + FINDING_TIME, false);
+        self.unasked_since = now + FINDING_TIME;
+        self.is_failover = false;
         self.peers.values_mut().for_each(|peer| peer.heard_at = now);
         self.absent_since.values_mut().for_each(|since| *since = now.min(*since + HEARTBEAT_EVERY));
     }
@@ -230,7 +232,8 @@ impl Roster {
             if heartbeat.delays.writes.slowest.is_empty() {
                 heartbeat.delays.writes = std::mem::take(&mut peer.last.delays.writes);
             }
-            (peer.last, peer.heard_at) = (heartbeat, now);
+            peer.last = heartbeat;
+            peer.heard_at = now;
         }
         peer
     }
@@ -420,7 +423,8 @@ impl Roster {
                 && self.peers.get(id).is_none_or(|peer| !peer.last.gone)
         });
         for (_, _, id) in newest.into_values() {
-            let (member, cordon) = (&self.peers[&id].last.member, self.health.cordon(id));
+            let member = &self.peers[&id].last.member;
+            let cordon = self.health.cordon(id);
             let leaving = member.leaving || cordon.is_some();
             map.members.insert(id, Member { leaving, cordon, ..member.clone() });
         }

@@ -55,16 +55,19 @@ impl Scaler {
         now: Duration,
     ) -> Option<u32> {
         let writers = map.members.values().filter(|member| member.roles.writer && !member.leaving);
-        let (writers, each) = (writers.count() as u32, map.ranges_per_writer);
+        let writers = writers.count() as u32;
+        let each = map.ranges_per_writer;
         let wanted = ranges_for(writers, each);
         if wanted != self.wanted {
-            (self.wanted, self.since) = (wanted, now);
+            self.wanted = wanted;
+            self.since = now;
         }
         let Some(last) = map.epochs.last() else { return Some(wanted) };
         if !map.is_founded() {
             return None;
         }
-        let (index, ranges) = (map.epochs.len() - 1, last.firsts.len() as u32);
+        let index = map.epochs.len() - 1;
+        let ranges = last.firsts.len() as u32;
         if let Some(request) = roster.requests.scale {
             map.scaling = request.scaling;
             if let Scaling::Fixed(fixed) = request.scaling {
@@ -82,7 +85,8 @@ impl Scaler {
         let is_damaged = has_begun && roster.requests.damaged_epoch == Some(last.id);
 
         let owners = usual_owners(writers as usize, each, roster) as u32;
-        let (held_for, demand) = (now - self.since, roster.median_demand(map));
+        let held_for = now - self.since;
+        let demand = roster.median_demand(map);
         let (is_judged, is_lopsided) = self.judge(map, roster, loads, owners, now);
 
         // With several ranges for each writer, their number may drift by nearly a factor of two.
@@ -114,10 +118,12 @@ impl Scaler {
         now: Duration,
     ) -> (bool, bool) {
         let index = map.epochs.len() - 1;
-        let (epoch, usual_load, loads) =
-            (&map.epochs[index], loads.usual, loads.latest(map, index));
+        let epoch = &map.epochs[index];
+        let usual_load = loads.usual;
+        let loads = loads.latest(map, index);
         let (hottest, range) = loads.iter().copied().zip(0..).max().unwrap_or_default();
-        let (total, demand) = (loads.iter().sum::<u64>(), roster.median_demand(map));
+        let total = loads.iter().sum::<u64>();
+        let demand = roster.median_demand(map);
         let is_loaded = epoch.start <= map.time && total > usual_load / TELLING_SHARE;
         let is_over = |share: f64, parts: usize| {
             is_loaded && hottest as f64 * parts as f64 >= total as f64 * share
@@ -166,7 +172,8 @@ pub(super) fn boundaries(mut samples: Vec<Sample>, ranges: u32) -> Vec<Key> {
     let mut filled = 0;
     for (index, sample) in samples.iter().enumerate() {
         // The goal is a share of what is left, so that one very hot key skews no other range.
-        let (weight, cuts_left) = (u128::from(sample.weight), ranges - firsts.len());
+        let weight = u128::from(sample.weight);
+        let cuts_left = ranges - firsts.len();
         let is_full = filled + weight / 2 > weight_left / (cuts_left as u128 + 1);
         if index > 0 && cuts_left > 0 && (is_full || samples.len() - index == cuts_left) {
             firsts.push(sample.key);

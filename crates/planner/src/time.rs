@@ -74,7 +74,8 @@ pub(super) fn unbacked_from(map: &Map, backed_up: Option<&Map>) -> Option<Timest
 /// It admits no record that restoring the backup of `backed_up` would hide or delete.
 pub(super) fn advance(map: &mut Map, clocks: Clocks, backed_up: Option<&Map>) {
     let Clocks { elapsed, store, members, senders_lead, delete_before, sealed_below } = clocks;
-    let (is_first, unbacked_from) = (!map.is_founded(), unbacked_from(map, backed_up));
+    let is_first = !map.is_founded();
+    let unbacked_from = unbacked_from(map, backed_up);
     let expected = map.time.plus_nanos(nanos(elapsed));
     let agreed = members.map(|members| store.min(members.half.plus_nanos(nanos(MEMBER_SKEW))));
     map.time = match agreed {
@@ -94,7 +95,8 @@ pub(super) fn advance(map: &mut Map, clocks: Clocks, backed_up: Option<&Map>) {
     let wanted = step_after(map.time.plus_nanos(nanos(lead)));
     map.horizon = map.horizon.max(wanted.min(unbacked_from.unwrap_or(wanted)));
 
-    let (retention, members) = (nanos(map.retention), members.map(|members| members.most));
+    let retention = nanos(map.retention);
+    let members = members.map(|members| members.most);
     let is_store_ahead = store > map.time.plus_nanos(nanos(TRUSTED_DRIFT));
     let reached = members.filter(|_| is_store_ahead).unwrap_or(store).min(map.time);
     let wanted = reached.plus_nanos(-retention);
@@ -140,7 +142,9 @@ mod tests {
             None,
         );
         map.young_until = Timestamp::MIN;
-        let (elapsed, store, members) = (Duration::from_secs(1), at(store), members.map(all_at));
+        let elapsed = Duration::from_secs(1);
+        let store = at(store);
+        let members = members.map(all_at);
         advance(&mut map, Clocks { elapsed, store, members, ..Clocks::default() }, None);
         [map.time, map.horizon, map.floor].map(|time| time.millis() / 1000 - NOW)
     }

@@ -195,10 +195,14 @@ impl<'a> Room<'a> {
             has_stalled,
             beside_stalled: 0.0,
         };
-        let (mut held, mut largest) = (0.0, f32::MIN_POSITIVE);
-        let (mut open, mut ended_sums, mut in_turn) = (0.0, Vec::new(), Vec::new());
+        let mut held = 0.0;
+        let mut largest = f32::MIN_POSITIVE;
+        let mut open = 0.0;
+        let mut ended_sums = Vec::new();
+        let mut in_turn = Vec::new();
         for index in map.listed_epochs() {
-            let (mut shares, has_ended) = (Vec::new(), map.epoch_time(index).end <= map.time);
+            let mut shares = Vec::new();
+            let has_ended = map.epoch_time(index).end <= map.time;
             for database in map.databases_of(index) {
                 room.has_stalled |= has_ended && sleepers.is_stalled(database.id);
                 let lease = database.holding.leases().next();
@@ -221,9 +225,10 @@ impl<'a> Room<'a> {
             }
             // One that holds nothing, as a damaged one does, is in nobody's way.
             shares.retain(|&share| share > 0.0);
-            let (sum, known) =
-                (shares.iter().sum::<f32>(), shares.len() as f32 * weight(map, index));
-            (held, largest) = (held + sum, largest.max(sum / known.max(ROUNDING)));
+            let sum = shares.iter().sum::<f32>();
+            let known = shares.len() as f32 * weight(map, index);
+            held = held + sum;
+            largest = largest.max(sum / known.max(ROUNDING));
             if has_ended && known > 0.0 {
                 open += known;
                 ended_sums.push(sum);

@@ -84,7 +84,8 @@ impl Pod {
             let first = (near..).find(|&scrape| self.time_ms(scrape) > ms).expect("time goes on");
             first.clamp(self.scrapes.start, self.scrapes.end)
         };
-        let (first, last) = (after(start), after(end) - 1);
+        let first = after(start);
+        let last = after(end) - 1;
         if last <= first {
             return 0.0;
         }
@@ -162,8 +163,9 @@ impl World {
         let matchers: Vec<_> =
             selector.iter().map(|(name, value)| format!("{name}={value:?}")).collect();
         let text = format!("sum by (le) (increase({{{}}}[{range_s}s]))", matchers.join(","));
-        let (mut expected, mut series, window) =
-            (0.0, 0, (self.end_ms - range_s * 1000, self.end_ms));
+        let mut expected = 0.0;
+        let mut series = 0;
+        let window = (self.end_ms - range_s * 1000, self.end_ms);
         for (pod, (number, metric)) in self
             .pods
             .iter()
@@ -175,17 +177,20 @@ impl World {
                 && let labels = pod.labels(metric)
                 && selector.iter().all(|&(name, value)| labels.get(name) == Some(value))
             {
-                (expected, series) =
-                    (expected + pod.increase(number, metric.2, window), series + 1);
+                expected = expected + pod.increase(number, metric.2, window);
+                series = series + 1;
             }
         }
-        let (count, step_ms) = (steps.0, steps.1 * 1000);
+        let count = steps.0;
+        let step_ms = steps.1 * 1000;
         let timing = match count {
             1 => Timing::instant(self.end_ms),
             _ => Timing::range(self.end_ms - (count - 1) * step_ms, self.end_ms, step_ms),
         };
         let run = async |local: &Local| {
-            let (query, wall, cpu) = (Query::default(), Instant::now(), ProcessTime::now());
+            let query = Query::default();
+            let wall = Instant::now();
+            let cpu = ProcessTime::now();
             let answer = evaluate(local, &query, &text, timing).await?;
             let times = (wall.elapsed(), cpu.elapsed());
             let last: Vec<_> = match answer.data {
@@ -202,7 +207,9 @@ impl World {
         };
         let local = self.cold();
         let ((cold, _), stats) = run(&local).await?;
-        let (started, mut cpus, mut scanned) = (Instant::now(), Vec::new(), 0);
+        let started = Instant::now();
+        let mut cpus = Vec::new();
+        let mut scanned = 0;
         let seconds = std::env::var("SECONDS_EACH").map_or(1, |own| own.parse().expect("a number"));
         while cpus.len() < 3 || started.elapsed() < Duration::from_secs(seconds) {
             let ((_, cpu), stats) = run(&local).await?;
@@ -224,9 +231,10 @@ impl World {
 
     /// Asks 16 instant rules at once, a millisecond apart, as in an incident.
     async fn crowd(&self, title: &str, selector: &str) -> Result<()> {
-        let (local, text) =
-            (self.local.reusing_results(), format!("sum by (le) (rate({selector}[5m]))"));
-        let (queries, mut cpus) = (Vec::from_iter((0..16).map(|_| Query::default())), Vec::new());
+        let local = self.local.reusing_results();
+        let text = format!("sum by (le) (rate({selector}[5m]))");
+        let queries = Vec::from_iter((0..16).map(|_| Query::default()));
+        let mut cpus = Vec::new();
         for round in 0..9 {
             let cpu = ProcessTime::now();
             let ask = |(n, query)| {
@@ -241,13 +249,15 @@ impl World {
     }
 
     async fn list_series(&self, app: &str) -> Result<()> {
-        let (query, started) = (Query::default(), Instant::now());
+        let query = Query::default();
+        let started = Instant::now();
         let matchers = [Matcher::equal("app", app)];
         let found =
             treering_metrics::series(&self.cold().shard(&query), &matchers, TimeRange::ALL).await?;
         let pods = self.pods.iter().filter(|pod| format!("app-{}", pod.app) == app).count();
         assert_eq!(found.len(), pods * self.metrics.len());
-        let (stats, cold) = (query.stats(), started.elapsed());
+        let stats = query.stats();
+        let cold = started.elapsed();
         let megabytes = stats.bytes_fetched as f64 / 1e6;
         println!(
             "{:32} {:8} series | cold {cold:7.2?} {:5} GETs {megabytes:8.2} MB",
@@ -269,7 +279,8 @@ fn metrics(routes: usize, histograms: usize, gauges: usize) -> Vec<Metric> {
         )
     });
     let buckets = (0..histograms * BUCKETS).map(|n| {
-        let (own, bucket) = (route(n / BUCKETS), n % BUCKETS);
+        let own = route(n / BUCKETS);
+        let bucket = n % BUCKETS;
         Metric("wait_bucket".into(), vec![own, ("le", bucket.to_string())], bucket)
     });
     counters
@@ -310,7 +321,9 @@ async fn main() -> Result<()> {
     local.scale(Timestamp::MIN, if scenario == "month" { 1 } else { 4 }).await?;
     let world = World { local, pods, metrics, end_ms: START_MS + scrapes * SCRAPE_MS };
 
-    let (epoch_scrapes, mut next, started) = (11 * FLUSH_SCRAPES * 72, 0, Instant::now());
+    let epoch_scrapes = 11 * FLUSH_SCRAPES * 72;
+    let mut next = 0;
+    let started = Instant::now();
     while next < scrapes {
         // Old data is merged anyway, so it is written in larger flushes.
         let end = scrapes.min(
@@ -337,9 +350,12 @@ async fn main() -> Result<()> {
         started.elapsed()
     );
 
-    let (requests, buckets) = (("__name__", "requests_total"), ("__name__", "wait_bucket"));
+    let requests = ("__name__", "requests_total");
+    let buckets = ("__name__", "wait_bucket");
     let small = format!("app-{}", services / 2);
-    let (small, large, instant) = (("app", &*small), ("app", "app-0"), (1, 0));
+    let small = ("app", &*small);
+    let large = ("app", "app-0");
+    let instant = (1, 0);
     if scenario == "month" {
         world.sum("[30d] rule, small", &[requests, small], 30 * 86_400, instant).await?;
         world.sum("[30d] rule, large", &[requests, large], 30 * 86_400, instant).await?;

@@ -76,16 +76,17 @@ async fn main() -> Result<()> {
                     .await
             };
             let bytes = run().await?.len();
-            let (cpu_before, started, mut times) =
-                (cpu_millis(process)?, Instant::now(), Vec::new());
+            let cpu_before = cpu_millis(process)?;
+            let started = Instant::now();
+            let mut times = Vec::new();
             while times.len() < 5 || started.elapsed().as_secs() < 1 {
                 let start = Instant::now();
                 run().await?;
                 times.push(start.elapsed());
             }
             times.sort();
-            let (cpu, median) =
-                ((cpu_millis(process)? - cpu_before) / times.len() as f64, times[times.len() / 2]);
+            let cpu = (cpu_millis(process)? - cpu_before) / times.len() as f64;
+            let median = times[times.len() / 2];
             println!("    {url}: median {median:.2?}, CPU {cpu:.1} ms, {bytes} bytes");
         }
     }
@@ -99,7 +100,8 @@ async fn load(client: &reqwest::Client, peer: Option<&str>, end: i64) -> Result<
     let mut random = StdRng::seed_from_u64(1);
     let pods: Vec<_> = (0..SERIES / BOUNDS.len()).collect();
     for pods in pods.chunks(500) {
-        let (mut batch, mut lines) = (SampleBatch::new(&Tenant::default()), String::new());
+        let mut batch = SampleBatch::new(&Tenant::default());
+        let mut lines = String::new();
         for pod in pods {
             // As in Prometheus, each target has its own offset, and a few scrapes are late.
             let first = end - SAMPLES * INTERVAL_MILLIS + random.random_range(0..INTERVAL_MILLIS);
@@ -114,7 +116,8 @@ async fn load(client: &reqwest::Client, peer: Option<&str>, end: i64) -> Result<
                     own += random.random_range(0..6);
                     *count += own;
                 }
-                let (service, pod) = (format!("s{}", pod % 200), format!("p{pod}"));
+                let service = format!("s{}", pod % 200);
+                let pod = format!("p{pod}");
                 let pairs = [
                     ("__name__", "wait_bucket"),
                     ("le", bound),

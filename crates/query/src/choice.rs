@@ -72,7 +72,8 @@ mod tests {
 
     /// Those of so many nodes that are asked, in turn. Node 0 is the usual one.
     fn asked(task: u8, nodes: u64, backlog: impl Fn(u64) -> f32) -> Vec<u64> {
-        let (mut tried, mut asked) = (Tried::by(&[task]), Vec::new());
+        let mut tried = Tried::by(&[task]);
+        let mut asked = Vec::new();
         loop {
             let choice = tried.choose(MemberId(0), &Vec::from_iter((1..nodes).map(MemberId)));
             let worker = choice.worker.unwrap();

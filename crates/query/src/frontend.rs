@@ -194,7 +194,8 @@ mod tests {
         let routes = frontend.govern(Router::new().route("/", get(fail)));
         let routes = routes.layer(Extension(Tenant::default()));
         let ask = async || routes.clone().oneshot(Request::new(Body::empty())).await.unwrap();
-        let (first, second) = (ask().await, ask().await);
+        let first = ask().await;
+        let second = ask().await;
         assert_eq!([first.status(), second.status()], [StatusCode::UNPROCESSABLE_ENTITY; 2]);
     }
 }

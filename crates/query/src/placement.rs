@@ -222,7 +222,8 @@ mod tests {
         let bound = choose_gathering(&rankings, |id| id.0 < 2, &mut Tried::default());
         assert!(bound.iter().all(|own| own.most_backlog.is_none()), "{bound:?}");
 
-        let (stays, mut tried) = (|id: &MemberId| id.0 != 2, Tried::default());
+        let stays = |id: &MemberId| id.0 != 2;
+        let mut tried = Tried::default();
         assert!(choose_gathering(&rankings, stays, &mut tried)[0].most_backlog.is_some());
         tried.busy.push((MemberId(0), 9.0));
         assert_eq!(

@@ -143,7 +143,8 @@ impl Registry {
     }
 
     pub(crate) fn end(&self, running: &Running, status: u16) {
-        let (ended, now) = (Listed { status: Some(status), ..running.now() }, Instant::now());
+        let ended = Listed { status: Some(status), ..running.now() };
+        let now = Instant::now();
         let outcome = match status {
             ..400 => "answered",
             CLIENT_LEFT => "abandoned",

@@ -56,13 +56,15 @@ impl Job<'_> {
     }
 
     async fn run(&self, share: Share, scope: &Scope, tried: &Tried) -> Result<Replies> {
-        let (Worker { node, peers, .. }, query) = (self.here, self.query);
+        let Worker { node, peers, .. } = self.here;
+        let query = self.query;
         let Choice { worker, most_backlog } = share.choice;
         // Only an idle core may take a task that was shed, or overload would feed itself.
         if let Some(refusal) = tried.refusal.as_ref().filter(|_| most_backlog.is_none()) {
             return Err(refusal.clone());
         }
-        let (scope, mut tried) = (Scope { keys: share.keys, ..scope.clone() }, tried.clone());
+        let scope = Scope { keys: share.keys, ..scope.clone() };
+        let mut tried = tried.clone();
         let assignment = Assignment {
             tenant: query.tenant().clone(),
             is_member: query.is_member(),
@@ -113,7 +115,8 @@ impl Job<'_> {
                 tried.is_spread = true
             }
             Err(refusal @ Error::Overloaded(_)) if is_remote && tried.refusal.is_none() => {
-                (tried.busy, tried.refusal) = (vec![(worker, 0.0)], Some(refusal));
+                tried.busy = vec![(worker, 0.0)];
+                tried.refusal = Some(refusal);
             }
             Err(Error::Unavailable(_) | Error::Stale(_)) if is_remote => {
                 return self.retry(scope, tried, worker).await;
@@ -145,10 +148,11 @@ impl Backend for Scatter {
             .await?
             .concat());
         }
-        let (here, may_reuse_results) = (&self.0, may_reuse_results());
+        let here = &self.0;
+        let may_reuse_results = may_reuse_results();
         let spread = |basis| {
-            let (job, scope) =
-                (Job { here, query, basis, task: task.clone(), may_reuse_results }, scope.clone());
+            let job = Job { here, query, basis, task: task.clone(), may_reuse_results };
+            let scope = scope.clone();
             async move { job.spread(scope, Tried::by(&job.task)).await }
         };
         let replies = here.node.read(query, spread).await?;

@@ -69,7 +69,8 @@ impl Worker {
         if assignment.unless_hot.is_some_and(|selector| self.is_hot(selector, assignment)) {
             return Some(Answer::Hot);
         }
-        let (most, Assignment { was_declined, keys, .. }) = (assignment.most_backlog?, assignment);
+        let most = assignment.most_backlog?;
+        let Assignment { was_declined, keys, .. } = assignment;
         match was_declined {
             false => decline(self.budget.backlog(), JAMMED_BACKLOG),
             true if self.node.is_catching_up(keys) => decline(f32::MAX, most),
@@ -79,7 +80,8 @@ impl Worker {
 
     /// Counts an ask. No querier could, since each sees only its own share of them.
     fn is_hot(&self, selector: u64, Assignment { tenant, keys, .. }: &Assignment) -> bool {
-        let (cx, key) = (self.node.context(), xxh3_128(&wire::encode(&(selector, tenant, keys))));
+        let cx = self.node.context();
+        let key = xxh3_128(&wire::encode(&(selector, tenant, keys)));
         let asks = cx.env.cache.get(key, Extent::default()).unwrap_or_else(|| {
             let new = Arc::<Asks>::default();
             cx.env.cache.insert(key, Extent::default(), new.clone());
@@ -94,7 +96,8 @@ impl Worker {
             .and_then(|own| self.node.check_addressee(own.addressee).map(|()| own));
         let reply = match assignment {
             Ok(assignment) => {
-                let (tenant, limits) = (assignment.tenant.clone(), assignment.limits);
+                let tenant = assignment.tenant.clone();
+                let limits = assignment.limits;
                 let query = Query::new(tenant.clone(), limits)
                     .reading(tenant, assignment.is_member)
                     .on(Account::current());
@@ -119,11 +122,14 @@ impl Worker {
     }
 
     pub(super) async fn run(self, query: Query, assignment: Assignment) -> Result<Answer> {
-        let (node, keys, before) = (self.node.clone(), assignment.keys.clone(), query.rank().used);
+        let node = self.node.clone();
+        let keys = assignment.keys.clone();
+        let before = query.rank().used;
         let budget = self.budget.clone();
         let mut most_backlog = assignment.most_backlog.filter(|_| !assignment.was_declined);
         // A task that is shed or cancelled was demand too.
-        let (used, has_queued) = (|| query.rank().used - before, budget.backlog() > USUAL_BACKLOG);
+        let used = || query.rank().used - before;
+        let has_queued = budget.backlog() > USUAL_BACKLOG;
         defer!(node.note_query_cost(&query.stats().databases, &keys, used(), has_queued));
         let mut reply = pin!(self.compute(&query, assignment));
         // The usual worker begins each task, and decides once that has proved to be worth moving.
@@ -145,9 +151,11 @@ impl Worker {
         let mut reading = self.node.reading(assignment.basis).await?;
         reading.spares_owners = assignment.was_declined;
         let surroundings = Arc::new(Surroundings { worker: self, reading, assignment });
-        let (Surroundings { worker, assignment, .. }, mut restarts) = (&*surroundings, 0);
+        let Surroundings { worker, assignment, .. } = &*surroundings;
+        let mut restarts = 0;
         loop {
-            let (keys, databases) = (assignment.keys.clone(), surroundings.clone());
+            let keys = assignment.keys.clone();
+            let databases = surroundings.clone();
             let shard = Shard { query: query.for_task(), keys, databases };
             let result = (worker.language)(assignment.signal)(shard, assignment.task.clone()).await;
             let stale = matches!(result, Err(Error::Stale(_)));

@@ -89,7 +89,8 @@ pub async fn send(
 ) -> io::Result<()> {
     let sent = metrics::counter!("treering_peer_sent_bytes_total", "channel" => channel.name());
     // Only one message is begun at a time, so that of many large ones each is soon complete.
-    let (mut small, mut large) = (VecDeque::<Message>::new(), VecDeque::<Message>::new());
+    let mut small = VecDeque::<Message>::new();
+    let mut large = VecDeque::<Message>::new();
     loop {
         let is_idle = small.is_empty() && large.is_empty();
         let first = if is_idle { orders.recv().await } else { None };
@@ -131,7 +132,8 @@ pub fn receive(reader: impl AsyncRead) -> impl Stream<Item = io::Result<Frame>> 
         let mut bytes = frame?.freeze();
         let kinds = [Kind::Data, Kind::Failure, Kind::Cancel, Kind::Ping];
         let kind = kinds.get(usize::from(bytes.try_get_u8()?)).copied();
-        let (call, bytes_left) = (bytes.try_get_u64()?, bytes.try_get_u64()? as usize);
+        let call = bytes.try_get_u64()?;
+        let bytes_left = bytes.try_get_u64()? as usize;
         Ok(Frame { kind, call, bytes_left, bytes })
     })
 }

@@ -69,8 +69,10 @@ impl Pipe {
         channel: Channel,
         connection: impl Future<Output = anyhow::Result<C>> + Send + 'static,
     ) -> Self {
-        let (calls, (orders, queued)) = (Arc::<Mutex<Calls>>::default(), mpsc::unbounded_channel());
-        let (shared, cancels) = (calls.clone(), orders.clone());
+        let calls = Arc::<Mutex<Calls>>::default();
+        let (orders, queued) = mpsc::unbounded_channel();
+        let shared = calls.clone();
+        let cancels = orders.clone();
         let task = runtime.spawn(async move {
             let carry = async {
                 let (reader, writer) = tokio::io::split(connection.await?);
@@ -140,7 +142,8 @@ fn cancel(orders: &mpsc::UnboundedSender<Order>, call: u64) {
 
 impl Calls {
     fn take(&mut self, frame: Frame, orders: &mpsc::UnboundedSender<Order>) -> io::Result<()> {
-        (self.silent_since, self.pinged_at) = (None, None);
+        self.silent_since = None;
+        self.pinged_at = None;
         let (call, Some(kind @ (Kind::Data | Kind::Failure))) = (frame.call, frame.kind) else {
             return Ok(());
         };
@@ -171,10 +174,11 @@ pub async fn serve<F: Future<Output = Result<Bytes>>>(
     max_stall: Duration,
     answer: impl Fn(Bytes) -> F,
 ) -> io::Result<()> {
-    let ((reader, writer), (orders, queued)) =
-        (tokio::io::split(connection), mpsc::unbounded_channel());
+    let (reader, writer) = tokio::io::split(connection);
+    let (orders, queued) = mpsc::unbounded_channel();
     let answering = async {
-        let (mut frames, mut replies) = (pin!(frame::receive(reader)), FuturesUnordered::new());
+        let mut frames = pin!(frame::receive(reader));
+        let mut replies = FuturesUnordered::new();
         let mut arriving = HashMap::<u64, Vec<u8>>::default();
         let mut running = HashMap::<u64, AbortHandle>::default();
         loop {
@@ -237,7 +241,8 @@ mod tests {
 
     /// Echoes requests, fails short ones, and never answers empty ones, for which it holds a token.
     fn echo() -> (Pipe, Arc<()>) {
-        let ((pipe, far), tokens) = (pipe(), Arc::new(()));
+        let (pipe, far) = pipe();
+        let tokens = Arc::new(());
         let shared = Arc::downgrade(&tokens);
         tokio::spawn(serve(far, Channel::Control, Duration::MAX, move |request: Bytes| {
             let token = shared.upgrade();
@@ -255,7 +260,8 @@ mod tests {
 
     #[tokio::test]
     async fn each_call_gets_its_own_reply_while_an_earlier_one_waits() {
-        let ((pipe, _), query) = (echo(), Query::default());
+        let (pipe, _) = echo();
+        let query = Query::default();
         let mut stuck = Box::pin(pipe.call(Vec::new(), &query));
         assert_eq!((&mut stuck).now_or_never(), None);
         let echo = async |fill: u8| {
@@ -270,7 +276,8 @@ mod tests {
 
     #[tokio::test]
     async fn a_small_call_passes_a_large_one() {
-        let ((pipe, _), query) = (echo(), Query::default());
+        let (pipe, _) = echo();
+        let query = Query::default();
         tokio::select! {
             biased;
             _ = pipe.call(vec![vec![0; 4 << 20].into()], &query) => panic!("it had to wait"),
@@ -281,7 +288,8 @@ mod tests {
 
     #[tokio::test]
     async fn dropping_a_call_stops_its_handler() {
-        let ((pipe, tokens), query) = (echo(), Query::default());
+        let (pipe, tokens) = echo();
+        let query = Query::default();
         let mut stuck = Box::pin(pipe.call(Vec::new(), &query));
         assert_eq!((&mut stuck).now_or_never(), None);
         let handlers = async || {
@@ -298,7 +306,8 @@ mod tests {
     #[tokio::test]
     async fn a_reply_that_its_query_cannot_hold_is_not_taken() {
         let limits = QueryLimits { memory_bytes: 1 << 20, ..QueryLimits::default() };
-        let ((pipe, _), query) = (echo(), Query::new(Default::default(), limits));
+        let (pipe, _) = echo();
+        let query = Query::new(Default::default(), limits);
         let reply = pipe.call(vec![vec![0; 2 << 20].into()], &query).await;
         assert!(matches!(reply, Err(Error::Limit(_))));
         assert!(pipe.call(vec![vec![0; 900 << 10].into()], &query).await.is_ok());
@@ -306,7 +315,8 @@ mod tests {
 
     #[tokio::test]
     async fn the_replies_of_a_caller_that_stops_reading_are_dropped() {
-        let ((near, far), (orders, queued)) = (duplex(1000), mpsc::unbounded_channel());
+        let (near, far) = duplex(1000);
+        let (orders, queued) = mpsc::unbounded_channel();
         _ = orders.send(Order::send(Kind::Data, 1, vec!["call".into()]));
         tokio::spawn(frame::send(near, Channel::Control, queued, Duration::MAX));
         let reply = Bytes::from(vec![0; 1 << 20]);
@@ -330,7 +340,9 @@ mod tests {
 
     #[tokio::test]
     async fn a_silent_pipe_is_replaced_and_one_with_a_slow_call_is_not() {
-        let ((silent, _far), (slow, _), query) = (pipe(), echo(), Query::default());
+        let (silent, _far) = pipe();
+        let (slow, _) = echo();
+        let query = Query::default();
         let pipes = [&silent, &slow];
         let mut calls = pipes.map(|pipe| Box::pin(pipe.call(Vec::new(), &query)));
         calls.iter_mut().for_each(|call| assert_eq!(call.now_or_never(), None));

@@ -42,7 +42,9 @@ impl Client {
     /// The routes at which other nodes' clients connect.
     pub fn routes(self: &Arc<Self>, budget: &Budget, handler: impl Handler) -> Router {
         Channel::ALL.into_iter().fold(Router::new(), |routes, channel| {
-            let (client, budget, handler) = (self.clone(), budget.clone(), handler.clone());
+            let client = self.clone();
+            let budget = budget.clone();
+            let handler = handler.clone();
             let accept = async move |request| client.accept(channel, request, budget, handler);
             routes.route(&channel.path(), get(accept))
         })

@@ -198,7 +198,8 @@ impl Group {
 
     /// For each recipe that may read alerts, how many of their names come before it.
     pub fn readers_of_alerts(&self) -> BTreeMap<u64, usize> {
-        let (mut earlier, mut readers) = (BTreeSet::new(), BTreeMap::new());
+        let mut earlier = BTreeSet::new();
+        let mut readers = BTreeMap::new();
         for rule in &self.rules {
             if rule.record.is_empty() {
                 earlier.insert(&rule.alert);
@@ -246,7 +247,8 @@ impl Group {
 
     /// What is left of it once it is deleted.
     pub fn without_rules(&self) -> Self {
-        let (interval, query_offset) = (self.interval.clone(), self.query_offset.clone());
+        let interval = self.interval.clone();
+        let query_offset = self.query_offset.clone();
         Self {
             name: self.name.clone(),
             interval,
@@ -268,7 +270,8 @@ impl Group {
         let lost = (self.rules.iter())
             .filter(is_lost)
             .map(|rule| Definition { annotations: Texts::default(), ..rule.clone() });
-        let (rules, labels) = (lost.collect(), self.labels.clone());
+        let rules = lost.collect();
+        let labels = self.labels.clone();
         Self { rules, labels, limit: self.limit, ..self.without_rules() }
     }
 

@@ -132,7 +132,8 @@ pub struct Ruler {
 
 impl Ruler {
     pub fn new(config: Config) -> Arc<Self> {
-        let (catalog, notifier) = (Catalog::new(config.store.clone()), Notifier::new(&config));
+        let catalog = Catalog::new(config.store.clone());
+        let notifier = Notifier::new(&config);
         let (watermark, scheduled_revision, turns, alert_bytes) = Default::default();
         let yaml_turn = Arc::new(Semaphore::new(1));
         Arc::new(Self {
@@ -152,7 +153,8 @@ impl Ruler {
 
     /// Evaluates this node's rules and sends their alerts, until it is dropped.
     pub async fn run(self: Arc<Self>) {
-        let (rules, alerts) = (self.catalog.follow(), self.notifier.run(&self));
+        let rules = self.catalog.follow();
+        let alerts = self.notifier.run(&self);
         tokio::join!(rules, alerts, watermark::keep_probing(&self), schedule::run(&self));
     }
 
@@ -161,7 +163,8 @@ impl Ruler {
         tenant: &Tenant,
         work: impl FnOnce(Arc<Self>, Query) -> F + Send + 'static,
     ) -> Result<T> {
-        let (ruler, (sender, receiver)) = (self.clone(), tokio::sync::oneshot::channel());
+        let ruler = self.clone();
+        let (sender, receiver) = tokio::sync::oneshot::channel();
         let job: Job =
             Box::new(|query| Box::pin(async move { _ = sender.send(work(ruler, query).await) }));
         self.config.host.run(tenant.clone(), job).await?;

@@ -64,13 +64,15 @@ impl Stream {
     /// Where releases up to 0.4.0 kept a group's checkpoints. Nothing writes there any more.
     pub fn legacy(stored: &Stored) -> Self {
         let name = format!("{:016x}", stored.key.id() ^ stored.created_ms as u64);
-        let (tenant, interval_ms) = (stored.key.tenant.clone(), stored.group.interval_ms());
+        let tenant = stored.key.tenant.clone();
+        let interval_ms = stored.group.interval_ms();
         Self { tenant, kind: "interval", name, interval_ms }
     }
 
     /// Stores a checkpoint. A refusal is only logged, since a successor can do without it.
     pub async fn write(&self, ruler: &Ruler, time: Timestamp, json: &str) -> Result<()> {
-        let (pieces, nonce) = (pieces(json), rand::random::<u32>());
+        let pieces = pieces(json);
+        let nonce = rand::random::<u32>();
         let line = |(index, piece)| (time, format!("{nonce} {index} {} {piece}", pieces.len()));
         let labels = [(self.kind, &*self.interval_ms.to_string()), (SERVICE_NAME, &self.name)]
             .map(|(name, value)| (name, value.to_owned()));
@@ -85,7 +87,8 @@ impl Stream {
         time: Timestamp,
         json: &str,
     ) -> Result<Overflow> {
-        let (pieces, nonce) = (pieces(json), rand::random::<u32>());
+        let pieces = pieces(json);
+        let nonce = rand::random::<u32>();
         for first in (0..pieces.len()).step_by(PIECES_PER_WRITE) {
             let line = |at: usize| (time.plus_nanos(at as i64), format!("{nonce} {}", pieces[at]));
             let lines = Vec::from_iter((first..pieces.len()).take(PIECES_PER_WRITE).map(line));
@@ -140,7 +143,8 @@ impl Stream {
         query: &Query,
         Overflow { time, nonce, pieces, .. }: Overflow,
     ) -> Result<T> {
-        let (prefix, mut json) = (format!("{nonce} "), String::new());
+        let prefix = format!("{nonce} ");
+        let mut json = String::new();
         for first in (0..pieces).step_by(PIECES_PER_READ) {
             let [start, end] = [first, pieces.min(first + PIECES_PER_READ)];
             let time = TimeRange::new(time.plus_nanos(start as i64), time.plus_nanos(end as i64));
@@ -202,7 +206,8 @@ impl Stream {
         now_ms: i64,
         end: Timestamp,
     ) -> Result<BTreeMap<String, T>> {
-        let (mut by_interval, mut found) = (BTreeMap::<_, BTreeSet<_>>::new(), BTreeMap::new());
+        let mut by_interval = BTreeMap::<_, BTreeSet<_>>::new();
+        let mut found = BTreeMap::new();
         for stream in streams {
             by_interval.entry((stream.kind, stream.interval_ms)).or_default().insert(&*stream.name);
         }
@@ -228,7 +233,8 @@ impl Stream {
         query: &Query,
         now_ms: i64,
     ) -> Result<BTreeMap<(Tenant, String), T>> {
-        let (mut by_tenant, mut all) = (BTreeMap::<_, Vec<_>>::new(), BTreeMap::new());
+        let mut by_tenant = BTreeMap::<_, Vec<_>>::new();
+        let mut all = BTreeMap::new();
         streams.iter().for_each(|own| by_tenant.entry(own.0).or_default().push(own.1));
         for (tenant, streams) in by_tenant {
             let query = query.reading(tenant.clone(), false);
@@ -292,7 +298,8 @@ fn pieces(mut rest: &str) -> Vec<&str> {
 
 /// The newest whole checkpoint of each stream, from lines that come newest first.
 fn assemble<T: DeserializeOwned>(lines: &[(Labels, Timestamp, String)]) -> BTreeMap<String, T> {
-    let (mut whole, mut partial) = (BTreeMap::new(), BTreeMap::<_, BTreeMap<_, _>>::new());
+    let mut whole = BTreeMap::new();
+    let mut partial = BTreeMap::<_, BTreeMap<_, _>>::new();
     for (stream, time, line) in lines {
         let name = stream.get(SERVICE_NAME).unwrap_or_default();
         let [nonce, index, count, piece] = line.splitn(4, ' ').collect::<Vec<_>>()[..] else {

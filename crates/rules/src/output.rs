@@ -50,7 +50,8 @@ pub fn fits(labels: &Labels) -> bool {
 
 /// The error of a rule that gives a series which never [`fits`].
 pub fn too_large() -> String {
-    let (count, bytes) = (Labels::MAX_COUNT, Labels::MAX_BYTES);
+    let count = Labels::MAX_COUNT;
+    let bytes = Labels::MAX_BYTES;
     refusal(Reason::TooLarge, &format!("a series may have {count} labels of {bytes} bytes in all"))
 }
 

@@ -70,7 +70,8 @@ pub struct Outcome {
 
 impl Rule {
     pub fn new(language: Language, group: &Group, rule: &Definition) -> Result<Self, String> {
-        let (hold_ms, keep_firing_ms) = (millis(&rule.hold), millis(&rule.keep_firing_for));
+        let hold_ms = millis(&rule.hold);
+        let keep_firing_ms = millis(&rule.keep_firing_for);
         let is_alerting = rule.record.is_empty();
         if is_alerting == rule.alert.is_empty() {
             return Err("it needs either `record` or `alert`".into());
@@ -87,7 +88,8 @@ impl Rule {
             }
         };
         let reads = reads.map_err(|error| format!("in {language:?}, {error}"))?;
-        let (labels, mut may_query) = ([group.labels.clone(), rule.labels.clone()], false);
+        let labels = [group.labels.clone(), rule.labels.clone()];
+        let mut may_query = false;
         for (name, text) in merged(&labels).into_iter().chain(rule.annotations.iter()) {
             if name.is_empty() || name == METRIC_NAME {
                 return Err(format!("{name:?} cannot be a label's name"));
@@ -250,7 +252,8 @@ impl Rule {
             None => ("series", METRIC_NAME),
         };
         if series.len() > self.limit {
-            let (limit, count) = (self.limit, series.len());
+            let limit = self.limit;
+            let count = series.len();
             return Ok(Found::TooMany(format!("exceeded limit of {limit} with {count} {kind}")));
         }
         let mut expander = Expander {
@@ -261,8 +264,9 @@ impl Rule {
             queried: HashMap::default(),
             parsed: HashMap::default(),
         };
-        let (mut outcomes, mut seen, mut pacer) =
-            (Vec::new(), HashSet::default(), Pacer::default());
+        let mut outcomes = Vec::new();
+        let mut seen = HashSet::default();
+        let mut pacer = Pacer::default();
         let texts = [merged(&self.labels), self.annotations.iter().collect()];
         for (labels, value) in series {
             let added = expander.expand((&texts[0], true), &labels, &value).await?;
@@ -384,7 +388,8 @@ impl Expander<'_> {
         labels: &Labels,
         value: &Value,
     ) -> Result<Vec<(&'t str, String)>> {
-        let (mut expanded, mut charge) = (Vec::new(), Charge::new(self.query));
+        let mut expanded = Vec::new();
+        let mut charge = Charge::new(self.query);
         for (&name, text) in texts {
             let text = match self.rule.alerting.is_some() && is_template(text) {
                 false => text.to_string(),
@@ -416,8 +421,10 @@ impl Expander<'_> {
         labels: &Labels,
         value: f64,
     ) -> Result<Result<String, String>> {
-        let (time, external_url) = (Timestamp::from_millis(self.millis), &self.config.external_url);
-        let (template, mut queried) = (self.parse(source)?, Vec::new());
+        let time = Timestamp::from_millis(self.millis);
+        let external_url = &self.config.external_url;
+        let template = self.parse(source)?;
+        let mut queried = Vec::new();
         loop {
             give_way().await;
             let subject = Subject { labels, value, time, external_url, queried: &queried };

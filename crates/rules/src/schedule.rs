@@ -57,12 +57,14 @@ struct Tasks {
 }
 
 pub async fn run(ruler: &Arc<Ruler>) {
-    let (mut tasks, mut reviewed) = (Tasks::default(), None);
+    let mut tasks = Tasks::default();
+    let mut reviewed = None;
     loop {
         sleep(REVIEW_EVERY).await;
         let fence = ruler.config.host.fence();
         let Ok(evaluators) = ruler.config.host.evaluators().await else { continue };
-        let (revision, count) = (ruler.catalog.revision(), tasks.count());
+        let revision = ruler.catalog.revision();
+        let count = tasks.count();
         tasks.groups.retain(|_, task| !task.0.is_finished());
         tasks.names.retain(|_, (_, task)| !task.0.is_finished());
         let now = Some((revision, evaluators.clone()));
@@ -81,7 +83,8 @@ impl Tasks {
     }
 
     fn review(&mut self, ruler: &Arc<Ruler>, evaluators: &[String]) {
-        let (now, is_own) = (ruler.now_millis(), |id| is_own(ruler, evaluators, id));
+        let now = ruler.now_millis();
+        let is_own = |id| is_own(ruler, evaluators, id);
         let groups = ruler.catalog.with_deleted(|stored| !stored.is_forgotten(now));
 
         let own = groups.iter().filter(|own| is_own(own.key.id()));

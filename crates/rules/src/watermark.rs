@@ -73,7 +73,8 @@ impl Watermark {
 }
 
 fn stream() -> Stream {
-    let (tenant, name) = (Tenant::default(), "watermark".into());
+    let tenant = Tenant::default();
+    let name = "watermark".into();
     Stream { tenant, kind: "probes", name, interval_ms: PROBE_EVERY_MS }
 }
 
@@ -100,7 +101,8 @@ async fn probe(ruler: &Arc<Ruler>) -> Result<()> {
     let now = ruler.now_millis();
     if !known.writes_work(now) {
         let read = move |ruler: Arc<Ruler>, query| async move {
-            let (backend, stream) = (&*ruler.config.backend, stream());
+            let backend = &*ruler.config.backend;
+            let stream = stream();
             stream.latest::<Watermark>(backend, &query, now - OUTAGE_TOLERANCE_MS).await
         };
         // If they cannot be read, the gap counts as everyone's.

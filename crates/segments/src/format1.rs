@@ -28,14 +28,18 @@ pub fn ids(steps: Vec<i64>) -> Vec<Id> {
 
 pub fn index(cursor: &mut Cursor<'_>) -> Result<Index> {
     let bad = || damaged("a bad index");
-    let (count, mut offset) = (cursor.count()?, cursor.varint()? as u32);
-    let (mut blocks, mut last_id, mut first) = (Vec::with_capacity(count), 0u64, 0i64);
+    let count = cursor.count()?;
+    let mut offset = cursor.varint()? as u32;
+    let mut blocks = Vec::with_capacity(count);
+    let mut last_id = 0u64;
+    let mut first = 0i64;
     for _ in 0..count {
         last_id = last_id.checked_add(cursor.varint()?).ok_or_else(bad)?;
         let first_id = last_id.checked_sub(cursor.varint()?).ok_or_else(bad)?;
         first = first.wrapping_add(cursor.signed()?);
         let time = Millis { first, last: first.wrapping_add(cursor.signed()?) };
-        let (series, weight) = (cursor.varint()? as u32, cursor.varint()? as u32);
+        let series = cursor.varint()? as u32;
+        let weight = cursor.varint()? as u32;
         let extent = Extent { offset, length: cursor.varint()? as u32 };
         offset = offset.checked_add(extent.length).ok_or_else(bad)?;
         let [first_id, last_id] = [first_id, last_id].map(Id::from_format1);
@@ -52,7 +56,8 @@ fn numbers(cursor: &mut Cursor<'_>, first: i64, count: usize, width: u8) -> Resu
     }
     let mut numbers = vec![first];
     for _ in 1..count {
-        let (bytes, mut word) = (cursor.take(width.into())?, [0; 8]);
+        let bytes = cursor.take(width.into())?;
+        let mut word = [0; 8];
         word[8 - bytes.len()..].copy_from_slice(bytes);
         let step = i64::from_le_bytes(word).unbounded_shr(64 - 8 * u32::from(width));
         numbers.push(numbers[numbers.len() - 1].wrapping_add(step));
@@ -61,12 +66,15 @@ fn numbers(cursor: &mut Cursor<'_>, first: i64, count: usize, width: u8) -> Resu
 }
 
 pub fn plain(mut cursor: Cursor<'_>) -> Result<Samples<f64>> {
-    let (mut samples, mut id, mut times) = (Samples::default(), Id::MIN, Vec::<i64>::new());
+    let mut samples = Samples::default();
+    let mut id = Id::MIN;
+    let mut times = Vec::<i64>::new();
     while !cursor.0.is_empty() {
         ids::take(&mut cursor, &mut id, Format::One)?;
         let head = cursor.byte()?;
         if head & NEW_TIMES != 0 {
-            let (width, count) = (cursor.byte()?, cursor.varint()?.min(MAX_SAMPLES) as usize);
+            let width = cursor.byte()?;
+            let count = cursor.varint()?.min(MAX_SAMPLES) as usize;
             let first = times.first().unwrap_or(&0).wrapping_add(cursor.signed()?);
             times = numbers(&mut cursor, first, count, width)?;
         }

@@ -153,7 +153,8 @@ impl<'a> Groups<'a> {
 
 #[inline]
 fn group_by<'a>(packed: &'a str, mut level_of: impl FnMut(&'a str) -> Option<usize>) -> u32 {
-    let (labels, mut hashes) = (LabelsRef::from_packed(packed), [0u64; 4]);
+    let labels = LabelsRef::from_packed(packed);
+    let mut hashes = [0u64; 4];
     let mut underscored =
         labels.clone().take_while(|(name, _)| name.bytes().le(REPLICA_LIST_LABEL.bytes()));
     let replicas =

@@ -146,7 +146,8 @@ impl Hasher {
         {
             return Identity { hash, key: self.key(name, hash) };
         }
-        let (mut name, mut replica_labels) = ("", None);
+        let mut name = "";
+        let mut replica_labels = None;
         for label in LabelsRef::from_packed(packed) {
             match label {
                 (METRIC_NAME, value) => name = value,

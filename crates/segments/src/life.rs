@@ -76,7 +76,9 @@ impl Value for Mark {
     }
 
     fn encode(runs: &[Run<'_, Self>], effort: Effort, out: &mut Encoded) {
-        let (mut plain, mut last_id, mut last_ms) = (Vec::new(), Id::MIN, 0i64);
+        let mut plain = Vec::new();
+        let mut last_id = Id::MIN;
+        let mut last_ms = 0i64;
         for run in runs {
             for (&time_ms, &mark) in run.times.iter().zip(run.values) {
                 ids::put(&mut plain, &mut last_id, run.id);
@@ -89,8 +91,12 @@ impl Value for Mark {
     }
 
     fn open(block: Bytes, format: Format, window: Millis) -> Result<Self::Opened> {
-        let (plain, mut rows, mut samples) = (inflate(&block)?, Vec::new(), Samples::default());
-        let (mut cursor, mut id, mut time_ms) = (Cursor(&plain), Id::MIN, 0i64);
+        let plain = inflate(&block)?;
+        let mut rows = Vec::new();
+        let mut samples = Samples::default();
+        let mut cursor = Cursor(&plain);
+        let mut id = Id::MIN;
+        let mut time_ms = 0i64;
         while !cursor.0.is_empty() {
             ids::take(&mut cursor, &mut id, format)?;
             time_ms = time_ms.wrapping_add(cursor.signed()?);
@@ -145,7 +151,8 @@ pub struct Marks {
 
 impl Marks {
     pub async fn read(files: &Files, list: &[FileMeta]) -> Result<Self> {
-        let (mut merge, mut marks) = (Merge::<Mark>::open(files, list).await?, Self::default());
+        let mut merge = Merge::<Mark>::open(files, list).await?;
+        let mut marks = Self::default();
         while let Some(Run { id, times, values }) = merge.next().await? {
             for (&time_ms, &mark) in times.iter().zip(values) {
                 marks.add(id, time_ms, mark);

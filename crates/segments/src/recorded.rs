@@ -101,7 +101,8 @@ impl FromStr for Recorder {
         let parse = || {
             let (id, times) = text.split_once('/')?;
             let (interval, first) = times.split_once('/')?;
-            let (interval_ms, first_ms) = (interval.parse().ok()?, first.parse().ok()?);
+            let interval_ms = interval.parse().ok()?;
+            let first_ms = first.parse().ok()?;
             let own = Self { id: u64::from_str_radix(id, 16).ok()?, interval_ms, first_ms };
             (interval_ms >= MAX_REVISIONS && first_ms >= 0).then_some(own)
         };

@@ -34,7 +34,9 @@ impl<'a> ReplicaLabels<'a> {
 /// Writes `labels` to `out` with a list of those `names` that it has. Returns false, and leaves
 /// `out` in no known state, if it has none or has a list already.
 pub fn list_replica_labels(labels: &LabelsRef<'_>, names: &[&str], out: &mut String) -> bool {
-    let (mut list, mut rest, mut place) = (String::new(), labels.clone(), 0);
+    let mut list = String::new();
+    let mut rest = labels.clone();
+    let mut place = 0;
     while let Some((name, _)) = rest.next() {
         if name == REPLICA_LIST_LABEL {
             return false;

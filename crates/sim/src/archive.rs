@@ -69,7 +69,8 @@ impl Cluster {
 fn after_400_days_the_map_is_small_and_a_wide_query_opens_only_the_epochs_that_match() {
     simulate(async {
         let cluster = with_history(400, 48, Config::new("").listed_dormant_databases).await;
-        let (world, clients) = (&cluster.world, &cluster.clients);
+        let world = &cluster.world;
+        let clients = &cluster.clients;
         let sought = cluster.send_late(300.7).await;
         cluster.send_late(200.7).await;
         sleep(seconds(40)).await;
@@ -78,10 +79,12 @@ fn after_400_days_the_map_is_small_and_a_wide_query_opens_only_the_epochs_that_m
 
         let host = world.boot(cluster.other_than_coordinator().machine);
         sleep(seconds(20)).await;
-        let (began, before) = (world.elapsed(), cluster.reads_in("db/"));
+        let began = world.elapsed();
+        let before = cluster.reads_in("db/");
         let wide = Selection { filter: wire::encode(&sought.number), ..all(Signal::Metrics) };
         assert_eq!(clients.query(&host, wide).await, Ok(1));
-        let (query_time, reads) = (world.elapsed() - began, cluster.reads_in("db/") - before);
+        let query_time = world.elapsed() - began;
+        let reads = cluster.reads_in("db/") - before;
         let status = host.node().unwrap().status().await.unwrap();
         let status_time = world.elapsed() - began - query_time;
         println!(
@@ -144,7 +147,8 @@ fn none_is_acknowledged_while_the_backup_has_its_epoch_archived() {
 fn a_map_and_backup_from_before_a_late_record_do_not_hide_it() {
     simulate(async {
         let cluster = with_history(5, 2, 0).await;
-        let (world, store) = (&cluster.world, &cluster.world.store);
+        let world = &cluster.world;
+        let store = &cluster.world.store;
         let copy = [store.find("map"), store.find("archive/")].concat();
         cluster.send_late(2.7).await;
         sleep(seconds(40)).await;
@@ -163,10 +167,12 @@ fn a_map_and_backup_from_before_a_late_record_do_not_hide_it() {
 fn lost_filters_and_copies_of_volumes_change_no_answer_and_are_written_again() {
     simulate(async {
         let cluster = with_history(5, 2, 0).await;
-        let (world, store) = (&cluster.world, &cluster.world.store);
+        let world = &cluster.world;
+        let store = &cluster.world.store;
         cluster.send_late(2.7).await;
         sleep(seconds(110)).await;
-        let (filters, volume) = (store.find("summaries/"), store.find("archive/").remove(0));
+        let filters = store.find("summaries/");
+        let volume = store.find("archive/").remove(0);
         filters.iter().chain([&volume]).for_each(|(path, _)| store.tamper(path, None));
         let missing = format!("object {} is missing: copy its twin there", volume.0);
         assert_eq!(cluster.fsck_problems().await, [missing]);
@@ -183,7 +189,8 @@ fn lost_filters_and_copies_of_volumes_change_no_answer_and_are_written_again() {
 fn no_node_starts_without_a_volume_until_a_running_one_has_put_it_back() {
     simulate(async {
         let cluster = with_history(5, 2, 0).await;
-        let (world, store) = (&cluster.world, &cluster.world.store);
+        let world = &cluster.world;
+        let store = &cluster.world.store;
         sleep(seconds(60)).await;
         store.faults.lock().unwritable = Some("archive/");
         store.find("archive/").iter().for_each(|(path, _)| store.tamper(path, None));
@@ -251,7 +258,8 @@ fn a_rolled_back_map_is_named_although_its_volume_has_been_deleted() {
 fn known_issue_a_node_starts_although_a_volume_was_lost_while_none_ran() {
     simulate(async {
         let cluster = with_history(5, 2, 0).await;
-        let (world, store) = (&cluster.world, &cluster.world.store);
+        let world = &cluster.world;
+        let store = &cluster.world.store;
         world.hosts().iter().for_each(|host| host.node().unwrap().context().stop.cancel());
         sleep(seconds(1)).await;
         store.find("archive/").iter().for_each(|(path, _)| store.tamper(path, None));
@@ -263,7 +271,8 @@ fn known_issue_a_node_starts_although_a_volume_was_lost_while_none_ran() {
 fn nor_on_a_map_and_backup_that_lack_the_newest_epoch() {
     simulate(async {
         let cluster = with_history(5, 2, 0).await;
-        let (world, store) = (&cluster.world, &cluster.world.store);
+        let world = &cluster.world;
+        let store = &cluster.world.store;
         let copy = store.find("map");
         cluster.node(0).scale(Scaling::Fixed(5)).await.unwrap();
         sleep(seconds(10)).await;
@@ -299,7 +308,8 @@ fn a_shorter_retention_deletes_from_the_archive() {
 fn a_deletion_reaches_archived_epochs_and_leaves_one_note_for_each() {
     simulate(async {
         let cluster = with_history(5, 2, 0).await;
-        let (world, clients) = (&cluster.world, &cluster.clients);
+        let world = &cluster.world;
+        let clients = &cluster.clients;
         let sent = clients.records(60, 64, days_ago(world, 2.2));
         clients.send(Signal::Traces, sent.clone()).await;
         sleep(seconds(40)).await;

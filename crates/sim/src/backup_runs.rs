@@ -173,7 +173,8 @@ fn and_restores_those_of_one_moment_wherever_its_run_stopped() {
 fn a_run_that_stops_after_any_write_leaves_a_backup_that_restores_and_updates() {
     simulate(async {
         let cluster = source().await;
-        let (past, safe) = (cluster.world.now(), backup_of(&cluster.world).await);
+        let past = cluster.world.now();
+        let safe = backup_of(&cluster.world).await;
         // The first run meets a new epoch, and the second a database that has been woken.
         for (before, after) in [(20, 40), (40, 45)] {
             if before == 20 {
@@ -228,7 +229,8 @@ fn a_damaged_source_fails_the_run_by_name_and_changes_nothing_of_the_backup() {
             Ok(())
         });
         edit.await.unwrap();
-        let (older, good) = (objects(&cluster.world), objects(&*backup_of(&cluster.world).await));
+        let older = objects(&cluster.world);
+        let good = objects(&*backup_of(&cluster.world).await);
         flush_lines(&cluster).await;
         cluster.kill(0).await;
         let sound = objects(&cluster.world);
@@ -236,7 +238,8 @@ fn a_damaged_source_fails_the_run_by_name_and_changes_nothing_of_the_backup() {
         let file = sound.keys().rfind(is_new).unwrap().as_ref();
         for name in ["rules/groups/01", "policy/", file, "db/0-0/manifest"] {
             for damage in [flipped, |_: &Bytes| None] {
-                let (damaged, safe) = (prefix(&sound), prefix(&good));
+                let damaged = prefix(&sound);
+                let safe = prefix(&good);
                 for (path, bytes) in damaged.store.find(name) {
                     if !path.as_ref().ends_with("-spare") {
                         damaged.store.tamper(&path, damage(&bytes));

@@ -127,7 +127,8 @@ fn a_map_from_before_a_waking_is_refused_and_the_backup_cures_it() {
     for seed in 0..SEEDS {
         simulate(async {
             let (cluster, past) = Cluster::with_dormant_epoch(seed).await;
-            let (world, clients) = (&cluster.world, &cluster.clients);
+            let world = &cluster.world;
+            let clients = &cluster.clients;
             let older = world.store.map().unwrap().encode();
             clients.send(Signal::Logs, clients.records(10, 64, past)).await;
             world.hosts().iter().for_each(|host| host.kill());
@@ -151,7 +152,8 @@ fn a_map_from_before_a_waking_is_refused_and_the_backup_cures_it() {
 fn no_node_takes_a_backup_that_is_not_the_last() {
     simulate(async {
         let cluster = Cluster::start(4, 2, hurried(30 * DAY)).await;
-        let (store, earlier) = (&cluster.world.store, cluster.last_backup());
+        let store = &cluster.world.store;
+        let earlier = cluster.last_backup();
         cluster.keep_days(400).await;
         cluster.send_aged(100 * DAY).await;
         store.tamper(&layout::map(), Some(earlier));
@@ -168,7 +170,8 @@ fn a_map_that_is_stored_again_with_a_new_tag_stops_neither_its_coordinator_nor_a
     for loses_coordinator in [false, true] {
         simulate(async {
             let cluster = Cluster::start(5, 3, Config::new("")).await;
-            let (world, survivor) = (&cluster.world, cluster.other_than_coordinator().machine);
+            let world = &cluster.world;
+            let survivor = cluster.other_than_coordinator().machine;
             while world.elapsed() < world.store.traffic.lock().map_written_at + seconds(2) {
                 sleep(seconds(1) / 10).await;
             }
@@ -271,12 +274,14 @@ fn the_horizon_leads_no_further_for_a_cure_that_comes_late() {
             let world = &cluster.world;
             cluster.send_ahead(590).await;
             sleep(seconds(3)).await;
-            let (backup, lost) = (cluster.last_backup(), world.store.map().unwrap());
+            let backup = cluster.last_backup();
+            let lost = world.store.map().unwrap();
             world.store.tamper(&layout::map(), None);
             sleep(seconds(600)).await;
             Client::new(world, None, true).put(&layout::map(), backup.into()).await.unwrap();
             sleep(seconds(15)).await;
-            let (map, most) = (world.store.map().unwrap(), nanos(seconds(675)));
+            let map = world.store.map().unwrap();
+            let most = nanos(seconds(675));
             assert!(map.horizon > lost.horizon && map.generation > lost.generation);
             assert!(map.horizon <= world.now().plus_nanos(most), "seed {seed}");
             assert_eq!(cluster.audit(0).await, 10);
@@ -330,10 +335,12 @@ fn fsck_names_each_backup_that_is_gone() {
 fn fsck_names_either_copy_of_a_base_that_is_lost() {
     simulate(async {
         let cluster = Cluster::start(50, 1, Config::new("")).await;
-        let (id, store) = (DatabaseId { epoch: 0, range: 0 }, &cluster.world.store);
+        let id = DatabaseId { epoch: 0, range: 0 };
+        let store = &cluster.world.store;
         cluster.send_now(Signal::Logs, 1).await;
         cluster.kill(0).await;
-        let (mut manifest, folder) = (cluster.manifest(id).await, layout::segments(id));
+        let mut manifest = cluster.manifest(id).await;
+        let folder = layout::segments(id);
         let bucket = Bucket::data(Client::new(&cluster.world, None, true));
         manifest.tables[0].files.write_base(&bucket, &folder, "base").await.unwrap();
         store.tamper(&layout::manifest(id), Some(manifest.encode()));
@@ -357,7 +364,8 @@ fn fsck_names_either_copy_of_a_base_that_is_lost() {
 fn a_copy_that_is_killed_after_any_write_leaves_no_map_or_a_sound_cluster() {
     simulate(async {
         let cluster = Cluster::start(1, 2, hurried(DAY)).await;
-        let (wait_put_per_call, wait_delete_per_call) = (seconds(2), seconds(2));
+        let wait_put_per_call = seconds(2);
+        let wait_delete_per_call = seconds(2);
         let slow = ThrottleConfig { wait_put_per_call, wait_delete_per_call, ..Default::default() };
         let mut earlier = InMemory::new();
         for _ in 0..2 {

@@ -27,7 +27,8 @@ impl Cluster {
             loop {
                 // Ranges are cut by the first records, and a few hundred each would be too noisy.
                 let count = if self.world.elapsed() < seconds(28) { 1000 } else { 200 };
-                let (clients, records) = (self.clients.clone(), self.skewed(count));
+                let clients = self.clients.clone();
+                let records = self.skewed(count);
                 tokio::spawn(async move { clients.send(Signal::Logs, records).await });
                 sleep(Duration::from_millis(193)).await;
             }
@@ -41,7 +42,8 @@ impl Cluster {
 
     /// How many writers take records now, and the busiest one's load over the mean.
     fn spread(&self) -> (usize, f64) {
-        let (map, mut shares) = (self.world.store.map().unwrap(), BTreeMap::new());
+        let map = self.world.store.map().unwrap();
+        let mut shares = BTreeMap::new();
         let epoch = &map.epochs[map.epoch_at(self.world.now()).unwrap()];
         for record in self.skewed(100_000) {
             *shares.entry(epoch.holdings[epoch.range_of(record.key)].owner()).or_insert(0) += 1;
@@ -75,7 +77,8 @@ fn grow_and_shrink(config: &Config, owners: usize, moved_twice: u64) {
     for seed in 0..3 {
         simulate(async {
             let cluster = Cluster::start(seed, 12, config.clone()).await;
-            let (world, clients) = (&cluster.world, &cluster.clients);
+            let world = &cluster.world;
+            let clients = &cluster.clients;
             assert_eq!(cluster.ranges(), [48]);
             let assert_even = |owners, limit| {
                 let spread = cluster.spread();
@@ -89,7 +92,8 @@ fn grow_and_shrink(config: &Config, owners: usize, moved_twice: u64) {
                 clients.history.lock().waits.clear();
 
                 clients.avoided.lock().extend(12..48);
-                let (began, moved) = (world.elapsed(), cluster.total(|own| own.handoffs));
+                let began = world.elapsed();
+                let moved = cluster.total(|own| own.handoffs);
                 for _ in 0..36 {
                     world.add_machines(1);
                     sleep(world.millis(0..200)).await;
@@ -231,14 +235,16 @@ fn a_writer_that_joins_during_an_election_gets_its_share() {
 fn a_large_names_ranges_mostly_stay_together_as_writers_join_and_leave() {
     simulate(async {
         let cluster = Cluster::usual(1, 4).await;
-        let (world, clients) = (&cluster.world, &cluster.clients);
+        let world = &cluster.world;
+        let clients = &cluster.clients;
         let mut records = clients.records(8000, 1 << 30, world.now());
         records.iter_mut().for_each(|own| own.key = Key::named(0, "large", own.key.0));
         clients.send(Signal::Logs, records).await;
         cluster.node(0).scale(Scaling::Fixed(64)).await.unwrap();
         // Counts the ranges that lie in the same quarter of the name as most of their owner's.
         let together = || {
-            let (map, mut counts) = (world.store.map().unwrap(), BTreeMap::<_, [u32; 4]>::new());
+            let map = world.store.map().unwrap();
+            let mut counts = BTreeMap::<_, [u32; 4]>::new();
             for own in map.databases_of(map.epochs.len() - 1) {
                 counts.entry(own.holding.owner()).or_default()
                     [(own.bounds.keys.first.0 >> 62) as usize] += 1;

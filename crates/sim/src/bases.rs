@@ -26,7 +26,8 @@ async fn with_a_base(is_in_backup: bool) -> (Cluster, Path) {
         sleep(seconds(pause)).await;
     }
     cluster.kill(0).await;
-    let (mut manifest, folder) = (cluster.manifest(ID).await, layout::segments(ID));
+    let mut manifest = cluster.manifest(ID).await;
+    let folder = layout::segments(ID);
     let bucket = Bucket::data(Client::new(&cluster.world, None, true));
     let files = &mut manifest.tables[Signal::Logs as usize].files;
     assert!(!files.list().is_empty());
@@ -75,7 +76,8 @@ fn each_of_two_lost_bases_is_named_and_given_up_on_its_own() {
             cluster.world.store.tamper(&path, Some(manifest.encode()));
         }
         cluster.take_away("segments/base");
-        let (other, problems) = (cluster.take_away("segments/other"), cluster.problems().await);
+        let other = cluster.take_away("segments/other");
+        let problems = cluster.problems().await;
         boot(&cluster).await;
         assert_eq!(cluster.node(0).accept_loss(base.as_ref()).await.unwrap().len(), 1);
         assert!(problems.contains("/base-") && problems.contains("/other-"), "{problems}");

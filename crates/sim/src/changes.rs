@@ -30,7 +30,8 @@ pub(super) async fn survey(host: &Arc<Host>) -> Option<Survey> {
 }
 
 async fn read(host: &Arc<Host>) -> Option<BTreeSet<(DatabaseId, Record)>> {
-    let (node, all) = (host.node()?, selection(Signal::Logs, KeySet::all(), TimeRange::ALL));
+    let node = host.node()?;
+    let all = selection(Signal::Logs, KeySet::all(), TimeRange::ALL);
     let asked = host.run(async move {
         let snapshots = node.snapshots(&Query::default(), all.clone()).await.ok()?;
         let records = try_join_all(snapshots.iter().map(|own| toy::read(own, &all))).await.ok()?;
@@ -53,7 +54,9 @@ fn whatever_a_read_lacks_is_reported_as_changed_since_under_random_faults() {
         simulate(async {
             let config = Config { ranges_per_writer: Some(2), ..hurried(DAY) };
             let Cluster { world, clients } = Cluster::start(seed, 3, config).await;
-            let (began, mut kept, mut checked) = (world.now(), Vec::new(), 0);
+            let began = world.now();
+            let mut kept = Vec::new();
+            let mut checked = 0;
             while world.elapsed() < seconds(100) {
                 if world.chance(0.1) {
                     tokio::spawn(strike(world.clone()));
@@ -63,7 +66,8 @@ fn whatever_a_read_lacks_is_reported_as_changed_since_under_random_faults() {
                 } else {
                     world.now()
                 };
-                let (sender, records) = (clients.clone(), clients.records(3, 64, time));
+                let sender = clients.clone();
+                let records = clients.records(3, 64, time);
                 tokio::spawn(async move { sender.send(Signal::Logs, records).await });
                 sleep(world.millis(0..300)).await;
 
@@ -97,7 +101,8 @@ fn flushes_compactions_handoffs_and_dormancy_change_nothing() {
         cluster.send_now(Signal::Logs, 20).await;
         sleep(cluster.world.config.flush_interval / 2).await;
         cluster.send_now(Signal::Logs, 10).await;
-        let (before, node) = (survey(&hosts[0]).await.unwrap(), cluster.node(1));
+        let before = survey(&hosts[0]).await.unwrap();
+        let node = cluster.node(1);
         hosts[1].run(async move { node.shutdown().await }).await;
         cluster.node(0).scale(Scaling::Fixed(1)).await.unwrap();
         for _ in 0..40 {

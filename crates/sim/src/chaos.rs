@@ -63,7 +63,8 @@ pub async fn run_with(seed: u64, change: impl FnOnce(Config) -> Config) -> Run {
     world.add_machines(world.pick(2..6) as usize);
     let clients = Clients::new(&world);
 
-    let (mut requests, mut faults) = (JoinSet::new(), JoinSet::new());
+    let mut requests = JoinSet::new();
+    let mut faults = JoinSet::new();
     let mut next_fault_at = world.millis(0..8000);
     while world.elapsed() < FAULTS_FOR || !faults.is_empty() {
         if (next_fault_at..FAULTS_FOR).contains(&world.elapsed()) {
@@ -115,7 +116,8 @@ pub async fn run_with(seed: u64, change: impl FnOnce(Config) -> Config) -> Run {
 }
 
 async fn write_then_read(clients: Arc<Clients>) {
-    let (world, signal) = (&clients.world, clients.any_signal());
+    let world = &clients.world;
+    let signal = clients.any_signal();
     let offset_nanos = match world.pick(0..40) {
         0 => -(world.pick(0..100) as i64) * SECOND,
         1..=2 => world.pick(0..40) as i64 * SECOND,
@@ -156,9 +158,11 @@ async fn victim(world: &World) -> Arc<Host> {
 /// Causes one fault, and undoes it later. Faults overlap.
 pub async fn strike(world: Arc<World>) {
     let host = victim(&world).await;
-    let (machine, machines) = (host.machine, world.hosts().len());
+    let machine = host.machine;
+    let machines = world.hosts().len();
     let length = world.millis(if world.chance(0.2) { 20_000..45_000 } else { 500..10_000 });
-    let (kind, faults) = (world.pick(0..14), &world.store.faults);
+    let kind = world.pick(0..14);
+    let faults = &world.store.faults;
     tracing::info!(kind, machine, ?length, "fault");
     // A standby may promote itself at any moment, such as just before the fault strikes it.
     if world.chance(0.25) {

@@ -110,7 +110,8 @@ impl Clients {
 
     /// Sends records of one time until they are acknowledged or refused, each try through any node.
     pub async fn send(&self, signal: Signal, mut records: Vec<Record>) {
-        let (world, began) = (&self.world, self.world.elapsed());
+        let world = &self.world;
+        let began = self.world.elapsed();
         self.expect(signal, &records);
         while !records.is_empty() {
             match self.try_send(&self.any_host(), signal, &records).await {
@@ -157,8 +158,8 @@ impl Clients {
         records: &[Record],
     ) -> Result<()> {
         let gone = || Error::Unavailable("no answer".into());
-        let (node, batch) =
-            (host.node().ok_or_else(gone)?, ToyBatch::new(signal, records.to_vec()));
+        let node = host.node().ok_or_else(gone)?;
+        let batch = ToyBatch::new(signal, records.to_vec());
         let sent_at = self.world.now();
         let write = timeout(SENDER_TIMEOUT, async {
             // As a request waits before it is decoded.
@@ -180,7 +181,8 @@ impl Clients {
         refusals: &Refusals,
         sent_at: Timestamp,
     ) {
-        let (world, time) = (&self.world, records[0].time);
+        let world = &self.world;
+        let time = records[0].time;
         let map = world.store.map().expect("a node has started");
         let newest = sent_at.plus_nanos(nanos(map.max_future) - TIME_SLACK_NANOS);
         let mut history = self.history.lock();
@@ -209,8 +211,10 @@ impl Clients {
 
     /// The first two promises: an answer holds each acknowledged record once, and nothing made up.
     pub async fn query(&self, host: &Arc<Host>, selection: Selection) -> Result<usize> {
-        let (world, began) = (&self.world, self.history.lock().events);
-        let (asked_at, answer) = (world.elapsed(), self.ask(host, selection.clone()).await);
+        let world = &self.world;
+        let began = self.history.lock().events;
+        let asked_at = world.elapsed();
+        let answer = self.ask(host, selection.clone()).await;
         let mut history = self.history.lock();
         history.longest_read = history.longest_read.max(world.elapsed() - asked_at);
         let mut found = answer.inspect_err(|error| {

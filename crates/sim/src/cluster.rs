@@ -66,11 +66,13 @@ impl Cluster {
         records: u64,
         action: impl Future,
     ) -> Vec<Duration> {
-        let (stop, mut requests) = (CancellationToken::new(), JoinSet::new());
+        let stop = CancellationToken::new();
+        let mut requests = JoinSet::new();
         let load = stop.run_until_cancelled(async {
             loop {
-                let (clients, signal, now) =
-                    (self.clients.clone(), self.clients.any_signal(), self.world.now());
+                let clients = self.clients.clone();
+                let signal = self.clients.any_signal();
+                let now = self.world.now();
                 requests.spawn(async move {
                     let records = clients.records(records, 1024, now);
                     let just_sent =

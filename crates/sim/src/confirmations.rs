@@ -15,16 +15,19 @@ use super::{
 impl Cluster {
     /// Confirms 200 maps a second on these machines. Returns the GETs a second, and the waits in order.
     async fn confirm_on(&self, machines: &[usize]) -> (u64, Vec<Duration>) {
-        let (world, hosts) = (&self.world, self.world.hosts());
+        let world = &self.world;
+        let hosts = self.world.hosts();
         let gets = || world.store.reads.lock()[&layout::map()];
         let confirm = async |number: usize| {
             sleep(Duration::from_millis(5) * number as u32).await;
-            let (host, began) = (&hosts[machines[number % machines.len()]], world.elapsed());
+            let host = &hosts[machines[number % machines.len()]];
+            let began = world.elapsed();
             let cx = host.node().unwrap().context();
             host.run(async move { cx.confirmed_map().await }).await.unwrap().unwrap();
             world.elapsed() - began
         };
-        let (before, mut waits) = (gets(), join_all((0..2000).map(confirm)).await);
+        let before = gets();
+        let mut waits = join_all((0..2000).map(confirm)).await;
         waits.sort_unstable();
         ((gets() - before) / 10, waits)
     }
@@ -62,7 +65,8 @@ fn an_idle_node_reads_no_more_in_a_large_cluster_than_in_a_small_one() {
             (read() - before) / nodes / 30
         })
     };
-    let (few, many) = (bytes_each(12), bytes_each(120));
+    let few = bytes_each(12);
+    let many = bytes_each(120);
     println!("an idle node reads {few} bytes a second among 12, and {many} among 120");
     assert!(many <= few * 3 / 2);
 }

@@ -27,7 +27,8 @@ async fn copy_of(world: &World) -> Arc<InMemory> {
 
 /// Starts a node on the copy, and watches it until it has a cluster of its own.
 async fn assert_stays_apart(world: &Arc<World>, copy: Arc<InMemory>) {
-    let (originals, machine) = (world.hosts(), world.hosts().len());
+    let originals = world.hosts();
+    let machine = world.hosts().len();
     // Only so that its address is a machine's.
     world.boot(machine).kill();
     let env = Env { store: copy.clone(), control_store: copy, ..world.env(&originals[0]) };
@@ -46,16 +47,16 @@ async fn assert_stays_apart(world: &Arc<World>, copy: Arc<InMemory>) {
 fn a_copys_node_at_a_members_address_takes_none_of_the_originals_requests() {
     simulate(async {
         let world = Cluster::start(1, 2, Config::new("")).await.world;
-        let (copy, staying) = (copy_of(&world).await, world.coordinator().unwrap());
+        let copy = copy_of(&world).await;
+        let staying = world.coordinator().unwrap();
         let moved = &world.hosts()[1 - staying.machine];
         let env = Env { store: copy.clone(), control_store: copy, ..world.env(moved) };
         let stranger = Node::start(Config::new(moved.machine.to_string()), env).await.unwrap();
         let _still_beating = moved.node.lock().replace(stranger);
-        let (cx, address) = (staying.node().unwrap().context(), moved.machine.to_string());
-        let (database, job) = (
-            DatabaseId { epoch: 0, range: 0 },
-            Job { inputs: vec![FileMeta::default()], detail: Bytes::new() },
-        );
+        let cx = staying.node().unwrap().context();
+        let address = moved.machine.to_string();
+        let database = DatabaseId { epoch: 0, range: 0 };
+        let job = Job { inputs: vec![FileMeta::default()], detail: Bytes::new() };
         let work = Compaction { database, signal: Signal::Logs, job, stem: "1-1".into() };
         for request in [Request::Report, Request::Compact(work)] {
             let refusal = cx.call::<IgnoredAny>(&address, &request, seconds(1)).await.unwrap_err();

@@ -73,7 +73,8 @@ struct Cores {
 impl Cpu {
     /// Gives the machine so many cores from now on.
     pub fn limit(&self, count: f64) {
-        let ((used, waiting, arrivals, is_dealing), free_at) = (Default::default(), Instant::now());
+        let (used, waiting, arrivals, is_dealing) = Default::default();
+        let free_at = Instant::now();
         let fresh = Cores { count, used, free_at, waiting, arrivals, is_dealing };
         self.0.lock().get_or_insert(fresh).count = count;
     }
@@ -155,7 +156,8 @@ mod tests {
     #[test]
     fn tasks_wait_for_cores_by_lane_and_control_does_not() {
         simulate(async {
-            let (cpu, began) = (Arc::new(Cpu::default()), Instant::now());
+            let cpu = Arc::new(Cpu::default());
+            let began = Instant::now();
             cpu.limit(0.5);
             let task = |lane| {
                 let work = async move {

@@ -136,7 +136,8 @@ fn delete_manifests_among_crashes(matches_the_missing: bool) {
             world.store.faults.lock().matches_the_missing = matches_the_missing;
             let strike = async {
                 for _ in 0..8 {
-                    let (host, range) = (world.any_host(), world.pick(0..3) as u32);
+                    let host = world.any_host();
+                    let range = world.pick(0..3) as u32;
                     let is_paused = world.chance(0.5).then(|| host.pause()).is_some();
                     world.store.tamper(&layout::manifest(DatabaseId { epoch: 0, range }), None);
                     sleep(world.millis(0..8000)).await;
@@ -174,7 +175,8 @@ fn a_damaged_slot_fails_only_the_signals_and_times_that_it_held() {
     for damaged in [Bytes::new(), vec![7; 99].into(), vec![7; 9999].into()] {
         simulate(async {
             let cluster = Cluster::start(22, 1, Config::new("")).await;
-            let (world, clients) = (&cluster.world, &cluster.clients);
+            let world = &cluster.world;
+            let clients = &cluster.clients;
             cluster.send_now(Signal::Logs, 1).await;
             let later = TimeRange::new(world.now(), Timestamp::MAX);
             cluster.send_now(Signal::Logs, 1).await;
@@ -193,7 +195,8 @@ fn a_damaged_slot_fails_only_the_signals_and_times_that_it_held() {
 fn an_emptied_slot_is_named_when_only_some_signals_are_replayed() {
     simulate(async {
         let cluster = Cluster::start(22, 1, Config { flush_bytes: 2000, ..Config::new("") }).await;
-        let (world, clients) = (&cluster.world, &cluster.clients);
+        let world = &cluster.world;
+        let clients = &cluster.clients;
         cluster.send_now(Signal::Logs, 1).await;
         clients.send(Signal::Traces, clients.records(200, 64, world.now())).await;
         sleep(seconds(5)).await;
@@ -208,7 +211,8 @@ fn a_lost_slot_costs_a_planned_handoff_nothing() {
         let cluster = Cluster::start(30, 2, Config::new("")).await;
         let world = &cluster.world;
         cluster.send_now(Signal::Metrics, 12).await;
-        let (leaver, node) = (world.hosts()[1].clone(), cluster.node(1));
+        let leaver = world.hosts()[1].clone();
+        let node = cluster.node(1);
         world.store.tamper(&world.store.find(&node.id().to_string()).remove(1).0, None);
         leaver.run(async move { node.shutdown().await }).await;
         assert_eq!((cluster.audit(0).await, cluster.total(|counters| counters.handoffs)), (60, 1));
@@ -217,7 +221,8 @@ fn a_lost_slot_costs_a_planned_handoff_nothing() {
 
 /// The records that a query of everything finds, whatever was acknowledged.
 pub(super) async fn count(cluster: &Cluster, signal: Signal) -> usize {
-    let (node, all) = (cluster.node(0), selection(signal, KeySet::all(), TimeRange::ALL));
+    let node = cluster.node(0);
+    let all = selection(signal, KeySet::all(), TimeRange::ALL);
     let mut records = 0;
     for snapshot in node.snapshots(&Query::default(), all.clone()).await.unwrap() {
         records += toy::read(&snapshot, &all).await.unwrap().len();
@@ -308,7 +313,8 @@ fn a_table_that_cannot_load_closes_only_its_signal_and_loses_nothing() {
         simulate(async {
             let config = Config { flush_bytes: 2000, ..Config::new("") };
             let cluster = Cluster::start(37, 1, config).await;
-            let (world, clients) = (&cluster.world, &cluster.clients);
+            let world = &cluster.world;
+            let clients = &cluster.clients;
             *world.opening_reads.lock() = Some(Signal::Logs);
             clients.send(Signal::Logs, clients.records(200, 64, world.now())).await;
             sleep(seconds(5)).await;
@@ -343,7 +349,8 @@ fn a_table_that_cannot_load_closes_only_its_signal_and_loses_nothing() {
 fn writes_go_on_beside_a_database_without_either_manifest_once_its_epoch_has_been_ended() {
     simulate(async {
         let cluster = Cluster::start(38, 3, Config::new("")).await;
-        let (world, clients) = (&cluster.world, &cluster.clients);
+        let world = &cluster.world;
+        let clients = &cluster.clients;
         cluster.send_now(Signal::Logs, 8).await;
         let copies = world.store.find("0-1/manifest");
         copies.iter().for_each(|(path, _)| world.store.tamper(path, Some("junk".into())));
@@ -352,7 +359,8 @@ fn writes_go_on_beside_a_database_without_either_manifest_once_its_epoch_has_bee
         sleep(seconds(15)).await;
 
         // As Prometheus would, which sends nothing else until this is answered.
-        let (records, began) = (clients.records(60, 64, world.now()), world.elapsed());
+        let records = clients.records(60, 64, world.now());
+        let began = world.elapsed();
         let refusals = loop {
             let batch = toy::ToyBatch::new(Signal::Logs, records.clone());
             if let Ok(refusals) = cluster.node(world.pick(0..3) as usize).write(batch).await {
@@ -415,7 +423,9 @@ fn fsck_finds_a_sound_slot_that_belongs_to_another_log() {
 fn waking_a_database_does_not_hide_that_its_manifest_and_backup_were_rolled_back() {
     simulate(async {
         let cluster = Cluster::start(23, 1, hurried(DAY)).await;
-        let (world, clients, began) = (&cluster.world, &cluster.clients, cluster.world.now());
+        let world = &cluster.world;
+        let clients = &cluster.clients;
+        let began = cluster.world.now();
         let older = world.store.find("manifest");
         let path = older[0].0.clone();
         cluster.send_now(Signal::Logs, 4).await;
@@ -434,7 +444,9 @@ fn waking_a_database_does_not_hide_that_its_manifest_and_backup_were_rolled_back
 fn a_lost_map_is_restored_from_its_backup() {
     simulate(async {
         let cluster = Cluster::start(25, 3, hurried(DAY)).await;
-        let (world, clients, began) = (&cluster.world, &cluster.clients, cluster.world.now());
+        let world = &cluster.world;
+        let clients = &cluster.clients;
+        let began = cluster.world.now();
         cluster.send_now(Signal::Logs, 4).await;
         cluster.node(0).scale(Scaling::Fixed(2)).await.unwrap();
         sleep(seconds(90)).await;
@@ -508,7 +520,8 @@ fn an_object_of_a_newer_version_is_not_called_damaged() {
 /// Returns how many records are left, if five are resent between the loss of their file and its acceptance.
 async fn resend_after_losing_the_flush(config: Config) -> usize {
     let cluster = Cluster::start(39, 1, config).await;
-    let (world, clients) = (&cluster.world, &cluster.clients);
+    let world = &cluster.world;
+    let clients = &cluster.clients;
     let records = clients.records(5, 1, world.now());
     clients.send(Signal::Logs, records.clone()).await;
     sleep(seconds(6)).await;

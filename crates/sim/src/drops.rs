@@ -39,7 +39,8 @@ fn acknowledges_nothing_that_is_lost(freeze: Freeze) {
             let config = Config { roles: Roles { coordinator: false, ..Roles::ALL }, ..config };
             let mut writer = world.boot_with(1, config.clone());
             let cluster = Cluster { clients: Clients::new(&world), world };
-            let (world, clients) = (&cluster.world, &cluster.clients);
+            let world = &cluster.world;
+            let clients = &cluster.clients;
             let end_epoch = async || {
                 cluster.node(0).scale(Scaling::Fixed(1)).await.unwrap();
                 sleep(seconds(100)).await;
@@ -152,8 +153,8 @@ fn a_log_is_sealed_at_a_slot_that_is_still_on_its_way_though_a_later_one_is_stor
         let roles = Roles { writer: false, ..Roles::ALL };
         world.boot_with(0, Config { roles, ..config.clone() });
         let roles = Roles { coordinator: false, ..Roles::ALL };
-        let (writer, clients) =
-            (world.boot_with(1, Config { roles, ..config }), Clients::new(&world));
+        let writer = world.boot_with(1, Config { roles, ..config });
+        let clients = Clients::new(&world);
         let records = || clients.records(1, 64, world.now());
         clients.send(Signal::Logs, records()).await;
         sleep(seconds(5)).await;

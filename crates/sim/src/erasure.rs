@@ -32,8 +32,8 @@ const DELETED: KeyRange = KeyRange { first: Key(0), last: Key(u64::MAX / 2) };
 
 /// What a query shows, or else all that is stored.
 pub async fn spans(node: Node, hides: bool) -> Result<Vec<Record>> {
-    let (mut all, mut found) =
-        (selection(Signal::Traces, KeySet::all(), TimeRange::ALL), Vec::new());
+    let mut all = selection(Signal::Traces, KeySet::all(), TimeRange::ALL);
+    let mut found = Vec::new();
     if !hides {
         // The toy has the same records for every tenant.
         all.tenant = Tenant::from_stored("other");
@@ -54,12 +54,15 @@ pub fn delete(Draft { policy, erases, .. }: Draft<'_>) {
 }
 
 fn delete_within(policy: &mut Policy, erases: &mut TimeRange, time: TimeRange) {
-    let (version, terms) = (policy.version, policy.terms_mut(&Tenant::default()));
+    let version = policy.version;
+    let terms = policy.terms_mut(&Tenant::default());
     if terms.deletions.is_empty() {
         let subjects =
             vec![Arc::new(Subject { traces: KeySet::from_iter([DELETED]), ..Subject::default() })];
-        let ((id, query), signal) = (Default::default(), Some(Signal::Traces));
-        (*erases, terms.erased_by) = (time, version);
+        let (id, query) = Default::default();
+        let signal = Some(Signal::Traces);
+        *erases = time;
+        terms.erased_by = version;
         terms.deletions.push(Deletion {
             readers: None,
             id,
@@ -76,10 +79,14 @@ fn delete_within(policy: &mut Policy, erases: &mut TimeRange, time: TimeRange) {
 
 async fn delete_under_faults(seed: u64) {
     let cluster = Cluster::start(seed, 3, hurried(DAY)).await;
-    let (world, clients) = (&cluster.world, &cluster.clients);
-    let (mut faults, mut writes, mut reads, mut command) =
-        (JoinSet::new(), JoinSet::new(), JoinSet::new(), JoinSet::new());
-    let (deleted_at, mut is_deleted) = (world.pick(10..60), false);
+    let world = &cluster.world;
+    let clients = &cluster.clients;
+    let mut faults = JoinSet::new();
+    let mut writes = JoinSet::new();
+    let mut reads = JoinSet::new();
+    let mut command = JoinSet::new();
+    let deleted_at = world.pick(10..60);
+    let mut is_deleted = false;
     for second in 0.. {
         is_deleted |= command.try_join_next().is_some_and(|own| matches!(own, Ok(Some(Ok(())))));
         if second >= 100 && is_deleted {
@@ -90,7 +97,8 @@ async fn delete_under_faults(seed: u64) {
         sleep(seconds(1)).await;
         let host = world.any_host();
         let Some(node) = host.node() else { continue };
-        let (records, writer) = (clients.records(8, 64, world.now()), node.clone());
+        let records = clients.records(8, 64, world.now());
+        let writer = node.clone();
         let write = async move {
             (writer.write(ToyBatch::new(Signal::Traces, records.clone())).await, records)
         };
@@ -153,7 +161,9 @@ fn an_idle_writers_log_has_no_deleted_record_once_the_deletion_is_done() {
             ..Config::new("")
         };
         let cluster = Cluster::start(1, 1, config).await;
-        let (world, node, past) = (&cluster.world, cluster.node(0), cluster.world.now());
+        let world = &cluster.world;
+        let node = cluster.node(0);
+        let past = cluster.world.now();
         node.scale(Scaling::Fixed(2)).await.unwrap();
         sleep(seconds(90)).await;
         for time in [world.now(), past] {
@@ -198,7 +208,8 @@ pub async fn delete_through(node: &Node) -> Result<()> {
 fn files_from_before_a_deletion_are_purged_again_once_a_repair_lists_them() {
     simulate(async {
         let cluster = Cluster::start(1, 1, Config::new("")).await;
-        let (world, clients) = (&cluster.world, &cluster.clients);
+        let world = &cluster.world;
+        let clients = &cluster.clients;
         let mut kept = clients.records(20, 64, world.now());
         cluster.node(0).write(ToyBatch::new(Signal::Traces, kept.clone())).await.unwrap();
         kept.retain(|own| !DELETED.contains(own.key));
@@ -234,7 +245,8 @@ fn a_flush_that_a_paused_owner_stores_during_a_purge_does_not_outlive_it() {
 }
 
 pub async fn keep_for(node: &Node, period: Duration) {
-    let (signal, subject) = (Signal::Traces, Arc::default());
+    let signal = Signal::Traces;
+    let subject = Arc::default();
     let expiry = [Expiry { signal, subject, period, until: Timestamp::MAX }];
     let edit = move |Draft { policy, until, .. }: Draft<'_>| {
         let version = policy.version;
@@ -267,7 +279,8 @@ fn once_a_longer_retention_is_confirmed_the_former_takes_no_acknowledged_record(
 fn a_signals_retention_empties_dormant_databases_which_then_sleep_for_good() {
     simulate(async {
         let cluster = Cluster::start(1, 2, hurried(DAY)).await;
-        let (world, node) = (&cluster.world, cluster.node(0));
+        let world = &cluster.world;
+        let node = cluster.node(0);
         keep_for(&node, seconds(300)).await;
         let records = cluster.clients.records(50, 64, world.now());
         let write =
@@ -295,7 +308,8 @@ fn spans_at_a_lagging_follower(seed: u64) -> usize {
     simulate(async {
         let config = Config { flush_interval: DAY, quiet_after: DAY, ..hurried(DAY) };
         let (cluster, follower) = Cluster::with_querier(seed, config).await;
-        let (world, node) = (&cluster.world, cluster.node(0));
+        let world = &cluster.world;
+        let node = cluster.node(0);
         cluster.call_for_replicas().await;
         let mut records = cluster.clients.records(20, 64, world.now());
         records.retain(|own| DELETED.contains(own.key));

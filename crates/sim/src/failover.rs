@@ -124,7 +124,8 @@ fn writers_that_start_together_long_after_a_failover_share_the_databases() {
 fn wait_for_a_new_peer(is_deputy: bool) -> Duration {
     worst_of("killed as its peer starts", async |seed| {
         let cluster = Cluster::usual(seed, 1).await;
-        let (world, peer) = (&cluster.world, cluster.world.boot(1));
+        let world = &cluster.world;
+        let peer = cluster.world.boot(1);
         while peer.node().is_none_or(|node| node.ready().is_err()) {
             sleep(Duration::from_millis(10)).await;
         }
@@ -189,7 +190,8 @@ fn no_write_waits_over_7_s_when_a_node_is_cut_off_one_way() {
         let scenario = async |seed| {
             let size = [3, 5][seed as usize % 2];
             let cluster = Cluster::usual(seed, size).await;
-            let (world, victim) = (&cluster.world, cluster.victim(seed).machine);
+            let world = &cluster.world;
+            let victim = cluster.victim(seed).machine;
             let cut = || match name {
                 "takes no calls" => _ = world.firewalled.lock().insert(victim),
                 "sends nothing" => world.cuts.lock().extend((0..size).map(|to| (victim, to))),
@@ -221,7 +223,8 @@ fn nor_on_the_larger_side_whether_or_not_the_other_keeps_it_too() {
 fn split_eight(kept: usize, others_keep_bucket: bool) {
     let scenario = async |seed| {
         let cluster = Cluster::usual(seed, 8).await;
-        let (world, first) = (&cluster.world, cluster.victim(seed).machine);
+        let world = &cluster.world;
+        let first = cluster.victim(seed).machine;
         let lost: Vec<_> = (0..8 - kept).map(|offset| (first + offset) % 8).collect();
         let split = || {
             for &a in &lost {
@@ -245,7 +248,8 @@ fn the_larger_side_takes_over_once_it_has_the_bucket_again() {
     for seed in 0..SEEDS {
         simulate(async {
             let cluster = Cluster::usual(seed, 5).await;
-            let (world, lone) = (&cluster.world, cluster.victim(seed).machine);
+            let world = &cluster.world;
+            let lone = cluster.victim(seed).machine;
             for other in (0..5).filter(|&other| other != lone) {
                 world.cuts.lock().extend([(lone, other), (other, lone)]);
                 world.store.faults.lock().cut_off.insert((other, true));
@@ -262,8 +266,10 @@ fn the_larger_side_takes_over_once_it_has_the_bucket_again() {
 /// How long a node keeps any lease once the store has become slow for it alone.
 async fn slow_store(seed: u64, millis: Range<u64>, reads_too: bool) -> Duration {
     let cluster = Cluster::usual(seed, [2, 3, 5][seed as usize / 3 % 3]).await;
-    let (world, victim) = (&cluster.world, cluster.victim(seed));
-    let (id, mut took) = (victim.node().unwrap().id(), Duration::ZERO);
+    let world = &cluster.world;
+    let victim = cluster.victim(seed);
+    let id = victim.node().unwrap().id();
+    let mut took = Duration::ZERO;
     let owns = || cluster.leases().iter().any(|lease| lease.member == id);
     cluster.clients.avoided.lock().insert(victim.machine);
     let sicken = async {
@@ -312,7 +318,8 @@ fn and_one_whose_requests_all_take_1_to_2_s_longer() {
 fn a_cordon_for_the_store_is_lifted_within_26_s_however_long_each_good_probe_takes() {
     let scenario = async |seed| {
         let cluster = Cluster::usual(seed, 3).await;
-        let (world, victim) = (&cluster.world, cluster.other_than_coordinator());
+        let world = &cluster.world;
+        let victim = cluster.other_than_coordinator();
         let id = victim.node().unwrap().id();
         let is_cordoned = || world.store.map().unwrap().members[&id].cordon.is_some();
         let slow_by =
@@ -340,7 +347,8 @@ fn a_store_that_fails_or_is_slow_for_all_moves_no_lease() {
         simulate(async {
             let size = [2, 3, 5][seed as usize % 3];
             let cluster = Cluster::usual(shifted(seed, shift), size).await;
-            let (faults, before) = (&cluster.world.store.faults, cluster.leases());
+            let faults = &cluster.world.store.faults;
+            let before = cluster.leases();
             let outage = async {
                 match seed % 4 {
                     0 => faults.lock().is_down = true,
@@ -366,7 +374,8 @@ fn nodes_that_are_starved_more_and_more_keep_their_leases() {
     for seed in (0..SEEDS).chain([shifted(13, 1), shifted(10, 6)]) {
         simulate(async {
             let cluster = Cluster::usual(seed, 5).await;
-            let (world, before) = (&cluster.world, cluster.leases());
+            let world = &cluster.world;
+            let before = cluster.leases();
             let starve = async |host: Arc<Host>| {
                 for step in 0..40 {
                     sleep(world.millis(300..2000)).await;
@@ -386,8 +395,8 @@ fn nodes_that_are_starved_more_and_more_keep_their_leases() {
 fn the_map_is_written_seldom_and_never_twice_in_a_second() {
     simulate(async {
         let cluster = Cluster::usual(0, 12).await;
-        let (world, generation) =
-            (&cluster.world, || cluster.world.store.map().unwrap().generation);
+        let world = &cluster.world;
+        let generation = || cluster.world.store.map().unwrap().generation;
         world.store.faults.lock().paces_the_map = true;
         let before = generation();
         sleep(seconds(300)).await;
@@ -405,10 +414,12 @@ fn the_map_is_written_seldom_and_never_twice_in_a_second() {
 async fn halved_one_way(seed: u64) -> (Duration, u64) {
     let size = [2, 4, 6][seed as usize / 6 % 3];
     let cluster = Cluster::usual(seed, size).await;
-    let (world, first) = (&cluster.world, cluster.victim(seed).machine);
+    let world = &cluster.world;
+    let first = cluster.victim(seed).machine;
     world.store.faults.lock().paces_the_map = true;
     sleep(seconds(5) + world.millis(0..3000)).await;
-    let (near, far) = (0..size / 2, size / 2..size);
+    let near = 0..size / 2;
+    let far = size / 2..size;
     let pairs =
         itertools::iproduct!(near, far).map(|(a, b)| ((first + a) % size, (first + b) % size));
     world
@@ -416,7 +427,9 @@ async fn halved_one_way(seed: u64) -> (Duration, u64) {
         .lock()
         .extend(pairs.map(|(a, b)| if seed.is_multiple_of(2) { (a, b) } else { (b, a) }));
     let office = || world.store.map().unwrap().coordinator;
-    let (began, mut holder, mut elected_after) = (world.elapsed(), office(), Duration::ZERO);
+    let began = world.elapsed();
+    let mut holder = office();
+    let mut elected_after = Duration::ZERO;
     while world.elapsed() < began + seconds(30) {
         sleep(Duration::from_millis(100)).await;
         if std::mem::replace(&mut holder, office()) != holder {

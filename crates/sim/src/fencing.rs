@@ -22,7 +22,8 @@ use super::{
 fn violations_after_a_late_flush(seed: u64) -> Vec<String> {
     simulate(async {
         let cluster = Cluster::start(seed, 1, hurried(DAY)).await;
-        let (world, clients) = (&cluster.world, &cluster.clients);
+        let world = &cluster.world;
+        let clients = &cluster.clients;
         let (trap, sprung) = oneshot::channel();
         world.store.faults.lock().trap = Some(("segments", trap));
         clients.send(Signal::Logs, clients.records(5, 64, world.now())).await;
@@ -73,7 +74,8 @@ fn without_the_manifests_token_it_loses_acknowledged_records() {
 fn store_files_on_waking(then: fn(&Host)) {
     simulate(async {
         let cluster = Cluster::start(1, 1, Config::new("")).await;
-        let (world, sleeper) = (&cluster.world, cluster.world.hosts()[0].clone());
+        let world = &cluster.world;
+        let sleeper = cluster.world.hosts()[0].clone();
         // A database whose epoch ends is listed as it closes.
         cluster.node(0).scale(Scaling::Fixed(1)).await.unwrap();
         cluster.send_now(Signal::Logs, 2).await;
@@ -131,12 +133,13 @@ fn but_not_those_that_it_committed_without_hearing_so() {
 fn a_rules_samples_from_before_a_pause_are_refused_even_after_their_node_has_rejoined() {
     simulate(async {
         let cluster = Cluster::start(1, 3, hurried(DAY)).await;
-        let (world, clients) = (&cluster.world, &cluster.clients);
+        let world = &cluster.world;
+        let clients = &cluster.clients;
         let sleeper = cluster.other_than_coordinator();
         let fence = || cluster.node(sleeper.machine).map().queriers_changed;
         let write = async |fence, is_expected| {
-            let (node, records) =
-                (cluster.node(sleeper.machine), clients.records(30, 64, world.now()));
+            let node = cluster.node(sleeper.machine);
+            let records = clients.records(30, 64, world.now());
             if is_expected {
                 clients.expect(Signal::Metrics, &records);
             }

@@ -66,9 +66,11 @@ impl Cluster {
 
     /// Starts a query of all times every 10 ms.
     async fn keep_querying(&self, host: &Arc<Host>, time: Duration) {
-        let (mut queries, end) = (JoinSet::new(), self.world.elapsed() + time);
+        let mut queries = JoinSet::new();
+        let end = self.world.elapsed() + time;
         while self.world.elapsed() < end {
-            let (clients, host) = (self.clients.clone(), host.clone());
+            let clients = self.clients.clone();
+            let host = host.clone();
             let all = selection(Signal::Logs, KeySet::all(), TimeRange::ALL);
             queries.spawn(async move { clients.query(&host, all).await });
             sleep(Duration::from_millis(10)).await;
@@ -93,7 +95,8 @@ fn a_follower_gets_each_slot_once_for_all_its_databases_however_often_it_is_read
 
         let mut reads = store.reads.lock().clone();
         reads.retain(|path, _| path.as_ref().contains("/log/"));
-        let (slots, gets) = (reads.len() as u64, reads.values().sum::<u64>());
+        let slots = reads.len() as u64;
+        let gets = reads.values().sum::<u64>();
         // A slow GET is hedged.
         assert!(slots >= 30 && gets <= slots + slots / 10, "{gets} GETs of {slots} slots");
         assert!(store.traffic.lock().lists <= lists + 2, "only housekeeping lists anything");
@@ -108,7 +111,8 @@ fn a_follower_drops_what_its_owner_flushes() {
     simulate(async {
         let (cluster, _) = Cluster::with_querier(2, hurried(DAY)).await;
         cluster.call_for_replicas().await;
-        let (mut owned, mut followed) = (0, 0);
+        let mut owned = 0;
+        let mut followed = 0;
         let watch = async {
             for _ in 0..600 {
                 sleep(Duration::from_millis(100)).await;
@@ -131,7 +135,8 @@ fn most_reads_at_a_follower_wait_for_no_get_and_none_for_two() {
         let mut waits = Vec::new();
         let read = async {
             for _ in 0..1000 {
-                let (node, began) = (follower.node().unwrap(), cluster.world.elapsed());
+                let node = follower.node().unwrap();
+                let began = cluster.world.elapsed();
                 // The confirmation of the map takes a GET, at the owner too.
                 let query = Query::default();
                 query.confirmed_generation().set(0).unwrap();
@@ -218,7 +223,8 @@ fn a_follower_gives_its_memory_to_its_nodes_writes_and_comes_back() {
         cluster.world.boot_with(1, config);
         cluster.node(0).scale(Scaling::Fixed(2)).await.unwrap();
         sleep(seconds(200)).await;
-        let (clients, followed) = (&cluster.clients, || cluster.node(1).counters().followed_bytes);
+        let clients = &cluster.clients;
+        let followed = || cluster.node(1).counters().followed_bytes;
         clients.send(Signal::Metrics, clients.records(400, 1024, cluster.world.now())).await;
         sleep(seconds(1)).await;
         let before = followed();
@@ -245,7 +251,8 @@ fn a_new_standby_loads_on_the_cores_that_queries_leave() {
     SAMPLES_PER_RECORD.set(1000);
     simulate(async {
         let cluster = Cluster::start(1, 1, Config::new("")).await;
-        let (world, clients) = (&cluster.world, &cluster.clients);
+        let world = &cluster.world;
+        let clients = &cluster.clients;
         for _ in 0..200 {
             clients.send(Signal::Metrics, clients.records(100, 64, world.now())).await;
         }
@@ -267,7 +274,8 @@ fn a_standby_that_hears_of_slots_seconds_late_still_gets_each_once() {
     simulate(async {
         let config = Config { ranges_per_writer: Some(8), ..Config::new("") };
         let cluster = Cluster::start(1, 2, config).await;
-        let (store, standby) = (&cluster.world.store, cluster.other_than_coordinator());
+        let store = &cluster.world.store;
+        let standby = cluster.other_than_coordinator();
         let log = format!("writer/{}", cluster.node(1 - standby.machine).id());
         cluster.clients.avoided.lock().insert(standby.machine);
         standby.cpu.limit(1.0);
@@ -283,7 +291,8 @@ fn a_standby_that_hears_of_slots_seconds_late_still_gets_each_once() {
             assert!(store.traffic.lock().lists <= lists + 2, "only housekeeping lists anything");
             let mut reads = store.reads.lock().clone();
             reads.retain(|path, _| path.as_ref().contains(&log));
-            let (slots, gets) = (reads.len() as u64, reads.values().sum::<u64>());
+            let slots = reads.len() as u64;
+            let gets = reads.values().sum::<u64>();
             // A slow GET is hedged.
             assert!(slots >= 25 && gets <= slots + slots / 10, "{gets} GETs of {slots} slots");
             store.faults.lock().unwritable = None;

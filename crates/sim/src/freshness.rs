@@ -36,7 +36,8 @@ impl Cluster {
         let until = self.world.elapsed() + seconds(4);
         while self.world.elapsed() < until {
             for host in hosts {
-                let (clients, host) = (self.clients.clone(), host.clone());
+                let clients = self.clients.clone();
+                let host = host.clone();
                 let wanted = selection(Signal::Logs, keys.clone(), time);
                 tokio::spawn(async move { clients.query(&host, wanted).await });
             }
@@ -58,14 +59,16 @@ impl Cluster {
 fn a_record_that_wakes_a_database_is_not_shown_and_then_missed() {
     needs(Safeguard::Confirmation, async |seed| {
         let (cluster, past) = Cluster::with_dormant_epoch(seed).await;
-        let (world, clients) = (&cluster.world, &cluster.clients);
+        let world = &cluster.world;
+        let clients = &cluster.clients;
         // It hears of the waking from nobody, and its map stays fresh for a while.
         let blind = cluster.other_than_coordinator().machine;
         let coordinator = world.coordinator().unwrap().machine;
         clients.avoided.lock().insert(blind);
         world.store.faults.lock().cut_off.extend([(blind, true), (3 - blind - coordinator, true)]);
         world.cuts.lock().extend([(coordinator, blind), (coordinator, 3 - blind - coordinator)]);
-        let (late, hosts) = (clients.records(1, 64, past), world.hosts());
+        let late = clients.records(1, 64, past);
+        let hosts = world.hosts();
         let send = clients.try_send(&hosts[coordinator], Signal::Logs, &late);
         clients.expect(Signal::Logs, &late);
         let _ = futures::join!(
@@ -80,7 +83,8 @@ fn a_record_that_wakes_a_database_is_not_shown_and_then_missed() {
 fn a_node_whose_clock_stood_still_answers_nothing_stale() {
     needs(Safeguard::Confirmation, async |seed| {
         let (cluster, past) = Cluster::with_dormant_epoch(seed).await;
-        let (world, clients) = (&cluster.world, &cluster.clients);
+        let world = &cluster.world;
+        let clients = &cluster.clients;
         let frozen = world.hosts()[seed as usize % 3].clone();
         clients.avoided.lock().insert(frozen.machine);
         frozen.freeze();
@@ -102,7 +106,9 @@ fn nodes_that_were_frozen_alone_or_all_together_answer_nothing_stale() {
     needs(Safeguard::Confirmation, async |seed| {
         let count = 1 + seed as usize % 3;
         let cluster = Cluster::start(seed, count, Config::new("")).await;
-        let (world, clients, frozen) = (&cluster.world, &cluster.clients, cluster.world.hosts());
+        let world = &cluster.world;
+        let clients = &cluster.clients;
+        let frozen = cluster.world.hosts();
         frozen.iter().for_each(|host| host.freeze());
         clients.avoided.lock().extend(0..count);
         world.firewalled.lock().extend(0..count);
@@ -121,8 +127,9 @@ fn a_node_whose_clocks_stood_still_refuses_no_current_record() {
     for seed in 0..SEEDS {
         simulate(async {
             let cluster = Cluster::start(seed, 1 + seed as usize % 3, hurried(DAY)).await;
-            let (world, clients, frozen) =
-                (&cluster.world, &cluster.clients, cluster.world.any_host());
+            let world = &cluster.world;
+            let clients = &cluster.clients;
+            let frozen = cluster.world.any_host();
             frozen.freeze();
             world.firewalled.lock().insert(frozen.machine);
             sleep(seconds(100)).await;
@@ -162,7 +169,8 @@ fn an_owner_that_is_cut_off_gives_no_answer_that_lacks_its_new_owners_records() 
         };
         let own = map.databases().find(|d| d.holding.owner() == Some(cluster.node(island[0]).id()));
         let keys = own.unwrap().bounds.keys;
-        let (clients, mut records) = (&cluster.clients, cluster.clients.records(1, 1, world.now()));
+        let clients = &cluster.clients;
+        let mut records = cluster.clients.records(1, 1, world.now());
         records[0].key = keys.first;
         let write_then_read = async {
             clients.send(Signal::Logs, records).await;
@@ -179,10 +187,14 @@ fn an_owner_that_is_cut_off_gives_no_answer_that_lacks_its_new_owners_records() 
 fn a_helper_with_an_old_map_reads_all_that_its_worker_has_seen() {
     simulate(async {
         let (cluster, _) = Cluster::with_dormant_epoch(0).await;
-        let (world, clients, past) = (&cluster.world, &cluster.clients, cluster.ago(2 * DAY));
-        let (worker, helper) = (world.coordinator().unwrap(), cluster.other_than_coordinator());
+        let world = &cluster.world;
+        let clients = &cluster.clients;
+        let past = cluster.ago(2 * DAY);
+        let worker = world.coordinator().unwrap();
+        let helper = cluster.other_than_coordinator();
         let wanted = selection(Signal::Logs, KeySet::all(), TimeRange::inclusive(past, past));
-        let (node, helping) = (worker.node().unwrap(), helper.node().unwrap());
+        let node = worker.node().unwrap();
+        let helping = helper.node().unwrap();
         let begin = async move {
             let basis = node.read(&Query::default(), async |basis| Ok(basis)).await.unwrap();
             node.reading(basis).await.unwrap()

@@ -420,7 +420,8 @@ fn a_slot_that_comes_back_just_after_a_look_is_noticed_within_160_s() {
 fn a_whole_log_is_given_up_in_a_few_commands() {
     simulate(async {
         let (cluster, _) = lose_a_busy_log(30, Config::new("")).await;
-        let (id, mut commands) = (DatabaseId { epoch: 0, range: 0 }, 0);
+        let id = DatabaseId { epoch: 0, range: 0 };
+        let mut commands = 0;
         assert!(cluster.manifest(id).await.gaps().all(|gap| gap.bytes <= 1 << 26));
         while let Some(gap) = cluster.manifest(id).await.gaps().next() {
             cluster.node(0).accept_loss(&gap.object).await.unwrap();
@@ -527,7 +528,8 @@ fn a_lost_last_slot_costs_a_planned_handoff_nothing() {
     for knows_its_end in [true, false] {
         simulate(async {
             let cluster = Cluster::start(55, 2, Config::new("")).await;
-            let (world, node) = (&cluster.world, cluster.node(1));
+            let world = &cluster.world;
+            let node = cluster.node(1);
             cluster.send_now(Signal::Metrics, 12).await;
             sleep(seconds(3)).await;
             (!knows_its_end).then(|| cluster.take_away("ends/"));
@@ -563,7 +565,8 @@ fn a_second_lost_slot_is_named_and_given_up_without_the_first() {
         let cluster = Cluster::start(57, 1, Config::new("")).await;
         cluster.send_now(Signal::Metrics, 8).await;
         let slots = cluster.world.store.find("/log/");
-        let (first, second) = (slots[2].clone(), &slots[5].0);
+        let first = slots[2].clone();
+        let second = &slots[5].0;
         cluster.world.store.tamper(second, None);
         cluster.restart_with(&first.0, None).await;
         assert!(cluster.problems().await.contains(second.as_ref()));

@@ -43,9 +43,11 @@ fn goodput(offered: f64) -> f64 {
     SAMPLES_PER_RECORD.set(200);
     simulate(async {
         let cluster = Cluster::start(0, NODES, Config::new("")).await;
-        let (Cluster { world, clients }, acknowledged) = (&cluster, Cell::new(0));
+        let Cluster { world, clients } = &cluster;
+        let acknowledged = Cell::new(0);
         world.hosts().iter().for_each(|host| host.cpu.limit(CORES_PER_NODE));
-        let (began, gap) = (world.elapsed(), seconds(1).div_f64(offered * CAPACITY_PER_SECOND));
+        let began = world.elapsed();
+        let gap = seconds(1).div_f64(offered * CAPACITY_PER_SECOND);
         let lines = [(); NODES].map(Mutex::new);
         let send = async |number: u32| {
             sleep((began + gap * number).saturating_sub(world.elapsed())).await;

@@ -60,7 +60,8 @@ fn a_new_epoch_frees_the_memory_of_series_that_came_and_went() {
         // Room for several requests in a flush, so that only memory could refuse one.
         let config = Config { memory_bytes: 600_000, flush_bytes: 20_000, ..hurried(DAY) };
         let cluster = Cluster::start(14, 1, config).await;
-        let (world, clients) = (&cluster.world, &cluster.clients);
+        let world = &cluster.world;
+        let clients = &cluster.clients;
         for _ in 0..500 {
             clients.send(Signal::Metrics, clients.records(100, 1 << 40, world.now())).await;
         }
@@ -124,7 +125,9 @@ fn a_table_whose_writes_stop_is_compacted_while_its_database_stays_live() {
 fn an_ended_database_sleeps_without_requests_wakes_for_a_late_record_and_expires() {
     simulate(async {
         let cluster = Cluster::start(4, 3, hurried(seconds(400))).await;
-        let (world, clients, began) = (&cluster.world, &cluster.clients, cluster.world.now());
+        let world = &cluster.world;
+        let clients = &cluster.clients;
+        let began = cluster.world.now();
         cluster.node(0).scale(Scaling::Fixed(1)).await.unwrap();
         cluster.longest_wait(sleep(seconds(25))).await;
         sleep(seconds(60)).await;
@@ -171,7 +174,8 @@ fn a_wrong_store_clock_deletes_nothing_and_blocks_nothing() {
 fn a_cluster_that_was_shut_down_for_a_weekend_takes_mondays_records() {
     simulate(async {
         let cluster = Cluster::start(6, 3, Config::new("")).await;
-        let (world, clients) = (&cluster.world, &cluster.clients);
+        let world = &cluster.world;
+        let clients = &cluster.clients;
         clients.send(Signal::Logs, clients.records(10, 64, world.now())).await;
         let began = world.elapsed();
         let shutdowns = world.hosts().into_iter().map(|host| async move {
@@ -281,10 +285,11 @@ fn a_full_writer_refuses_logs_quickly_and_still_takes_metrics() {
     simulate(async {
         let config = Config { memory_bytes: 400_000, ..Config::new("") };
         let cluster = Cluster::start(9, 1, config).await;
-        let (clients, host) = (&cluster.clients, cluster.world.any_host());
+        let clients = &cluster.clients;
+        let host = cluster.world.any_host();
         let send = async |signal| {
-            let (records, began) =
-                (clients.records(500, 64, cluster.world.now()), cluster.world.elapsed());
+            let records = clients.records(500, 64, cluster.world.now());
+            let began = cluster.world.elapsed();
             (clients.try_send(&host, signal, &records).await, cluster.world.elapsed() - began)
         };
         let storm = futures::future::join_all((0..100).map(|_| send(Signal::Logs)));
@@ -303,7 +308,8 @@ fn a_full_writer_refuses_logs_quickly_and_still_takes_metrics() {
 fn fsck_names_any_object_that_is_damaged_or_missing() {
     simulate(async {
         let cluster = Cluster::start(10, 2, Config::new("")).await;
-        let (world, clients) = (&cluster.world, &cluster.clients);
+        let world = &cluster.world;
+        let clients = &cluster.clients;
         for _ in 0..2 {
             world.boot(0);
             world.boot(1);
@@ -337,7 +343,8 @@ fn fsck_names_any_object_that_is_damaged_or_missing() {
         let mut needed = vec![layout::map(), world.store.find("spare/").remove(0).0];
         needed.extend(world.store.find("ends/").into_iter().map(|(path, _)| path));
         for database in map.databases() {
-            let (id, path) = (database.id, layout::manifest(database.id));
+            let id = database.id;
+            let path = layout::manifest(database.id);
             let bucket = Bucket::data(Client::new(world, None, false));
             let manifest = Stored::load(&bucket, id, 0).await.unwrap().manifest;
             let ([open], [file]) = (&manifest.logs[..], &manifest.tables[1].files.list()[..])
@@ -414,7 +421,8 @@ fn a_long_check_of_live_spans_ends() {
 fn a_damaged_log_gives_an_error_that_names_it_and_never_a_short_answer() {
     simulate(async {
         let cluster = Cluster::start(11, 1, Config::new("")).await;
-        let (world, clients) = (&cluster.world, &cluster.clients);
+        let world = &cluster.world;
+        let clients = &cluster.clients;
         clients.send(Signal::Logs, clients.records(5, 64, world.now())).await;
         let slot = {
             let mut objects = world.store.objects.lock();
@@ -456,7 +464,8 @@ fn a_slow_clock_on_one_of_two_nodes_stops_no_writes_after_a_stop() {
     for (seed, slow_by) in (0..).zip([600, 600, 86_400 * 365, 86_400 * 365]) {
         simulate(async {
             let cluster = Cluster::start(seed, 2, Config::new("")).await;
-            let (world, slow) = (&cluster.world, seed as usize % 2);
+            let world = &cluster.world;
+            let slow = seed as usize % 2;
             *world.hosts()[slow].skew_nanos.lock() = -slow_by * 1_000_000_000;
             cluster.send_now(Signal::Logs, 1).await;
             world.hosts().iter().for_each(|host| host.kill());

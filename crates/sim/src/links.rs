@@ -26,7 +26,8 @@ fn two_others(cluster: &Cluster) -> [usize; 2] {
 fn a_gateway_that_is_cut_off_from_a_writer_goes_through_another_member() {
     let scenario = async |seed| {
         let cluster = Cluster::start(seed, 3 + seed as usize % 3, Config::new("")).await;
-        let (world, [a, b]) = (&cluster.world, two_others(&cluster));
+        let world = &cluster.world;
+        let [a, b] = two_others(&cluster);
         let before = world.store.map().unwrap();
         // Every client is sent to the one gateway.
         cluster.clients.avoided.lock().extend((0..world.hosts().len()).filter(|&m| m != a));
@@ -36,7 +37,8 @@ fn a_gateway_that_is_cut_off_from_a_writer_goes_through_another_member() {
         assert_eq!(cluster.client_errors(), 0);
         assert_eq!(before.epochs, world.store.map().unwrap().epochs, "no lease has moved");
 
-        let (gateway, writer) = (cluster.node(a), cluster.node(b).id());
+        let gateway = cluster.node(a);
+        let writer = cluster.node(b).id();
         assert_eq!((gateway.ready(), gateway.direct_address(writer)), (Ok(()), None));
         world.cuts.lock().clear();
         sleep(seconds(3)).await;
@@ -50,9 +52,11 @@ fn a_gateway_that_is_cut_off_from_a_writer_goes_through_another_member() {
 fn a_node_that_starts_cut_off_from_one_member_becomes_ready() {
     worst_of("starting with a link cut", async |seed| {
         let cluster = Cluster::start(seed, 4, Config::new("")).await;
-        let (world, [a, b]) = (&cluster.world, two_others(&cluster));
+        let world = &cluster.world;
+        let [a, b] = two_others(&cluster);
         world.cuts.lock().extend([(a, b), (b, a)]);
-        let (host, began) = (world.boot(a), world.elapsed());
+        let host = world.boot(a);
+        let began = world.elapsed();
         while host.node().is_none_or(|node| node.ready().is_err()) {
             assert!(world.elapsed() < began + seconds(15), "seed {seed}");
             sleep(seconds(1) / 10).await;
@@ -65,7 +69,8 @@ fn a_node_that_starts_cut_off_from_one_member_becomes_ready() {
 fn a_writer_that_nobody_can_call_gives_up_its_databases_until_somebody_can() {
     let scenario = async |seed| {
         let cluster = Cluster::start(seed, 3 + seed as usize % 3, Config::new("")).await;
-        let (world, [victim, other]) = (&cluster.world, two_others(&cluster));
+        let world = &cluster.world;
+        let [victim, other] = two_others(&cluster);
         cluster.clients.avoided.lock().insert(victim);
         world.firewalled.lock().insert(victim);
         let wait = cluster.longest_wait(sleep(seconds(40))).await;
@@ -100,7 +105,8 @@ async fn left_uncallable(seed: u64) -> (Cluster, usize) {
 }
 
 async fn until_it_serves(cluster: &Cluster, machine: usize) -> Duration {
-    let (world, began) = (&cluster.world, cluster.world.elapsed());
+    let world = &cluster.world;
+    let began = cluster.world.elapsed();
     while world.hosts()[machine].node().is_none_or(|node| node.ready().is_err()) {
         assert!(world.elapsed() < began + seconds(60), "it never serves");
         sleep(seconds(1) / 10).await;
@@ -203,7 +209,8 @@ fn and_to_a_single_one() {
 }
 
 async fn all_serve(cluster: &Cluster, machines: &[usize]) {
-    let (world, clients) = (&cluster.world, &cluster.clients);
+    let world = &cluster.world;
+    let clients = &cluster.clients;
     for &machine in machines {
         assert_eq!(cluster.node(machine).ready(), Ok(()));
         let records = clients.records(30, 64, world.now());
@@ -230,7 +237,9 @@ fn a_lone_node_keeps_the_office_from_newcomers_that_would_serve_worse() {
     for fault in ["split", "one link", "no writers"] {
         simulate(async {
             let cluster = Cluster::start(0, 1, Config::new("")).await;
-            let (world, mut config, mut newcomers) = (&cluster.world, Config::new(""), 1..3);
+            let world = &cluster.world;
+            let mut config = Config::new("");
+            let mut newcomers = 1..3;
             let before = world.store.map().unwrap().coordinator;
             match fault {
                 "split" => world.cuts.lock().extend([(0, 1), (1, 0), (0, 2), (2, 0)]),
@@ -254,7 +263,8 @@ fn a_lone_node_keeps_the_office_from_newcomers_that_would_serve_worse() {
 fn a_coordinator_that_can_call_nobody_gives_way() {
     let scenario = async |seed| {
         let cluster = Cluster::start(seed, 3, Config::new("")).await;
-        let (world, [other, _]) = (&cluster.world, two_others(&cluster));
+        let world = &cluster.world;
+        let [other, _] = two_others(&cluster);
         let mute = world.coordinator().unwrap().machine;
         cluster.clients.avoided.lock().insert(mute);
         world.mute.lock().insert(mute);
@@ -281,8 +291,10 @@ fn if_it_is_one_of_two_then_both_go_on_serving() {
 #[test]
 fn unless_it_is_the_only_writer() {
     simulate(async {
-        let (cluster, config) = (Cluster::start(0, 1, Config::new("")).await, Config::new(""));
-        let (world, roles) = (&cluster.world, Roles { writer: false, ..Roles::ALL });
+        let cluster = Cluster::start(0, 1, Config::new("")).await;
+        let config = Config::new("");
+        let world = &cluster.world;
+        let roles = Roles { writer: false, ..Roles::ALL };
         (1..3).for_each(|machine| _ = world.boot_with(machine, Config { roles, ..config.clone() }));
         sleep(seconds(10)).await;
         let fault = async {
@@ -299,15 +311,17 @@ fn unless_it_is_the_only_writer() {
 #[test]
 fn or_the_only_querier_whose_queries_then_fail_with_the_reason() {
     simulate(async {
-        let (cluster, config) = (Cluster::start(0, 1, Config::new("")).await, Config::new(""));
-        let (world, roles) = (&cluster.world, Roles { querier: false, ..Roles::ALL });
+        let cluster = Cluster::start(0, 1, Config::new("")).await;
+        let config = Config::new("");
+        let world = &cluster.world;
+        let roles = Roles { querier: false, ..Roles::ALL };
         (1..3).for_each(|machine| _ = world.boot_with(machine, Config { roles, ..config.clone() }));
         cluster.node(0).scale(Scaling::Fixed(3)).await.unwrap();
         sleep(seconds(90)).await;
         cluster.send_now(Signal::Logs, 1).await;
         world.mute.lock().insert(0);
-        let (host, all) =
-            (&world.hosts()[0], selection(Signal::Logs, KeySet::all(), TimeRange::ALL));
+        let host = &world.hosts()[0];
+        let all = selection(Signal::Logs, KeySet::all(), TimeRange::ALL);
         for limit in [seconds(16), seconds(1)] {
             let answer = timeout(limit, cluster.clients.query(host, all.clone())).await;
             let error = answer.expect("the query hangs").unwrap_err();
@@ -325,7 +339,8 @@ fn known_issue_the_only_gateway_passes_writes_on_although_it_cannot_call() {
     simulate(async {
         let with = |roles| Config { roles, ..Config::new("") };
         let cluster = Cluster::start(0, 2, with(Roles { gateway: false, ..Roles::ALL })).await;
-        let (world, clients) = (&cluster.world, &cluster.clients);
+        let world = &cluster.world;
+        let clients = &cluster.clients;
         let gateway = world.boot_with(2, with(Roles::ALL));
         sleep(seconds(10)).await;
         let send = async || {
@@ -343,7 +358,8 @@ fn known_issue_the_only_gateway_passes_writes_on_although_it_cannot_call() {
 fn known_issue_a_lone_node_that_cannot_be_called_admits_one_with_fewer_roles() {
     simulate(async {
         let cluster = Cluster::start(0, 1, Config::new("")).await;
-        let (world, roles) = (&cluster.world, Roles { querier: false, ..Roles::ALL });
+        let world = &cluster.world;
+        let roles = Roles { querier: false, ..Roles::ALL };
         world.fenced.lock().insert(0);
         world.boot_with(1, Config { roles, ..Config::new("") });
         sleep(seconds(120)).await;
@@ -367,15 +383,19 @@ fn but_not_to_members_that_nobody_can_call() {
 fn a_gateway_that_is_cut_off_from_the_coordinator_can_wake_a_database() {
     worst_of("waking through another member", async |seed| {
         let cluster = Cluster::start(seed, 3, hurried(DAY)).await;
-        let (world, clients, began) = (&cluster.world, &cluster.clients, cluster.world.now());
+        let world = &cluster.world;
+        let clients = &cluster.clients;
+        let began = cluster.world.now();
         cluster.node(0).scale(Scaling::Fixed(3)).await.unwrap();
         sleep(seconds(90)).await;
         let holdings = world.store.map().unwrap().epochs[0].holdings.clone();
         assert!(holdings.iter().all(|holding| matches!(holding, Holding::Dormant(_))));
-        let (coordinator, [a, _]) = (world.coordinator().unwrap().machine, two_others(&cluster));
+        let coordinator = world.coordinator().unwrap().machine;
+        let [a, _] = two_others(&cluster);
         world.cuts.lock().extend([(a, coordinator), (coordinator, a)]);
         sleep(seconds(12)).await;
-        let (late, sent_at) = (clients.records(30, 64, began), world.elapsed());
+        let late = clients.records(30, 64, began);
+        let sent_at = world.elapsed();
         let stored = clients.try_send(&world.hosts()[a], Signal::Logs, &late).await;
         assert!(stored.is_ok(), "seed {seed}: {stored:?}");
         world.elapsed() - sent_at

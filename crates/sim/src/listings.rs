@@ -16,7 +16,8 @@ fn a_node_whose_listings_alone_fail_gives_up_what_it_cannot_open() {
     for seed in 0..8 {
         simulate(async {
             let cluster = Cluster::usual(seed, 5).await;
-            let (world, victim) = (&cluster.world, cluster.other_than_coordinator());
+            let world = &cluster.world;
+            let victim = cluster.other_than_coordinator();
             cluster.clients.avoided.lock().insert(victim.machine);
             let sick = (victim.machine + 1 + seed as usize % 4) % 5;
             let fail_over = async {
@@ -68,7 +69,8 @@ fn listings_that_are_slow_for_all_cordon_nobody_and_hide_no_other_fault() {
     for (seed, millis) in (0..).zip([900..1000, 0..2500, 3000..4000, 60_000..61_000]) {
         simulate(async {
             let cluster = Cluster::usual(seed, 4).await;
-            let (world, victim) = (&cluster.world, cluster.other_than_coordinator().machine);
+            let world = &cluster.world;
+            let victim = cluster.other_than_coordinator().machine;
             world.store.faults.lock().list_millis = Some(millis);
             let watch = async {
                 for _ in 0..200 {
@@ -94,7 +96,8 @@ fn longest_wait_without_listings(seed: u64, writers: usize, unlisting: usize) ->
     simulate(async {
         let config = Config { delete_after: seconds(20), ..Config::new("") };
         let cluster = Cluster::start(seed, writers, config.clone()).await;
-        let (world, roles) = (&cluster.world, Roles { writer: false, ..config.roles });
+        let world = &cluster.world;
+        let roles = Roles { writer: false, ..config.roles };
         for machine in writers..5 {
             world.boot_with(machine, Config { roles, ..config.clone() });
         }
@@ -175,12 +178,14 @@ fn a_successor_that_cannot_list_holds_up_no_stop() {
     for seed in 0..4 {
         simulate(async {
             let cluster = Cluster::usual(seed, 3).await;
-            let (world, leaver) = (&cluster.world, cluster.other_than_coordinator());
+            let world = &cluster.world;
+            let leaver = cluster.other_than_coordinator();
             let sound = world.coordinator().unwrap().machine;
             cluster.clients.avoided.lock().extend((0..3).filter(|&machine| machine != sound));
             let stop = async {
                 world.store.faults.lock().cannot_list.insert(3 - sound - leaver.machine);
-                let (node, began) = (leaver.node().unwrap(), world.elapsed());
+                let node = leaver.node().unwrap();
+                let began = world.elapsed();
                 leaver.run(async move { node.shutdown().await }).await;
                 let taken = world.elapsed() - began;
                 assert!(taken < seconds(25), "seed {seed}: the stop took {taken:?}");

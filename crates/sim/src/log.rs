@@ -53,7 +53,8 @@ fn requests_that_time_out_and_come_again_are_not_logged_again() {
     let logged = |put_millis: u64| {
         simulate(async {
             let cluster = Cluster::usual(1, 3).await;
-            let (clients, faults) = (&cluster.clients, &cluster.world.store.faults);
+            let clients = &cluster.clients;
+            let faults = &cluster.world.store.faults;
             faults.lock().slow.extend((0..3).map(|at| (at, (put_millis..put_millis + 1, false))));
             let send = async |number: usize| {
                 let signal = [Signal::Logs, Signal::Traces][number % 2];
@@ -72,7 +73,8 @@ fn requests_that_time_out_and_come_again_are_not_logged_again() {
             cluster.total(|counters| counters.log_bytes)
         })
     };
-    let (once, retried) = (logged(0), logged(6000));
+    let once = logged(0);
+    let retried = logged(6000);
     assert!(retried < once * 5 / 2, "{retried} bytes for {once}");
 }
 
@@ -80,7 +82,8 @@ fn requests_that_time_out_and_come_again_are_not_logged_again() {
 fn but_those_whose_loss_was_accepted_are() {
     simulate(async {
         let cluster = Cluster::start(1, 1, Config { flush_bytes: 2000, ..Config::new("") }).await;
-        let (world, clients) = (&cluster.world, &cluster.clients);
+        let world = &cluster.world;
+        let clients = &cluster.clients;
         let records = clients.records(200, 64, world.now());
         clients.send(Signal::Logs, records.clone()).await;
         sleep(seconds(3)).await;
@@ -132,7 +135,8 @@ fn late_data_in_ten_epochs_of_48_ranges_takes_fewer_puts_than_the_log() {
         let trickle = async |length| {
             let until = world.elapsed() + length;
             while world.elapsed() < until {
-                let (clients, time) = (cluster.clients.clone(), day(world.pick(1..11) as i64));
+                let clients = cluster.clients.clone();
+                let time = day(world.pick(1..11) as i64);
                 let records = clients.records(10, 1024, time);
                 tokio::spawn(async move { clients.send(clients.any_signal(), records).await });
                 sleep(33 * MILLISECOND).await;
@@ -164,7 +168,8 @@ fn beside_a_slow_store(log_interval: Duration) -> [(f64, Duration); 2] {
             let logs = cluster.total(|counters| counters.databases_owned.min(1));
             (slots as f64 / logs as f64 / 20.0, waits[waits.len() * 99 / 100])
         };
-        let (slow, usual) = (measure(80).await, measure(0).await);
+        let slow = measure(80).await;
+        let usual = measure(0).await;
         println!("slots a second and p99: {slow:.2?} with PUTs 80 ms slower, then {usual:.2?}");
         [slow, usual]
     })
@@ -251,7 +256,8 @@ async fn uploads_under(
         ..Config::new("")
     };
     let cluster = Cluster::start(seed, 4, config).await;
-    let (world, mut marks) = (&cluster.world, Vec::new());
+    let world = &cluster.world;
+    let mut marks = Vec::new();
     let story = async {
         for is_faulty in [false, false, true] {
             fault(world, is_faulty);
@@ -310,7 +316,8 @@ fn a_query_waits_for_a_lost_writer_only_if_it_may_need_its_unflushed_records() {
     let scenario = async |seed| {
         let cluster =
             Cluster::start(seed, 3, Config { flush_bytes: 2000, ..Config::new("") }).await;
-        let (world, clients) = (&cluster.world, &cluster.clients);
+        let world = &cluster.world;
+        let clients = &cluster.clients;
         let [old, late] = [7200, 3600].map(|ago: i64| world.now().plus_nanos(-ago * 1_000_000_000));
         clients.send(Signal::Logs, clients.records(1000, 64, old)).await;
         sleep(seconds(5)).await;
@@ -326,7 +333,8 @@ fn a_query_waits_for_a_lost_writer_only_if_it_may_need_its_unflushed_records() {
         } else {
             victim.pause()
         }
-        let (began, until) = (world.elapsed(), |end| TimeRange::new(Timestamp::MIN, end));
+        let began = world.elapsed();
+        let until = |end| TimeRange::new(Timestamp::MIN, end);
         let ask = |end| clients.query_any_node(selection(Signal::Logs, KeySet::all(), until(end)));
         assert_eq!(ask(late).await, Ok(1000));
         let wait = world.elapsed() - began;
@@ -374,7 +382,8 @@ fn a_sealed_log_costs_its_writer_only_a_moment() {
 fn queries_that_wait_for_a_live_owner_ask_the_store_for_nothing() {
     simulate(async {
         let cluster = Cluster::start(4, 2, Config::new("")).await;
-        let (world, old) = (&cluster.world, cluster.world.now().plus_nanos(-3_600_000_000_000));
+        let world = &cluster.world;
+        let old = cluster.world.now().plus_nanos(-3_600_000_000_000);
         cluster.clients.send(Signal::Logs, cluster.clients.records(20, 64, old)).await;
         toy::READ_SECONDS.set(2);
         let lists = world.store.traffic.lock().lists;
@@ -397,7 +406,8 @@ fn a_gateway_says_where_acknowledgments_waited_and_for_which_writer() {
             roles: Roles { writer, coordinator: !writer, ..Roles::ALL },
             ..Config::new("")
         };
-        let (cluster, slow) = (Cluster::start(3, 3, with(true)).await, 0);
+        let cluster = Cluster::start(3, 3, with(true)).await;
+        let slow = 0;
         let world = &cluster.world;
         cluster.clients.avoided.lock().insert(world.boot_with(3, with(false)).machine);
         sleep(seconds(12)).await;

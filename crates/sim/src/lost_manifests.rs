@@ -155,7 +155,8 @@ fn a_copy_that_is_put_back_over_its_prefix_reuses_no_name() {
     simulate(async {
         let cluster = Cluster::start(46, 1, Config { flush_bytes: 50, ..Config::new("") }).await;
         cluster.kill(0).await;
-        let (copy, mut runs) = (cluster.world.store.find(""), Vec::new());
+        let copy = cluster.world.store.find("");
+        let mut runs = Vec::new();
         for _ in 0..2 {
             cluster.put_back(copy.clone());
             cluster.take_away("spare/");
@@ -212,8 +213,10 @@ fn accepting_the_loss_under_a_running_owner_loses_nothing() {
 fn an_owner_that_slept_through_the_command_acknowledges_nothing_after_it() {
     simulate(async {
         let cluster = Cluster::start(45, 3, Config::new("")).await;
-        let (world, clients) = (&cluster.world, &cluster.clients);
-        let (sleeper, map) = (cluster.other_than_coordinator(), world.store.map().unwrap());
+        let world = &cluster.world;
+        let clients = &cluster.clients;
+        let sleeper = cluster.other_than_coordinator();
+        let map = world.store.map().unwrap();
         let member = sleeper.node().unwrap().id();
         let database = map.databases().find(|own| own.holding.owner() == Some(member)).unwrap();
         let mut records = clients.records(1, 1, world.now());
@@ -222,8 +225,8 @@ fn an_owner_that_slept_through_the_command_acknowledges_nothing_after_it() {
 
         // It has taken a write, and its slot is on its way.
         world.store.faults.lock().slow.insert(sleeper.machine, (500..501, false));
-        let (node, batch) =
-            (sleeper.node().unwrap(), super::toy::ToyBatch::new(Signal::Logs, records));
+        let node = sleeper.node().unwrap();
+        let batch = super::toy::ToyBatch::new(Signal::Logs, records);
         let write = sleeper.run(async move { treering_core::Sink::write(&node, batch).await });
         sleep(world.millis(350..351)).await;
         sleeper.freeze();
@@ -248,7 +251,8 @@ fn a_rollback_to_before_takeovers_that_no_map_recorded_loses_nothing() {
             let cluster = Cluster::start(seed, 1, Config::new("")).await;
             cluster.send_now(Signal::Metrics, 4).await;
             cluster.kill(0).await;
-            let (older, takeovers) = (cluster.world.store.find("0-0/manifest"), 1 + seed % 2);
+            let older = cluster.world.store.find("0-0/manifest");
+            let takeovers = 1 + seed % 2;
             for _ in 0..takeovers {
                 cluster.world.boot(0);
                 cluster.send_now(Signal::Metrics, 1).await;
@@ -322,8 +326,8 @@ fn so_does_one_that_had_loaded_the_manifest_before_its_rollback() {
             let cluster = with_unreported_claim(seed).await;
             let world = &cluster.world;
             sleep(seconds(20)).await;
-            let (older, roles) =
-                (world.store.find("0-0/manifest"), Roles { coordinator: false, ..Roles::ALL });
+            let older = world.store.find("0-0/manifest");
+            let roles = Roles { coordinator: false, ..Roles::ALL };
             let writer = world.boot_with(1, Config { roles, ..Config::new("") });
             cluster.send_now(Signal::Metrics, 1).await;
             writer.kill();
@@ -383,8 +387,8 @@ fn a_log_whose_claim_is_lost_is_kept_until_a_new_owner_comes() {
             let cluster = with_unreported_claim(seed).await;
             let world = &cluster.world;
             sleep(seconds(20)).await;
-            let (older, roles) =
-                (world.store.find("0-0/manifest"), Roles { coordinator: false, ..Roles::ALL });
+            let older = world.store.find("0-0/manifest");
+            let roles = Roles { coordinator: false, ..Roles::ALL };
             let writer = world.boot_with(1, Config { roles, ..Config::new("") });
             cluster.send_now(Signal::Metrics, 1).await;
             writer.kill();
@@ -404,14 +408,13 @@ fn a_query_without_the_owner_does_not_trust_a_manifest_that_has_lost_its_claim()
     for seed in 0..SEEDS {
         simulate(async {
             let cluster = with_unreported_claim(seed).await;
-            let (world, clients) = (&cluster.world, &cluster.clients);
+            let world = &cluster.world;
+            let clients = &cluster.clients;
             let past = world.now();
             sleep(seconds(60)).await;
             let roles = Roles { coordinator: false, ..Roles::ALL };
-            let (older, writer) = (
-                world.store.find("0-0/manifest"),
-                world.boot_with(1, Config { roles, ..Config::new("") }),
-            );
+            let older = world.store.find("0-0/manifest");
+            let writer = world.boot_with(1, Config { roles, ..Config::new("") });
             let earlier = past.plus_nanos(-20_000_000_000);
             clients.send(Signal::Logs, clients.records(5, 1, earlier)).await;
             writer.kill();
@@ -499,7 +502,8 @@ fn nor_is_the_log_of_the_last_writer_to_stop_deleted() {
         simulate(async {
             let (cluster, older) = with_split_roles(seed).await;
             cluster.send_now(Signal::Metrics, 1).await;
-            let (writer, node) = (&cluster.world.hosts()[1], cluster.node(1));
+            let writer = &cluster.world.hosts()[1];
+            let node = cluster.node(1);
             let log = format!("writer/{}", node.id());
             writer.run(async move { node.shutdown().await }).await;
             writer.kill();
@@ -518,7 +522,9 @@ fn nor_is_the_log_of_the_last_writer_to_stop_deleted() {
 fn a_manifest_that_cannot_be_read_holds_up_no_election() {
     simulate(async {
         let cluster = Cluster::start(47, 1, hurried(DAY)).await;
-        let (world, clients, past) = (&cluster.world, &cluster.clients, cluster.world.now());
+        let world = &cluster.world;
+        let clients = &cluster.clients;
+        let past = cluster.world.now();
         cluster.node(0).scale(Scaling::Fixed(1)).await.unwrap();
         sleep(seconds(120)).await;
         world.store.faults.lock().unreadable = Some("db/0-0/".into());
@@ -534,8 +540,10 @@ fn a_manifest_that_cannot_be_read_holds_up_no_election() {
 /// The nodes start on a map and a backup from before ten late records woke a database.
 async fn with_forgotten_waking(seed: u64) -> (Cluster, Timestamp) {
     let (cluster, past) = Cluster::with_dormant_epoch(seed).await;
-    let (world, clients) = (&cluster.world, &cluster.clients);
-    let (map, backups) = (world.store.map().unwrap().encode(), world.store.find("spare/"));
+    let world = &cluster.world;
+    let clients = &cluster.clients;
+    let map = world.store.map().unwrap().encode();
+    let backups = world.store.find("spare/");
     clients.send(Signal::Logs, clients.records(10, 64, past)).await;
     world.hosts().iter().for_each(|host| host.kill());
     sleep(seconds(1)).await;
@@ -568,7 +576,8 @@ fn nor_is_its_log_deleted_if_it_wakes_while_the_other_manifests_are_read() {
     for seed in 0..SEEDS {
         simulate(async {
             let (cluster, past) = with_forgotten_waking(seed).await;
-            let (world, clients) = (&cluster.world, &cluster.clients);
+            let world = &cluster.world;
+            let clients = &cluster.clients;
             sleep(seconds(20)).await;
             world.store.faults.lock().unreadable = Some("db/1-0/manifest".into());
             world.store.faults.lock().unwritable = Some("segments");

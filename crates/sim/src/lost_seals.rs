@@ -27,11 +27,13 @@ impl Cluster {
 
     /// Sends records through the replaced owner, which can read neither the map nor the mark.
     async fn write_past_the_seals(&self) {
-        let (world, clients) = (&self.world, &self.clients);
+        let world = &self.world;
+        let clients = &self.clients;
         self.lose_all_seals();
         world.store.faults.lock().cut_off.insert((OWNER, true));
         world.store.faults.lock().unreadable = Some("sealed/".into());
-        let (owner, records) = (world.hosts()[OWNER].clone(), clients.records(5, 64, world.now()));
+        let owner = world.hosts()[OWNER].clone();
+        let records = clients.records(5, 64, world.now());
         clients.expect(Signal::Logs, &records);
         owner.resume();
         let reply = clients.try_send(&owner, Signal::Logs, &records).await;
@@ -57,11 +59,14 @@ impl Cluster {
 fn lose_the_seals(seed: u64, pause: fn(&Host), loses_the_mark: bool) {
     simulate(async {
         let cluster = Cluster::start(seed, 1, Config::new("")).await;
-        let (world, clients) = (&cluster.world, &cluster.clients);
+        let world = &cluster.world;
+        let clients = &cluster.clients;
         cluster.send_now(Signal::Logs, 2).await;
-        let (sleeper, records) = (world.hosts()[0].clone(), clients.records(5, 64, world.now()));
+        let sleeper = world.hosts()[0].clone();
+        let records = clients.records(5, 64, world.now());
         clients.expect(Signal::Logs, &records);
-        let (node, batch) = (cluster.node(0), ToyBatch::new(Signal::Logs, records));
+        let node = cluster.node(0);
+        let batch = ToyBatch::new(Signal::Logs, records);
         let write = sleeper.run(async move { node.write(batch).await });
         sleep(world.millis(0..200)).await;
         pause(&sleeper);

@@ -22,7 +22,8 @@ fn records_that_take_far_more_memory_than_log_do_not_wait_for_the_timed_flush() 
         toy::RECORD_BYTES.set(100_000);
         let config = Config { memory_bytes: 10_000_000, ..Config::new("") };
         let cluster = Cluster::start(3, 1, config).await;
-        let (world, clients) = (&cluster.world, &cluster.clients);
+        let world = &cluster.world;
+        let clients = &cluster.clients;
         let sender = async |_| {
             for _ in 0..30 {
                 let began = world.elapsed();
@@ -44,7 +45,8 @@ fn a_writer_that_is_short_of_memory_flushes_only_its_largest_tables() {
         let config =
             Config { memory_bytes: 20_000_000, ranges_per_writer: Some(4), ..Config::new("") };
         let cluster = Cluster::start(3, 2, config).await;
-        let (world, clients) = (&cluster.world, &cluster.clients);
+        let world = &cluster.world;
+        let clients = &cluster.clients;
         sleep(seconds(300)).await;
         for _ in 0..100 {
             let send = |signal| clients.send(signal, clients.records(100, 4096, world.now()));
@@ -61,10 +63,12 @@ fn exemplars_share_the_room_that_is_kept_for_samples() {
     simulate(async {
         let config = Config { memory_bytes: 4_000_000, ..Config::new("") };
         let cluster = Cluster::start(9, 1, config).await;
-        let (world, host) = (&cluster.world, cluster.world.any_host());
+        let world = &cluster.world;
+        let host = cluster.world.any_host();
         let send = async |tenant: Tenant| {
             let records = cluster.clients.records(500, 64, world.now());
-            let (node, batch) = (host.node().unwrap(), ToyBatch::of(tenant, Signal::Logs, records));
+            let node = host.node().unwrap();
+            let batch = ToyBatch::of(tenant, Signal::Logs, records);
             host.run(async move { node.write(batch).await }).await.unwrap().is_ok()
         };
         let tenants = (0..400).map(|number| Tenant::from_stored(&format!("t{number}")));
@@ -80,11 +84,14 @@ fn exemplars_share_the_room_that_is_kept_for_samples() {
 fn series_open_an_epoch_only_if_they_fill_half_of_their_writer_and_then_only_one() {
     for (series, epochs) in [(30_000, 1), (45_000, 2)] {
         simulate(async {
-            let (memory_bytes, flush_bytes, ranges_per_writer) = (600_000, 20_000, Some(4));
+            let memory_bytes = 600_000;
+            let flush_bytes = 20_000;
+            let ranges_per_writer = Some(4);
             let config =
                 Config { memory_bytes, flush_bytes, ranges_per_writer, ..hurried(seconds(86_400)) };
             let cluster = Cluster::start(14, 1, config).await;
-            let (world, clients) = (&cluster.world, &cluster.clients);
+            let world = &cluster.world;
+            let clients = &cluster.clients;
             let mut keys = (0..series).cycle();
             for _ in 0..3 * series / 100 {
                 let mut records = clients.records(100, 1, world.now());

@@ -49,7 +49,9 @@ fn a_node_left_over_from_an_emptied_bucket_harms_no_new_cluster() {
 fn a_backlog_is_cut_into_slots_that_any_store_takes() {
     simulate(async {
         let cluster = Cluster::start(32, 1, Config::new("")).await;
-        let (world, clients, host) = (&cluster.world, &cluster.clients, cluster.world.any_host());
+        let world = &cluster.world;
+        let clients = &cluster.clients;
+        let host = cluster.world.any_host();
         world.store.faults.lock().is_down = true;
         for round in 0..10 {
             let send = async |_| {
@@ -106,7 +108,8 @@ fn an_epoch_with_one_hot_range_is_cut_anew_once() {
     simulate(async {
         let config = Config { writer_bytes_per_second: 100, ..Config::new("") };
         let cluster = Cluster::start(35, 3, config).await;
-        let (world, clients) = (&cluster.world, &cluster.clients);
+        let world = &cluster.world;
+        let clients = &cluster.clients;
         while world.elapsed() < seconds(2400) {
             let mut records = clients.records(50, 1 << 20, world.now());
             records.iter_mut().for_each(|record| record.key.0 >>= 10);

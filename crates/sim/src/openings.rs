@@ -26,7 +26,8 @@ impl Cluster {
 fn an_opening_keeps_what_it_has_read_while_one_file_cannot_be() {
     simulate(async {
         let cluster = Cluster::start(1, 1, Config { flush_bytes: 2000, ..Config::new("") }).await;
-        let (world, clients) = (&cluster.world, &cluster.clients);
+        let world = &cluster.world;
+        let clients = &cluster.clients;
         *world.opening_reads.lock() = Some(Signal::Logs);
         for _ in 0..2 {
             clients.send(Signal::Logs, clients.records(200, 64, world.now())).await;
@@ -52,7 +53,8 @@ fn the_new_owners_of_many_databases_read_each_slot_together() {
         simulate(async {
             let config = Config { ranges_per_writer: Some(32), ..Config::new("") };
             let cluster = Cluster::start(1, 2, config).await;
-            let (world, victim) = (&cluster.world, cluster.other_than_coordinator());
+            let world = &cluster.world;
+            let victim = cluster.other_than_coordinator();
             cluster.under_load(Duration::from_millis(250), 100, sleep(seconds(busy_seconds))).await;
             world.store.reads.lock().clear();
             victim.kill();
@@ -72,7 +74,8 @@ fn join_on_a_slow_store(seed: u64, others: usize, load_seconds: u64) -> (u64, u6
         let cluster = Cluster::usual(seed, others).await;
         cluster.node(0).scale(Scaling::Fixed(12)).await.unwrap();
         sleep(seconds(400)).await;
-        let (world, takeovers) = (&cluster.world, || cluster.total(|own| own.takeovers));
+        let world = &cluster.world;
+        let takeovers = || cluster.total(|own| own.takeovers);
         let before = takeovers();
         let join = async {
             toy::LOAD_SECONDS.set(load_seconds);
@@ -121,7 +124,8 @@ fn a_writer_whose_log_hangs_is_not_waited_for_once_it_is_told_to_stop() {
     for seed in 0..8 {
         simulate(async {
             let cluster = Cluster::usual(seed, 3).await;
-            let (world, victim) = (&cluster.world, cluster.other_than_coordinator());
+            let world = &cluster.world;
+            let victim = cluster.other_than_coordinator();
             let sound = world.coordinator().unwrap().machine;
             let sick = (0..3).filter(|&machine| machine != sound);
             cluster.clients.avoided.lock().extend(sick);
@@ -158,7 +162,8 @@ fn a_writer_that_is_handed_many_databases_asks_for_their_sizes_once() {
 fn the_wait_for_an_opening_is_not_taken_for_a_want_of_cores() {
     simulate(async {
         let cluster = Cluster::start(0, 1, Config::new("")).await;
-        let (world, clients) = (&cluster.world, &cluster.clients);
+        let world = &cluster.world;
+        let clients = &cluster.clients;
         let record = |keys| clients.records(1, keys, world.now());
         clients.send(Signal::Metrics, record(1)).await;
         toy::JOINS_METRICS.set(true);

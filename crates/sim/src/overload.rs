@@ -24,7 +24,8 @@ const LOOK_EVERY: Duration = Duration::from_millis(10);
 
 /// As a request waits before it is decoded.
 pub async fn is_admitted(host: &Host, signal: Signal) -> bool {
-    let (node, tenant) = (host.node().unwrap(), Tenant::default());
+    let node = host.node().unwrap();
+    let tenant = Tenant::default();
     let room = async {
         while node.check_room(&tenant, signal).is_err() {
             sleep(LOOK_EVERY).await;
@@ -109,8 +110,8 @@ fn parts_that_wait_for_cores_can_each_use_another() {
         world.add_machines(1);
         sleep(seconds(15)).await;
         let cluster = Cluster { clients: Clients::new(&world), world };
-        let (turns, work) =
-            (cluster.node(0).turns().unwrap(), Work { tenant: 0, kind: 0, has_begun: true });
+        let turns = cluster.node(0).turns().unwrap();
+        let work = Work { tenant: 0, kind: 0, has_begun: true };
         let taken = join_all([(); 3].map(|()| turns.take(work))).await;
         WRITING_TASKS.set(Some(Vec::new()));
         let records = cluster.clients.records(100, 1024, cluster.world.now());
@@ -211,7 +212,8 @@ fn a_backlog_is_worked_off_though_its_epoch_has_just_ended() {
 fn time_after_a_want_of_cores(lasts: Duration, after: Duration, is_idle: bool) -> Duration {
     simulate(async {
         let cluster = Cluster::start(0, 3, Config::new("")).await;
-        let (hosts, in_progress) = (cluster.world.hosts(), Arc::new(()));
+        let hosts = cluster.world.hosts();
+        let in_progress = Arc::new(());
         let delay = |by| hosts.iter().for_each(|host| *host.write_delay.lock() = by);
         let send =
             |count| join_all((0..count).map(|_| cluster.insist(&in_progress, cluster.world.now())));
@@ -255,8 +257,10 @@ fn and_a_long_one_none_after_half_a_minute() {
 fn nor_for_senders_that_leave_after_four_seconds() {
     simulate(async {
         let cluster = Cluster::start(0, 1, Config::new("")).await;
-        let (Cluster { world, clients }, host) = (&cluster, &cluster.world.hosts()[0]);
-        let (queue, failed_at) = (tokio::sync::Mutex::new(()), Cell::new(Duration::ZERO));
+        let Cluster { world, clients } = &cluster;
+        let host = &cluster.world.hosts()[0];
+        let queue = tokio::sync::Mutex::new(());
+        let failed_at = Cell::new(Duration::ZERO);
         let attempt = async || {
             let place = queue.lock().await;
             let is_admitted = is_admitted(host, Signal::Logs).await;

@@ -27,7 +27,8 @@ async fn ask_about_the_past(cluster: &Cluster, count: u32) {
     let then = cluster.world.now().plus_nanos(-3_600_000_000_000);
     for _ in 0..count {
         let past = selection(Signal::Logs, KeySet::all(), TimeRange::inclusive(then, then));
-        let (host, node) = (cluster.world.hosts()[0].clone(), cluster.node(0));
+        let host = cluster.world.hosts()[0].clone();
+        let node = cluster.node(0);
         tokio::spawn(host.run(async move {
             _ = timeout(seconds(2), snapshots(&node, &Query::default(), &past, false)).await;
         }));
@@ -66,7 +67,8 @@ fn a_node_that_has_stopped_waits_for_no_owner_that_will_not_come() {
     for (machines, limit) in [(1, seconds(1)), (3, seconds(13))] {
         simulate(async {
             let cluster = Cluster::usual(1, machines).await;
-            let (hosts, node) = (cluster.world.hosts(), cluster.node(0));
+            let hosts = cluster.world.hosts();
+            let node = cluster.node(0);
             cluster.send_now(Signal::Logs, 1).await;
             hosts[0].run(async move { node.shutdown().await }).await;
             hosts[1..].iter().for_each(|host| host.kill());
@@ -82,7 +84,8 @@ fn a_node_that_has_stopped_waits_for_no_owner_that_will_not_come() {
 fn but_it_waits_for_the_manifest_of_a_dormant_database() {
     simulate(async {
         let cluster = Cluster::usual(1, 3).await;
-        let (hosts, node) = (cluster.world.hosts(), cluster.node(0));
+        let hosts = cluster.world.hosts();
+        let node = cluster.node(0);
         cluster.send_now(Signal::Logs, 1).await;
         let past = TimeRange::new(TimeRange::ALL.start, cluster.world.now());
         node.scale(treering_map::Scaling::Fixed(2)).await.unwrap();

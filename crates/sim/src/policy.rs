@@ -134,7 +134,8 @@ fn records_expire_while_the_store_takes_no_writes() {
 fn a_gateway_that_is_cut_off_acknowledges_no_drop_by_a_removed_rule() {
     simulate(async {
         let cluster = Cluster::start(5, 3, Config::new("")).await;
-        let (world, victim) = (&cluster.world, cluster.other_than_coordinator().machine);
+        let world = &cluster.world;
+        let victim = cluster.other_than_coordinator().machine;
         let drop_lines_below = async |floor| {
             let edit = move |Draft { policy, .. }: Draft<'_>| {
                 policy.defaults.dropped_lines.floor = floor;

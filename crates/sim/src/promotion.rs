@@ -149,7 +149,8 @@ fn nor_when_it_is_paused() {
 fn nor_when_each_other_node_has_lately_been_paused() {
     let scenario = async |seed| {
         let cluster = Cluster::with_standbys(seed, 3).await;
-        let (world, hosts) = (&cluster.world, cluster.world.hosts());
+        let world = &cluster.world;
+        let hosts = cluster.world.hosts();
         for host in &hosts[1..] {
             sleep(seconds(3)).await;
             host.pause();
@@ -185,7 +186,8 @@ fn a_standby_that_is_lost_or_cannot_reach_its_owner_delays_no_write() {
     let scenario = async |seed| {
         let cluster = Cluster::half_owning(seed, 12).await;
         cluster.world.until_map(has_standbys).await;
-        let (world, (owner, standby)) = (&cluster.world, cluster.world.pair(seed));
+        let world = &cluster.world;
+        let (owner, standby) = cluster.world.pair(seed);
         let fault = || world.lose_standby(seed, owner, standby);
         let wait = cluster.ride(&[standby], seconds(1), fault).await;
         assert_eq!(cluster.total(|counters| counters.promotions), 0, "seed {seed}");
@@ -235,12 +237,14 @@ fn a_lost_standby_that_is_also_an_owner_delays_no_write_to_the_databases_of_othe
 fn and_four_reads_in_a_row_wait_for_no_tick() {
     let scenario = async |seed| {
         let cluster = trio(seed).await;
-        let (world, node) = (&cluster.world, cluster.node(OWNER));
+        let world = &cluster.world;
+        let node = cluster.node(OWNER);
         sleep(seconds(2) + world.millis(0..world.config.log_interval.as_millis() as u64)).await;
         // As when the standby was also the coordinator.
         world.store.faults.lock().unwritable = Some("map");
         world.hosts()[STANDBY].kill();
-        let (began, query) = (world.elapsed(), Query::default());
+        let began = world.elapsed();
+        let query = Query::default();
         let reads = async move {
             for _ in 0..4 {
                 let all = selection(Signal::Logs, KeySet::all(), TimeRange::ALL);
@@ -258,7 +262,8 @@ fn a_database_whose_successor_vanishes_after_asking_for_it_opens_again() {
     for request in [Request::Release, Request::HandOver] {
         simulate(async {
             let cluster = Cluster::usual(1, 1).await;
-            let (clients, node) = (&cluster.clients, cluster.node(0));
+            let clients = &cluster.clients;
+            let node = cluster.node(0);
             let database = node.map().awake().next().unwrap();
             let target =
                 Target { database: database.id, token: database.holding.lease().unwrap().token };
@@ -275,7 +280,8 @@ fn a_database_whose_successor_vanishes_after_asking_for_it_opens_again() {
 fn so_does_one_whose_successor_asks_during_a_short_cut() {
     simulate(async {
         let cluster = Cluster::with_standbys(1, 3).await;
-        let (world, clients) = (&cluster.world, &cluster.clients);
+        let world = &cluster.world;
+        let clients = &cluster.clients;
         let database = world.store.map().unwrap().awake().next().unwrap();
         let lease = database.holding.lease().unwrap();
         *world.loses_next.lock() = Some(|request| matches!(request, Request::Release(_)));
@@ -327,7 +333,8 @@ fn a_standby_that_wakes_and_claims_with_a_log_that_has_been_deleted_makes_no_gap
 fn an_owner_its_standby_and_the_coordinator_are_replaced_by_one_map() {
     let scenario = async |seed| {
         let cluster = Cluster::with_standbys(seed, 9).await;
-        let (world, (owner, standby)) = (&cluster.world, cluster.world.pair(1));
+        let world = &cluster.world;
+        let (owner, standby) = cluster.world.pair(1);
         let lost = [owner, standby, world.coordinator().unwrap().machine];
         cluster
             .ride(&lost, seconds(4), || lost.iter().for_each(|&at| world.hosts()[at].pause()))
@@ -374,7 +381,8 @@ pub(super) async fn trio_with(seed: u64, config: Config) -> Cluster {
 impl Cluster {
     /// No other node hears of it, and the owner, which is idle, meets no seal.
     pub(super) async fn promote_unnoticed(&self) {
-        let (clients, standby) = (&self.clients, &self.world.hosts()[STANDBY]);
+        let clients = &self.clients;
+        let standby = &self.world.hosts()[STANDBY];
         self.world.isolate(STANDBY);
         standby.raise_false_alarm().await;
         let records = clients.records(3, 64, self.world.now());
@@ -419,7 +427,8 @@ fn nor_if_it_has_never_heard_of_that_standby() {
 fn nor_if_that_standby_has_since_closed_the_database() {
     needs(Safeguard::OnlyFollowerVouches, async |seed| {
         let cluster = trio(seed).await;
-        let (world, standby) = (&cluster.world, cluster.node(STANDBY));
+        let world = &cluster.world;
+        let standby = cluster.node(STANDBY);
         world.store.faults.lock().unwritable = Some("map");
         sleep(seconds(2)).await;
         cluster.promote_unnoticed().await;
@@ -461,7 +470,8 @@ fn a_standby_unpacks_no_lines_and_its_first_writes_do_not_wait_until_it_has() {
     SAMPLES_PER_RECORD.set(1000);
     simulate(async {
         let cluster = trio(1).await;
-        let (world, clients) = (&cluster.world, &cluster.clients);
+        let world = &cluster.world;
+        let clients = &cluster.clients;
         let standby = world.hosts()[STANDBY].clone();
         clients.avoided.lock().extend([OWNER, STANDBY]);
         cluster.node(COORDINATOR).scale(Scaling::Fixed(1)).await.unwrap();
@@ -474,7 +484,8 @@ fn a_standby_unpacks_no_lines_and_its_first_writes_do_not_wait_until_it_has() {
         assert!(standby.cpu.used() < Duration::from_millis(500), "{:?}", standby.cpu.used());
 
         world.hosts()[OWNER].kill();
-        let (began, known) = (world.elapsed(), toy::KNOWN_REPEATS.get());
+        let began = world.elapsed();
+        let known = toy::KNOWN_REPEATS.get();
         clients.send(Signal::Logs, last).await;
         assert!(world.elapsed() < began + seconds(1), "{:?}", world.elapsed() - began);
         assert_eq!(toy::KNOWN_REPEATS.get(), known + 1, "the resend is known for one");
@@ -490,7 +501,8 @@ fn a_standby_unpacks_lines_that_have_readers_unless_its_cores_are_busy() {
     {
         simulate(async {
             let cluster = trio(1).await;
-            let (world, clients) = (&cluster.world, &cluster.clients);
+            let world = &cluster.world;
+            let clients = &cluster.clients;
             let standby = world.hosts()[STANDBY].clone();
             clients.avoided.lock().extend([OWNER, STANDBY]);
             cluster.node(COORDINATOR).scale(Scaling::Fixed(1)).await.unwrap();
@@ -501,8 +513,8 @@ fn a_standby_unpacks_lines_that_have_readers_unless_its_cores_are_busy() {
                 clients.send(Signal::Logs, clients.records(100, 64, world.now())).await;
             }
             world.hosts()[OWNER].kill();
-            let (began, all) =
-                (world.elapsed(), selection(Signal::Logs, KeySet::all(), TimeRange::ALL));
+            let began = world.elapsed();
+            let all = selection(Signal::Logs, KeySet::all(), TimeRange::ALL);
             assert_eq!(clients.query(&standby, all).await.unwrap(), 20_000);
             let wait = world.elapsed() - began;
             assert!(read_within.contains(&wait), "{wait:?} with {busy_cores} of the cores busy");
@@ -572,7 +584,8 @@ fn a_read_goes_to_the_owner_if_its_follower_takes_long_to_unpack() {
     SAMPLES_PER_RECORD.set(1000);
     simulate(async {
         let cluster = trio(1).await;
-        let (world, clients) = (&cluster.world, &cluster.clients);
+        let world = &cluster.world;
+        let clients = &cluster.clients;
         let standby = world.hosts()[STANDBY].clone();
         cluster.node(COORDINATOR).scale(Scaling::Fixed(1)).await.unwrap();
         standby.cpu.limit(1.0);
@@ -595,7 +608,8 @@ fn a_read_goes_to_the_owner_if_its_follower_takes_long_to_unpack() {
 fn known_issue_no_write_waits_over_1_5_s_when_an_owner_is_cut_off_from_the_bucket_alone() {
     simulate(async {
         let cluster = Cluster::with_standbys(1, 5).await;
-        let (world, (owner, _)) = (&cluster.world, cluster.world.pair(1));
+        let world = &cluster.world;
+        let (owner, _) = cluster.world.pair(1);
         cluster.clients.avoided.lock().insert(owner);
         let fault = async {
             sleep(seconds(5)).await;

@@ -175,7 +175,8 @@ fn reads_do_not_wait_for_a_planned_handoff() {
         let mut longest = Duration::ZERO;
         let keep_reading = async {
             loop {
-                let (node, began) = (reader.node().unwrap(), cluster.world.elapsed());
+                let node = reader.node().unwrap();
+                let began = cluster.world.elapsed();
                 let all = selection(Signal::Metrics, KeySet::all(), TimeRange::ALL);
                 // The confirmation of the map takes a round trip to the store, handoff or not.
                 let query = Query::default();
@@ -257,7 +258,8 @@ fn the_cluster_recovers_unaided_from_a_60_s_outage_with_its_leases() {
 fn a_writer_paused_for_40_s_loses_nothing_and_serves_nothing_stale() {
     worst_of("writer paused", async |seed| {
         let cluster = Cluster::start(seed, 3, hurried(DAY)).await;
-        let (world, victim) = (&cluster.world, cluster.other_than_coordinator());
+        let world = &cluster.world;
+        let victim = cluster.other_than_coordinator();
         let pause = async {
             let (trap, sprung) = tokio::sync::oneshot::channel();
             world.store.faults.lock().trap = Some(("manifest", trap));
@@ -279,7 +281,8 @@ fn a_coordinator_that_most_members_cannot_reach_stands_down() {
     for (seed, size) in (0..SEEDS).zip([3, 5].into_iter().cycle()) {
         simulate(async {
             let cluster = Cluster::start(seed, size, Config::new("")).await;
-            let (world, cut_off) = (&cluster.world, cluster.world.coordinator().unwrap().machine);
+            let world = &cluster.world;
+            let cut_off = cluster.world.coordinator().unwrap().machine;
             let links = (0..size).flat_map(|other| [(other, cut_off), (cut_off, other)]);
             world.cuts.lock().extend(links);
             sleep(seconds(15)).await;

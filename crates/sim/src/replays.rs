@@ -81,7 +81,8 @@ async fn one_of_four_comes_back() -> Cluster {
 }
 
 async fn expect_writes_within(cluster: &Cluster, limit: Duration) {
-    let (clients, now) = (&cluster.clients, cluster.world.now());
+    let clients = &cluster.clients;
+    let now = cluster.world.now();
     let sent = clients.send(Signal::Logs, clients.records(200, 1024, now));
     timeout(limit, sent).await.expect("writes resume");
     cluster.audit(0).await;
@@ -125,7 +126,8 @@ fn the_replays_of_a_log_that_is_too_long_to_hold_share_their_requests() {
         cluster.node(0).scale(Scaling::Fixed(64)).await.unwrap();
         sleep(seconds(400)).await;
         assert!(cluster.node(0).counters().databases_owned >= 64);
-        let (world, clients) = (&cluster.world, &cluster.clients);
+        let world = &cluster.world;
+        let clients = &cluster.clients;
         for _ in 0..40 {
             clients.send(Signal::Metrics, clients.records(10_000, 1024, world.now())).await;
         }
@@ -145,7 +147,8 @@ fn the_replays_of_a_log_that_is_too_long_to_hold_share_their_requests() {
 fn a_handoff_does_not_wait_for_a_follower_that_has_stopped() {
     simulate(async {
         let cluster = Cluster::start(1, 1, Config::new("")).await;
-        let (cx, began) = (cluster.node(0).context(), cluster.world.elapsed());
+        let cx = cluster.node(0).context();
+        let began = cluster.world.elapsed();
         let database = cx.view.map().awake().next().unwrap().id;
         let follower = Follower::start(Arc::new(Shared::new(cx)), database);
         follower.stop();
@@ -159,9 +162,11 @@ fn an_unreadable_manifest_keeps_only_the_logs_that_have_its_records() {
     for is_the_victims in [false, true] {
         simulate(async {
             let cluster = Cluster::start(1, 3, Config::new("")).await;
-            let (world, victim) = (&cluster.world, cluster.other_than_coordinator());
+            let world = &cluster.world;
+            let victim = cluster.other_than_coordinator();
             cluster.under_load(Duration::from_millis(250), 100, sleep(seconds(20))).await;
-            let (map, member) = (world.store.map().unwrap(), victim.node().unwrap().id());
+            let map = world.store.map().unwrap();
+            let member = victim.node().unwrap().id();
             let is_meant = |own: &treering_map::Placement| {
                 (own.holding.owner() == Some(member)) == is_the_victims
             };

@@ -48,7 +48,8 @@ fn every_node_takes_and_shows_older_records_as_soon_as_a_raise_returns() {
     for seed in 0..SEEDS {
         simulate(async {
             let cluster = Cluster::start(seed, 3, Config::new("")).await;
-            let (hosts, clients) = (cluster.world.hosts(), &cluster.clients);
+            let hosts = cluster.world.hosts();
+            let clients = &cluster.clients;
             cluster.keep_days(400).await;
             let write_and_read = async |host| {
                 let records = clients.records(10, 64, cluster.ago(100 * DAY));
@@ -69,7 +70,8 @@ fn what_is_sent_again_after_a_raise_is_no_repeat_of_what_was_deleted() {
         toy::SKIPS_REPEATS.set(true);
         simulate(async {
             let cluster = Cluster::start(1, 1, hurried(30 * DAY)).await;
-            let (clients, faults) = (&cluster.clients, &cluster.world.store.faults);
+            let clients = &cluster.clients;
+            let faults = &cluster.world.store.faults;
             let records = clients.records(10, 64, cluster.ago(20 * DAY));
             clients.send(Signal::Logs, records.clone()).await;
             sleep(seconds(20)).await;
@@ -93,7 +95,9 @@ fn an_owner_that_was_frozen_acknowledges_no_repeat_of_what_its_new_owner_deleted
     toy::SKIPS_REPEATS.set(true);
     simulate(async {
         let cluster = Cluster::start(5, 1, hurried(30 * DAY)).await;
-        let (world, clients, frozen) = (&cluster.world, &cluster.clients, cluster.world.any_host());
+        let world = &cluster.world;
+        let clients = &cluster.clients;
+        let frozen = cluster.world.any_host();
         let records = clients.records(10, 64, cluster.ago(20 * DAY));
         clients.send(Signal::Logs, records.clone()).await;
         frozen.freeze();
@@ -117,7 +121,8 @@ fn a_deletion_is_reported_as_a_change_by_an_owner_and_by_a_dormant_manifest() {
     for ends_epoch in [false, true] {
         simulate(async {
             let cluster = Cluster::start(2, 1, hurried(30 * DAY)).await;
-            let (host, then) = (cluster.world.any_host(), cluster.ago(20 * DAY));
+            let host = cluster.world.any_host();
+            let then = cluster.ago(20 * DAY);
             cluster.send_aged(20 * DAY).await;
             if ends_epoch {
                 cluster.node(0).scale(Scaling::Fixed(1)).await.unwrap();
@@ -129,7 +134,8 @@ fn a_deletion_is_reported_as_a_change_by_an_owner_and_by_a_dormant_manifest() {
             cluster.clients.forget_expired();
             cluster.keep_days(30).await;
             assert_eq!(cluster.audit(0).await, 0);
-            let (after, &id) = (survey(&host).await.unwrap(), before.keys().next().unwrap());
+            let after = survey(&host).await.unwrap();
+            let &id = before.keys().next().unwrap();
             assert!(since(&before, &after, id).iter().any(|time| time.contains(then)));
         });
     }
@@ -160,7 +166,8 @@ fn a_shorter_retention_deletes_older_records_from_files_that_also_hold_newer_one
 fn and_does_so_once_a_dormant_databases_files_can_be_read_again() {
     simulate(async {
         let cluster = Cluster::start(3, 1, hurried(30 * DAY)).await;
-        let (world, clients) = (&cluster.world, &cluster.clients);
+        let world = &cluster.world;
+        let clients = &cluster.clients;
         let records = [20 * DAY, 2 * DAY].map(|age| clients.records(10, 64, cluster.ago(age)));
         clients.send(Signal::Logs, records.concat()).await;
         cluster.node(0).scale(Scaling::Fixed(1)).await.unwrap();
@@ -215,7 +222,8 @@ fn what_expired_during_a_stop_is_hidden_within_seconds_of_the_start() {
         assert_eq!(cluster.audit(0).await, 0, "expired records are shown");
         for (age, refused) in [(3605, 5), (3595, 0)] {
             let records = cluster.clients.records(5, 64, cluster.ago(seconds(age)));
-            let (node, batch) = (cluster.node(0), toy::ToyBatch::new(Signal::Logs, records));
+            let node = cluster.node(0);
+            let batch = toy::ToyBatch::new(Signal::Logs, records);
             let write = cluster.world.any_host().run(async move { node.write(batch).await });
             assert_eq!(write.await.unwrap().unwrap().count(), refused);
         }
@@ -321,7 +329,8 @@ fn the_same_retention_with_consent_deletes_what_expired_during_a_stop() {
 fn a_lost_file_holds_up_the_deletion_of_no_other_files_records() {
     simulate(async {
         let cluster = Cluster::start(8, 1, hurried(30 * DAY)).await;
-        let (clients, store) = (&cluster.clients, &cluster.world.store);
+        let clients = &cluster.clients;
+        let store = &cluster.world.store;
         let mut lost = Vec::new();
         for signal in [Signal::Metrics, Signal::Logs] {
             lost = store.find("segments/");

@@ -133,7 +133,8 @@ fn the_coordinator_and_map_hold_480_writers() {
 fn a_large_cluster_hears_of_a_takeover_before_its_map_does() {
     simulate(async {
         let cluster = Cluster::start(0, 70, Config::new("")).await;
-        let (map, victim) = (cluster.world.store.map().unwrap(), cluster.other_than_coordinator());
+        let map = cluster.world.store.map().unwrap();
+        let victim = cluster.other_than_coordinator();
         let owner = victim.node().map(|node| node.id());
         let lost = map.awake().find(|own| own.holding.owner() == owner).unwrap();
         victim.kill();
@@ -152,7 +153,8 @@ fn longest_write_while_most_stop(
 ) -> Duration {
     simulate(async {
         let cluster = start(0, 60).await;
-        let (hosts, gap) = (cluster.world.hosts(), Duration::from_millis(300));
+        let hosts = cluster.world.hosts();
+        let gap = Duration::from_millis(300);
         cluster.clients.avoided.lock().extend(4..60);
         hosts.iter().for_each(|host| host.cpu.limit(cores));
         cluster.under_load(gap, 500, sleep(seconds(5))).await;
@@ -216,7 +218,8 @@ fn writers_grow_to_480_lose_a_third_and_shrink() {
             };
             let longest =
                 cluster.under_load(Duration::from_millis(700), 2000, wait).await.pop().unwrap();
-            let (took, errors) = (world.elapsed() - began, cluster.client_errors());
+            let took = world.elapsed() - began;
+            let errors = cluster.client_errors();
             println!("{what}: settled in {took:.0?}, longest write {longest:.2?}, {errors} errors");
             longest
         };

@@ -70,10 +70,13 @@ fn whatever_nodes_come_and_go_only_commands_and_longer_retentions_change_the_set
     for seed in 0..SEEDS {
         simulate(async {
             let cluster = Cluster::start(seed, 1, Config::new("")).await;
-            let (world, mut expected, mut is_commanded) = (&cluster.world, DEFAULTS, false);
+            let world = &cluster.world;
+            let mut expected = DEFAULTS;
+            let mut is_commanded = false;
             let any = |unit: Duration| world.chance(0.7).then(|| unit * world.pick(1..90) as u32);
             for step in 0..25 {
-                let (retention, max_future) = (any(DAY), any(seconds(60)));
+                let retention = any(DAY);
+                let max_future = any(seconds(60));
                 if world.chance(0.12) {
                     let settings = Settings { retention, max_future, ranges_per_writer: None };
                     let delete_before = retention.map(|kept| cluster.ago(kept));
@@ -129,10 +132,11 @@ fn a_command_that_is_sent_again_undoes_no_later_one() {
     for seed in 0..SEEDS {
         simulate(async {
             let cluster = Cluster::start(seed, 3, Config::new("")).await;
-            let (world, paused) = (&cluster.world, cluster.other_than_coordinator());
+            let world = &cluster.world;
+            let paused = cluster.other_than_coordinator();
             let coordinator = world.coordinator().unwrap().machine;
-            let (node, mistake) =
-                (paused.node().unwrap(), retention(4 * DAY, Some(cluster.ago(4 * DAY))));
+            let node = paused.node().unwrap();
+            let mistake = retention(4 * DAY, Some(cluster.ago(4 * DAY)));
             let commands = paused.run(async move {
                 futures::join!(node.configure(mistake), node.scale(Scaling::Fixed(2)))
             });
@@ -159,7 +163,8 @@ fn a_command_that_is_sent_again_undoes_no_later_one() {
 fn a_command_shortens_the_retention_at_once_and_lengthens_it_past_expired_epochs() {
     simulate(async {
         let cluster = Cluster::start(32, 3, hurried(400 * DAY)).await;
-        let (world, node) = (&cluster.world, cluster.node(0));
+        let world = &cluster.world;
+        let node = cluster.node(0);
         cluster.send_aged(100 * DAY).await;
         node.scale(Scaling::Fixed(2)).await.unwrap();
         sleep(seconds(100)).await;
@@ -204,11 +209,12 @@ fn and_one_that_follows_a_change_of_leases() {
         simulate(async {
             let cluster = Cluster::start(seed, 4, Config::new("")).await;
             let world = &cluster.world;
-            let (coordinator, given_at) =
-                (world.coordinator().unwrap(), cluster.other_than_coordinator());
+            let coordinator = world.coordinator().unwrap();
+            let given_at = cluster.other_than_coordinator();
             let is_third = |at: &usize| ![coordinator.machine, given_at.machine].contains(at);
             let third = (0..4).find(is_third).unwrap();
-            let (node, changed) = (given_at.node().unwrap(), world.store.map().unwrap().changed);
+            let node = given_at.node().unwrap();
+            let changed = world.store.map().unwrap().changed;
             world.hosts()[third].kill();
             sleep(seconds(1)).await;
             // The commands are still on their way when the leases have moved.
@@ -219,7 +225,8 @@ fn and_one_that_follows_a_change_of_leases() {
                 }
                 coordinator.kill();
             };
-            let (longer, more) = (retention(40 * DAY, None), Scaling::Fixed(7));
+            let longer = retention(40 * DAY, None);
+            let more = Scaling::Fixed(7);
             let (set, scaled, ()) = futures::join!(node.configure(longer), node.scale(more), kill);
             assert_eq!((set.unwrap().retention, scaled.unwrap().scaling), (40 * DAY, more));
         });
@@ -246,7 +253,8 @@ fn a_command_deletes_nothing_early_on_the_operators_or_the_stores_wrong_clock() 
 fn a_sender_nine_minutes_fast_is_accepted_and_only_its_first_request_waits() {
     simulate(async {
         let cluster = Cluster::start(34, 3, Config::new("")).await;
-        let (world, clients): (_, &Clients) = (&cluster.world, &cluster.clients);
+        let world = &cluster.world;
+        let clients: &Clients = &cluster.clients;
         let lead = || world.store.map().unwrap().horizon.0 - world.now().0;
         assert!(lead() < nanos(seconds(140)), "a cutover need not wait for max-future");
         for _ in 0..40 {
@@ -273,7 +281,8 @@ fn a_sender_nine_minutes_fast_is_accepted_and_only_its_first_request_waits() {
 fn known_issue_a_fast_sender_holds_no_cutover_back() {
     simulate(async {
         let cluster = Cluster::start(35, 3, Config::new("")).await;
-        let (world, clients) = (&cluster.world, &cluster.clients);
+        let world = &cluster.world;
+        let clients = &cluster.clients;
         let fast = world.now().plus_nanos(nanos(seconds(540)));
         clients.send(Signal::Logs, clients.records(10, 64, fast)).await;
         let map = cluster.node(0).scale(Scaling::Fixed(6)).await.unwrap();

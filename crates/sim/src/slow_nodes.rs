@@ -31,7 +31,8 @@ impl Cluster {
     }
 
     fn standby_of(&self, owner: &Host) -> Arc<Host> {
-        let (map, owner) = (self.world.store.map().unwrap(), owner.node().map(|own| own.id()));
+        let map = self.world.store.map().unwrap();
+        let owner = owner.node().map(|own| own.id());
         let database = map.awake().find(|own| own.holding.owner() == owner).unwrap();
         let address = map.address(database.holding.standby().unwrap().member).unwrap();
         self.world.hosts()[address.parse::<usize>().unwrap()].clone()
@@ -43,8 +44,9 @@ impl Cluster {
 
     /// Sends writes that touch every range for `length`. Returns when the late ones were sent.
     async fn late_writes(&self, length: Duration) -> Vec<Duration> {
-        let (world, began, late) =
-            (&self.world, self.world.elapsed(), RefCell::new(BTreeSet::new()));
+        let world = &self.world;
+        let began = self.world.elapsed();
+        let late = RefCell::new(BTreeSet::new());
         let send = async |at: Duration| {
             sleep(at).await;
             self.clients.send(Signal::Metrics, self.clients.records(60, 1024, world.now())).await;
@@ -108,7 +110,8 @@ fn a_mildly_slow_one_is_found_too_and_is_given_nothing_until_it_is_well() {
     for seed in first..first + number_from("TREERING_SEEDS", 100).div_ceil(16) {
         simulate(async {
             let cluster = Cluster::usual(seed, 5).await;
-            let (faults, victim) = (&cluster.world.store.faults, cluster.other_than_coordinator());
+            let faults = &cluster.world.store.faults;
+            let victim = cluster.other_than_coordinator();
             cluster.clients.avoided.lock().insert(victim.machine);
             faults.lock().slow.insert(victim.machine, (200..201, true));
             let mut late = cluster.late_writes(seconds(40)).await;
@@ -155,7 +158,8 @@ fn and_one_whose_writes_wait_for_a_core_even_if_everybodys_did_before() {
     for (all_late_for, limit) in [(0, 2), (20, 22)] {
         simulate(async {
             let cluster = Cluster::usual(8, 12).await;
-            let (hosts, victim) = (cluster.world.hosts(), cluster.owners().remove(0));
+            let hosts = cluster.world.hosts();
+            let victim = cluster.owners().remove(0);
             hosts.iter().for_each(|host| *host.write_delay.lock() = GATE);
             cluster.last_late_write(seconds(all_late_for)).await;
             hosts.iter().for_each(|host| *host.write_delay.lock() = Duration::ZERO);
@@ -262,7 +266,8 @@ fn known_issue_each_of_two_late_writers_that_lose_cpu_is_cordoned_within_5_s() {
 fn a_slow_writer_serves_on_until_its_standby_has_loaded_every_database() {
     simulate(async {
         let cluster = Cluster::usual(8, 12).await;
-        let (faults, victim) = (&cluster.world.store.faults, cluster.owners().remove(0));
+        let faults = &cluster.world.store.faults;
+        let victim = cluster.owners().remove(0);
         faults.lock().slot_transfer = seconds(8);
         cluster.last_late_write(seconds(10)).await;
         faults.lock().slow.insert(victim.machine, (300..301, true));
@@ -278,7 +283,8 @@ fn a_slow_writer_serves_on_until_its_standby_has_loaded_every_database() {
 fn nothing_moves_while_all_are_late_and_databases_that_make_anyone_late_do_not_tour() {
     simulate(async {
         let cluster = Cluster::half_owning(8, 12).await;
-        let (hosts, first) = (cluster.world.hosts(), cluster.owners());
+        let hosts = cluster.world.hosts();
+        let first = cluster.owners();
         let openings = || cluster.total(|counters| counters.handoffs + counters.takeovers);
         let before = openings();
         hosts.iter().for_each(|host| *host.write_delay.lock() = GATE);

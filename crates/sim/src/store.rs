@@ -155,7 +155,8 @@ impl Store {
     fn put(&self, world: &World, path: Path, bytes: Bytes, mode: PutMode) -> Result<PutResult> {
         let (mut objects, mut faults) = (self.objects.lock(), self.faults.lock());
         let current = objects.get(&path).map(|(_, meta)| &meta.e_tag);
-        let (name, source) = (path.to_string(), "the condition does not hold".into());
+        let name = path.to_string();
+        let source = "the condition does not hold".into();
         let condition = match mode {
             _ if faults.ignores_conditions => Ok(()),
             PutMode::Update(_) if faults.refuses_if_match => {
@@ -466,7 +467,8 @@ impl ObjectStore for Client {
         let client = self.clone();
         if self.world.store.faults.lock().deletes_singly {
             let delete = move |path: Path| {
-                let (client, at) = (client.clone(), path.clone());
+                let client = client.clone();
+                let at = path.clone();
                 let remove = move |world: &World| {
                     let undeletable = world.store.faults.lock().undeletable.clone();
                     if undeletable.is_some_and(|text| at.as_ref().contains(&text)) {
@@ -498,7 +500,8 @@ impl ObjectStore for Client {
     }
 
     fn list(&self, prefix: Option<&Path>) -> BoxStream<'static, Result<ObjectMeta>> {
-        let (client, prefix) = (self.clone(), prefix.cloned().unwrap_or_default());
+        let client = self.clone();
+        let prefix = prefix.cloned().unwrap_or_default();
         let machine = self.host.as_ref().map(|host| host.machine);
         let answer = move |world: &World| {
             if machine.is_some_and(|own| world.store.faults.lock().cannot_list.contains(&own)) {
@@ -522,7 +525,8 @@ impl ObjectStore for Client {
         prefix: Option<&Path>,
         offset: &Path,
     ) -> BoxStream<'static, Result<ObjectMeta>> {
-        let (is_inside, offset) = (prefix != Some(offset), offset.clone());
+        let is_inside = prefix != Some(offset);
+        let offset = offset.clone();
         let follows = move |found: &ObjectMeta| ready(is_inside && found.location > offset);
         self.list(prefix).try_filter(follows).boxed()
     }

@@ -43,7 +43,9 @@ fn under(store: Option<LikeS3>, nodes: usize, config: Config, length: Duration) 
         let counts =
             || (cluster.total(|own| own.log_slots), cluster.world.store.traffic.lock().slot_puts);
         load(seconds(15)).await;
-        let (before, waits, after) = (counts(), load(length).await, counts());
+        let before = counts();
+        let waits = load(length).await;
+        let after = counts();
         assert_eq!((cluster.client_errors(), cluster.world.violations()), (0, Vec::new()));
         let copies = (after.1 - before.1) as f64 / (after.0 - before.0) as f64 - 1.0;
         (waits[waits.len() * 99 / 100], copies)

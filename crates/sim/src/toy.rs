@@ -177,7 +177,8 @@ async fn write_file(
     for _ in 0..YIELDS_PER_FILE.get() {
         tokio::task::yield_now().await;
     }
-    let (records, mut file) = (merged(records), FileBuilder::default());
+    let records = merged(records);
+    let mut file = FileBuilder::default();
     let summary = wire::encode(&file.push(&wire::encode(&records)));
     // As real series do, they take some room in files too.
     if let bytes @ 1.. = series_bytes(records[0].time) {
@@ -248,7 +249,8 @@ impl Engine for ToyEngine {
         unchecked: &[FileMeta],
         erased: &ErasedOf<'_>,
     ) -> Result<Vec<Job>> {
-        let (erased, mut jobs) = (erased(&Tenant::default()), Vec::new());
+        let erased = erased(&Tenant::default());
+        let mut jobs = Vec::new();
         for inputs in unchecked.chunks(1) {
             if read_files(files, inputs).await?.iter().any(|own| own.is_erased(&erased)) {
                 jobs.push(Job { inputs: inputs.to_vec(), detail: wire::encode(&erased) });
@@ -272,7 +274,8 @@ impl Engine for ToyEngine {
     }
 
     async fn verify(&self, files: &Files, list: &[FileMeta], bounds: Bounds) -> Result<u64> {
-        let (mut count, at_once) = (0, if VERIFY_MILLIS.get() > 0 { 1 } else { usize::MAX });
+        let mut count = 0;
+        let at_once = if VERIFY_MILLIS.get() > 0 { 1 } else { usize::MAX };
         for some in list.chunks(at_once) {
             let records = read_files(files, some).await?;
             records.iter().try_for_each(|record| bounds.check(record.key, record.time))?;

@@ -38,7 +38,8 @@ impl History {
         let mut this = Self { cluster: Cluster::start(seed, 1, config).await, epochs: Vec::new() };
         for (index, &(ranges, percent)) in shapes.iter().enumerate() {
             let map = this.cluster.node(0).scale(Scaling::Fixed(ranges)).await.unwrap();
-            let (world, epoch) = (&this.cluster.world, map.epochs.last().unwrap());
+            let world = &this.cluster.world;
+            let epoch = map.epochs.last().unwrap();
             while world.now() < epoch.start {
                 sleep(seconds(1)).await;
             }
@@ -73,7 +74,8 @@ impl History {
 
     /// Returns how long the record waited.
     async fn send(&self, index: usize, range: usize) -> Duration {
-        let (Cluster { world, clients }, (time, keys)) = (&self.cluster, &self.epochs[index]);
+        let Cluster { world, clients } = &self.cluster;
+        let (time, keys) = &self.epochs[index];
         let record = toy::Record { key: keys[range], ..clients.records(1, 1, *time)[0] };
         let began = world.elapsed();
         clients.send(Signal::Metrics, vec![record]).await;
@@ -155,7 +157,8 @@ fn large_ones_that_are_asked_for_while_the_store_stalls_do_not_load_together() {
     for are_sizes_known in [false, true] {
         simulate(async {
             let history = History::new(0, &[(1, 40); 5]).await;
-            let (cluster, faults) = (&history.cluster, &history.cluster.world.store.faults);
+            let cluster = &history.cluster;
+            let faults = &history.cluster.world.store.faults;
             history.restart().await;
             if are_sizes_known {
                 join_all((0..4).map(|index| history.send(index, 0))).await;
@@ -186,7 +189,8 @@ fn large_ones_that_are_asked_for_while_the_store_stalls_do_not_load_together() {
 fn an_epoch_whose_ranges_woke_at_different_times_ends_its_turn() {
     simulate(async {
         let history = History::new(0, &[(1, 45), (2, 45), (2, 45)]).await;
-        let (limit, trickle) = (STORE_TIMEOUT + 2 * TURN, |at, start| (at, seconds(start)));
+        let limit = STORE_TIMEOUT + 2 * TURN;
+        let trickle = |at, start| (at, seconds(start));
         let trickles = [trickle((1, 0), 0), trickle((0, 0), 8), trickle((1, 1), 68)];
         let trickles = trickles.map(|(at, start)| history.trickle(at, start, limit));
         let _ = timeout(3 * limit, join_all(trickles)).await;
@@ -197,7 +201,8 @@ fn an_epoch_whose_ranges_woke_at_different_times_ends_its_turn() {
 fn small_databases_take_writes_while_large_ones_take_turns() {
     simulate(async {
         let history = History::new(0, &[(1, 40), (1, 40), (1, 1), (1, 1), (1, 40)]).await;
-        let (long, short) = (STORE_TIMEOUT + 2 * TURN, seconds(5));
+        let long = STORE_TIMEOUT + 2 * TURN;
+        let short = seconds(5);
         let trickles = [(0, long), (1, long), (2, short), (3, short)];
         let trickles =
             trickles.map(|(at, limit)| history.trickle((at, 0), seconds(at as u64 * 10), limit));
@@ -215,7 +220,8 @@ fn every_waiter_gets_its_turn_in_any_mix() {
             let mut pick = |count: usize| random.random_range(0..count);
             let shape = |_| (1 + pick(3) as u32, [0, 1, 4, 10, 25, 45][pick(6)]);
             let shapes = Vec::from_iter((0..5).map(shape));
-            let (history, old) = (History::new(seed, &shapes).await, shapes.len() - 1);
+            let history = History::new(seed, &shapes).await;
+            let old = shapes.len() - 1;
             let stuck = (pick(2) == 0).then(|| (pick(old), 0));
             stuck.inspect(|&(index, _)| history.make_unreadable(index));
             if stuck.is_some() || pick(2) == 0 {

@@ -51,11 +51,14 @@ impl Cluster {
 
     /// Sends single records through a host, and returns the time of the last that was acknowledged.
     async fn keep_sending_through(&self, host: &Arc<Host>, lead: Duration) -> Timestamp {
-        let (world, clients, mut newest) = (&self.world, &self.clients, Timestamp::MIN);
+        let world = &self.world;
+        let clients = &self.clients;
+        let mut newest = Timestamp::MIN;
         let send = async {
             loop {
                 let time = world.now().plus_nanos(nanos(lead));
-                let (signal, records) = (clients.any_signal(), clients.records(1, 64, time));
+                let signal = clients.any_signal();
+                let records = clients.records(1, 64, time);
                 clients.expect(signal, &records);
                 if clients.try_send(host, signal, &records).await.is_ok() {
                     newest = time;
@@ -72,7 +75,8 @@ impl Cluster {
 async fn upgrade(seed: u64, version: u32) -> Outcome {
     let config = if seed.is_multiple_of(2) { hurried(DAY) } else { Config::new("") };
     let cluster = Cluster::start(seed, OLD_NODES, config).await;
-    let (world, old) = (&cluster.world, cluster.world.hosts());
+    let world = &cluster.world;
+    let old = cluster.world.hosts();
     let lead = if seed.is_multiple_of(3) { seconds(10) } else { Duration::ZERO };
     let senders = old.iter().map(|host| cluster.keep_sending_through(host, lead));
     let operator = async {

@@ -85,7 +85,8 @@ impl Cluster {
     }
 
     async fn harm_and_restore(&self, earlier: &BTreeMap<Path, Bytes>) {
-        let (world, mut harms) = (&self.world, Vec::<Harm>::new());
+        let world = &self.world;
+        let mut harms = Vec::<Harm>::new();
         for _ in 0..world.pick(1..3) {
             let manner = world.pick(0..4);
             for (path, sound) in self.pick_victims() {

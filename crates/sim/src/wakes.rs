@@ -20,7 +20,8 @@ const MEMORY_BYTES: u64 = 10_000_000;
 async fn with_history(series_bytes: u64) -> (Cluster, Vec<toy::Record>) {
     toy::SERIES_BYTES.set(series_bytes as usize);
     let config = Config { memory_bytes: MEMORY_BYTES, quiet_after: seconds(30), ..hurried(DAY) };
-    let (cluster, mut late) = (Cluster::start(1, 1, config).await, Vec::new());
+    let cluster = Cluster::start(1, 1, config).await;
+    let mut late = Vec::new();
     for _ in 0..9 {
         late.extend(cluster.clients.records(1, 64, cluster.world.now()));
         cluster.send_now(Signal::Metrics, 1).await;
@@ -36,7 +37,8 @@ async fn with_history(series_bytes: u64) -> (Cluster, Vec<toy::Record>) {
 
 /// Retries until `late` is acknowledged, beside `live` writes that must not fail.
 async fn send_within_memory(cluster: &Cluster, late: &[toy::Record], live: Signal) {
-    let (clients, host) = (&cluster.clients, &cluster.world.hosts()[0]);
+    let clients = &cluster.clients;
+    let host = &cluster.world.hosts()[0];
     clients.expect(Signal::Metrics, late);
     let began = cluster.world.elapsed();
     while clients.try_send(host, Signal::Metrics, late).await.is_err() {
@@ -117,7 +119,8 @@ fn and_so_does_one_that_is_written_without_pause() {
 fn one_that_a_gap_keeps_open_takes_no_turn() {
     simulate(async {
         let (cluster, late) = with_history(MEMORY_BYTES * 3 / 10).await;
-        let (world, clients) = (&cluster.world, &cluster.clients);
+        let world = &cluster.world;
+        let clients = &cluster.clients;
         for _ in 0..3 {
             clients.send(Signal::Logs, clients.records(1, 64, late[0].time)).await;
         }
@@ -137,7 +140,8 @@ fn a_small_one_needs_no_turn() {
     for is_restarted in [false, true] {
         simulate(async {
             let (cluster, late) = with_history(MEMORY_BYTES * 3 / 10).await;
-            let (world, clients) = (&cluster.world, &cluster.clients);
+            let world = &cluster.world;
+            let clients = &cluster.clients;
             // The next epoch gets no samples.
             cluster.node(0).scale(Scaling::Fixed(1)).await.unwrap();
             sleep(seconds(150)).await;
@@ -177,7 +181,8 @@ fn small_databases_wake_together() {
 fn a_resend_stores_again_a_part_whose_loss_was_accepted() {
     simulate(async {
         let (cluster, late) = with_history(MEMORY_BYTES * 3 / 10).await;
-        let (clients, host) = (&cluster.clients, &cluster.world.hosts()[0]);
+        let clients = &cluster.clients;
+        let host = &cluster.world.hosts()[0];
         let earlier = cluster.world.store.find("segments/");
         clients.expect(Signal::Logs, &late);
         assert!(clients.try_send(host, Signal::Logs, &late).await.is_err());
@@ -195,7 +200,8 @@ fn a_resend_stores_again_a_part_whose_loss_was_accepted() {
 fn a_resend_stores_again_a_part_that_a_shorter_retention_deleted() {
     simulate(async {
         let (cluster, mut late) = with_history(MEMORY_BYTES * 3 / 10).await;
-        let (clients, host) = (&cluster.clients, &cluster.world.hosts()[0]);
+        let clients = &cluster.clients;
+        let host = &cluster.world.hosts()[0];
         late[0].time = cluster.ago(DAY / 2);
         clients.expect(Signal::Logs, &late);
         let is_stored = async || {
@@ -221,7 +227,8 @@ fn a_resend_stores_again_a_part_that_a_shorter_retention_deleted() {
 fn a_gateway_without_the_bucket_passes_on_late_records() {
     simulate(async {
         let (cluster, past) = Cluster::with_dormant_epoch(1).await;
-        let (world, clients) = (&cluster.world, &cluster.clients);
+        let world = &cluster.world;
+        let clients = &cluster.clients;
         let blind = cluster.other_than_coordinator();
         world.store.faults.lock().cut_off.extend([(blind.machine, true), (blind.machine, false)]);
         sleep(seconds(10)).await;

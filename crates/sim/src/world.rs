@@ -142,7 +142,8 @@ impl Host {
         lane: Lane,
         task: F,
     ) -> impl Future<Output = Option<T>> + use<T, F> {
-        let (host, mut task) = (self.clone(), self.cpu.clone().run(lane, task.boxed()).boxed());
+        let host = self.clone();
+        let mut task = self.cpu.clone().run(lane, task.boxed()).boxed();
         let gated = poll_fn(move |cx| {
             if !host.is_alive() {
                 return Poll::Pending;
@@ -200,7 +201,8 @@ impl World {
         let (hosts, cuts, firewalled, mute, straggler_rate, write_messages, violations) =
             Default::default();
         let seed = shifted(seed, super::number_from("TREERING_SHIFT", 0));
-        let (began, random) = (Instant::now(), Mutex::new(StdRng::seed_from_u64(seed)));
+        let began = Instant::now();
+        let random = Mutex::new(StdRng::seed_from_u64(seed));
         let store = Store::new(latency_millis);
         Arc::new(Self {
             began,
@@ -305,7 +307,8 @@ impl World {
             }
             None => hosts.push(host.clone()),
         }
-        let (world, own) = (self.clone(), host.clone());
+        let world = self.clone();
+        let own = host.clone();
         drop(host.run(async move {
             let config = Config {
                 address: machine.to_string(),
@@ -380,7 +383,9 @@ impl Link {
         if self.world.loses_next.lock().take_if(is_meant).is_some() {
             return pending().await;
         }
-        let (world, from, address) = (self.world.clone(), self.from, address.to_owned());
+        let world = self.world.clone();
+        let from = self.from;
+        let address = address.to_owned();
         let (mut sender, reply) = oneshot::channel();
         // A request that has left may still arrive, and be acted on, after its caller gave up.
         let outlives_caller = world.chance(0.5);

@@ -191,7 +191,8 @@ fn large<'a>(
     let mut prefix = "";
     for larger in prefixes {
         if value.abs() >= base && value.is_finite() {
-            (prefix, value) = (larger, value / base);
+            prefix = larger;
+            value = value / base;
         }
     }
     four_digits(call, value, prefix)
@@ -201,7 +202,8 @@ fn small<'a>(call: &Call<'_, 'a>, mut value: f64, unit: &str) -> Outcome<Value<'
     let mut prefix = "";
     for smaller in ["m", "u", "n", "p", "f", "a", "z", "y"] {
         if value.abs() < 1.0 && value != 0.0 {
-            (prefix, value) = (smaller, value * 1000.0);
+            prefix = smaller;
+            value = value * 1000.0;
         }
     }
     four_digits(call, value, &[prefix, unit].concat())

@@ -172,7 +172,8 @@ impl<'a> Call<'_, 'a> {
 
     /// The first argument, as a pattern to search the second with.
     pub fn search(&self) -> Outcome<(Regex, &'a str)> {
-        let (regex, text) = (convert::regex(self.text(0)?)?, self.text(1)?);
+        let regex = convert::regex(self.text(0)?)?;
+        let text = self.text(1)?;
         self.record.work.may_search(text.len(), regex.width())?;
         Ok((regex, text))
     }

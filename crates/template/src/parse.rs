@@ -61,7 +61,8 @@ type Parsed<T> = Result<T, String>;
 pub fn template(source: &str, functions: Functions) -> Parsed<Template> {
     let labels_read = Some(Vec::new());
     let template = Template { nodes: Vec::new(), variables: 0, labels_read, reads_record: false };
-    let (action, scope) = (Vec::new(), Vec::new());
+    let action = Vec::new();
+    let scope = Vec::new();
     let mut parser = Parser { source, action, scope, loops: 0, depth: 0, template, functions };
     match parser.nodes()? {
         (nodes, None) => Ok(Template { nodes, ..parser.template }),
@@ -80,7 +81,8 @@ impl<'s> Parser<'s> {
             };
             let trimming = after.and_then(|after| after.strip_prefix('-'));
             if trimming.is_some_and(|action| action.starts_with(char::is_whitespace)) {
-                (text, after) = (text.trim_ascii_end(), trimming);
+                text = text.trim_ascii_end();
+                after = trimming;
             }
             nodes.extend((!text.is_empty()).then(|| Node::Text(text.into())));
             let Some(after) = after else { return Ok((nodes, None)) };
@@ -96,7 +98,8 @@ impl<'s> Parser<'s> {
     }
 
     fn read_action(&mut self, source: &'s str) -> Parsed<()> {
-        let (mut lexer, mut spaced) = (Token::lexer(source), false);
+        let mut lexer = Token::lexer(source);
+        let mut spaced = false;
         loop {
             match lexer.next().ok_or("unclosed action")? {
                 Ok(Token::Close) => break self.source = lexer.remainder(),

@@ -27,7 +27,8 @@ pub fn print<'a>(call: &Call<'_, 'a>, as_line: bool) -> Outcome<&'a str> {
 }
 
 pub fn printf<'a>(call: &Call<'_, 'a>) -> Outcome<Value<'a>> {
-    let (rest, values) = (call.text(0)?, &call.arguments[1..]);
+    let rest = call.text(0)?;
+    let values = &call.arguments[1..];
     let mut printer =
         Printer { call, rest, values, next: 0, is_indexed: false, out: String::new() };
     while let Some((plain, directive)) = printer.rest.split_once('%') {
@@ -295,8 +296,8 @@ fn integer(number: i64, verb: char, style: Style<'_>) -> Option<String> {
 }
 
 fn float(number: f64, verb: char, style: Style<'_>) -> Option<String> {
-    let (size, sign) =
-        (number.abs(), style.sign(number.is_sign_negative() && !number.is_nan(), verb));
+    let size = number.abs();
+    let sign = style.sign(number.is_sign_negative() && !number.is_nan(), verb);
     let precision = style.precision.map(|digits| digits.min(MAX_PRECISION));
     let decimals = precision.unwrap_or(6);
     let mut digits = match verb {
@@ -348,11 +349,13 @@ fn hexadecimal(size: f64, decimals: Option<usize>) -> String {
         // A tie goes to the even.
         mantissa = (mantissa + unit / 2 - 1 + mantissa / unit % 2) / unit * unit;
         if mantissa == 1 << 53 {
-            (mantissa, exponent) = (1 << 52, exponent + 1);
+            mantissa = 1 << 52;
+            exponent = exponent + 1;
         }
     }
     let digits = format!("{mantissa:014x}");
-    let (fraction, width) = (digits[1..].trim_end_matches('0'), decimals.unwrap_or(0));
+    let fraction = digits[1..].trim_end_matches('0');
+    let width = decimals.unwrap_or(0);
     let number = format!("0x{}.{fraction:0<width$}", &digits[..1]);
     format!("{}p{exponent:+03}", number.trim_end_matches('.'))
 }

@@ -49,7 +49,8 @@ impl<'a> Quoted<'a> {
     /// Reads the string whose opening quote is at `open`, and gives the position after its end.
     #[inline]
     pub fn at(text: &'a str, open: usize) -> Option<(Self, usize)> {
-        let (mut at, mut escaped) = (open + 1, false);
+        let mut at = open + 1;
+        let mut escaped = false;
         loop {
             at += first_of(text.as_bytes().get(at..)?, 0, [b'"', b'\\'])?;
             if text.as_bytes()[at] == b'"' {
@@ -194,7 +195,8 @@ impl<'a> Scanner<'a> {
     }
 
     fn nested(&mut self, open: u8, close: u8) -> Option<Value<'a>> {
-        let (start, mut depth) = (self.at, 0usize);
+        let start = self.at;
+        let mut depth = 0usize;
         loop {
             self.at += memchr::memchr3(open, close, b'"', &self.text.as_bytes()[self.at..])?;
             match self.text.as_bytes()[self.at] {

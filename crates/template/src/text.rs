@@ -25,7 +25,8 @@ pub fn lower<'a>(call: &Call<'_, 'a>) -> Outcome<Value<'a>> {
 }
 
 pub fn title<'a>(call: &Call<'_, 'a>) -> Outcome<Value<'a>> {
-    let (mut out, mut in_word) = (String::new(), false);
+    let mut out = String::new();
+    let mut in_word = false;
     for character in call.text(0)?.chars() {
         out.push(if in_word { character } else { capital(character) });
         in_word = match character.is_ascii() {
@@ -44,7 +45,8 @@ fn cut(text: &str, start: i64, end: i64) -> Value<'_> {
 
 /// A negative count keeps the end.
 pub fn truncate<'a>(call: &Call<'_, 'a>) -> Outcome<Value<'a>> {
-    let (count, text) = (call.int(0)?, call.text(1)?);
+    let count = call.int(0)?;
+    let text = call.text(1)?;
     let length = text.len() as i64;
     Ok(if count < 0 { cut(text, length + count, length) } else { cut(text, 0, count) })
 }
@@ -63,14 +65,16 @@ pub fn without_suffix<'a>(text: &'a str, suffix: &str) -> Outcome<Value<'a>> {
 }
 
 pub fn indent<'a>(call: &Call<'_, 'a>, lead: &str) -> Outcome<Value<'a>> {
-    let (margin, text) = (call.repeated(" ", call.int(0)?)?, call.text(1)?);
+    let margin = call.repeated(" ", call.int(0)?)?;
+    let text = call.text(1)?;
     call.record.room_for(margin.len() * text.matches('\n').count())?;
     call.keep(&format!("{lead}{margin}{}", text.replace('\n', &format!("\n{margin}"))))
 }
 
 /// Pads or cuts to a number of characters.
 pub fn align<'a>(call: &Call<'_, 'a>, left: bool) -> Outcome<Value<'a>> {
-    let (width, text) = (call.int(0)?, call.text(1)?);
+    let width = call.int(0)?;
+    let text = call.text(1)?;
     if width < 0 {
         return Ok(Value::Text(text));
     }
@@ -84,14 +88,17 @@ pub fn align<'a>(call: &Call<'_, 'a>, left: bool) -> Outcome<Value<'a>> {
 /// `order` gives the arguments that hold the text, the old part and the new. A negative `limit`
 /// replaces all.
 pub fn replace<'a>(call: &Call<'_, 'a>, order: [usize; 3], limit: i64) -> Outcome<Value<'a>> {
-    let (text, old, new) = (call.text(order[0])?, call.text(order[1])?, call.text(order[2])?);
+    let text = call.text(order[0])?;
+    let old = call.text(order[1])?;
+    let new = call.text(order[2])?;
     let count = text.matches(old).take(limit as usize).count();
     call.record.room_for(count.saturating_mul(new.len()))?;
     call.keep(&text.replacen(old, new, count))
 }
 
 pub fn count_matches<'a>(call: &Call<'_, 'a>) -> Outcome<Value<'a>> {
-    let ((regex, text), mut count) = (call.search()?, 0);
+    let (regex, text) = call.search()?;
+    let mut count = 0;
     for _ in regex.captures_iter(text) {
         // Each search may read all the rest of the text.
         call.record.work.check_time()?;
@@ -101,9 +108,11 @@ pub fn count_matches<'a>(call: &Call<'_, 'a>) -> Outcome<Value<'a>> {
 }
 
 pub fn replace_matches<'a>(call: &Call<'_, 'a>, expands: bool) -> Outcome<Value<'a>> {
-    let ((regex, text), new) = (call.search()?, call.text(2)?);
+    let (regex, text) = call.search()?;
+    let new = call.text(2)?;
     let references = new.matches('$').count();
-    let (mut out, mut copied) = (String::new(), 0);
+    let mut out = String::new();
+    let mut copied = 0;
     for captures in regex.captures_iter(text) {
         let whole = captures.get_match().expect("it matched");
         call.record.work.check_time()?;

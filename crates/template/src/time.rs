@@ -97,7 +97,8 @@ impl<'a> Time<'a> {
 
 /// `zone` is the text that stands for `MST`, and `zulu` whether `Z` stands for the offset.
 fn translate(layout: &str, zone: &str, zulu: bool, parsing: bool) -> String {
-    let (mut out, mut rest) = (String::new(), layout);
+    let mut out = String::new();
+    let mut rest = layout;
     while let Some(first) = rest.chars().next() {
         let mut length = first.len_utf8();
         let digits = |digit: u8| rest.bytes().skip(1).take_while(|&own| own == digit).count();
@@ -133,7 +134,8 @@ pub fn parse<'a>(call: &Call<'_, 'a>, layout: &str, zone: &str, text: &str) -> O
     let attempt = |zulu: bool| {
         let fields = strtime::parse(translate(layout, named, zulu, true), text).ok()?;
         let date = fields.to_date().or_else(|_| {
-            let (month, day) = (fields.month().unwrap_or(1), fields.day().unwrap_or(1));
+            let month = fields.month().unwrap_or(1);
+            let day = fields.day().unwrap_or(1);
             civil::Date::new(fields.year().unwrap_or(0), month, day)
         });
         let local = date.ok()?.to_datetime(fields.to_time().unwrap_or_default());

@@ -27,7 +27,9 @@ fn cpu_millis() -> Result<f64> {
 
 /// Returns the second at which the data ends.
 async fn fill(local: &Local, world: &World, wanted_spans: usize) -> Result<i64> {
-    let (mut second, mut spans, mut flushed) = (START_SECONDS, 0, 0);
+    let mut second = START_SECONDS;
+    let mut spans = 0;
+    let mut flushed = 0;
     while spans < wanted_spans {
         let window_ns = second * SECOND_NS..(second + 1) * SECOND_NS;
         let batch = Batch { sources: 0..world.lane_count(), window_ns, request_records: 8_000 };
@@ -81,7 +83,9 @@ async fn main() -> Result<()> {
         let path = if is_metrics.is_some() { "/api/metrics/query_range" } else { "/api/search" };
         let query_text: String = form_urlencoded::byte_serialize(query.as_bytes()).collect();
         let target = format!("{path}?start={START_SECONDS}&end={end}&step=15s&q={query_text}");
-        let (mut millis, mut cpu_before, mut bytes) = (Vec::new(), 0.0, 0);
+        let mut millis = Vec::new();
+        let mut cpu_before = 0.0;
+        let mut bytes = 0;
         for run in 0..=RUNS {
             let request = Request::get(&target).extension(Query::default()).body(Body::empty())?;
             let began = Instant::now();

@@ -57,7 +57,8 @@ fn noise(seed: u64, bytes: usize) -> String {
 
 /// Flushes after each request, compacts, and reads everything back.
 async fn assert_stored_within_bounds(requests: impl Iterator<Item = Vec<u8>>, spans: u64) {
-    let (_alone, server) = (ONE_AT_A_TIME.lock().await, Server::new().await);
+    let _alone = ONE_AT_A_TIME.lock().await;
+    let server = Server::new().await;
     server
         .write(&[Span { start_nanos: T0 * SECOND, ..span(u128::MAX, 1, 0, "", "ordinary") }])
         .await;
@@ -148,10 +149,12 @@ async fn spans_with_equal_ids_under_a_resource_of_many_values_are_told_apart_qui
 
 #[tokio::test]
 async fn a_value_that_many_spans_share_is_counted_before_it_is_copied_for_each() {
-    let (_alone, mut server) = (ONE_AT_A_TIME.lock().await, Server::new().await);
+    let _alone = ONE_AT_A_TIME.lock().await;
+    let mut server = Server::new().await;
     server.limits.memory_bytes = 32 << 20;
     let large = "b".repeat(200_000);
-    let (resource, scope) = (attribute(1, "large", &large), attribute(3, "large", &large));
+    let resource = attribute(1, "large", &large);
+    let scope = attribute(3, "large", &large);
     let resource = [resource, attribute(1, "service.name", &large)].concat();
     let event = field(11, attribute(3, &large, ""));
     let with_event = [&event[..], &field(11, attribute(3, "large", &large))].concat();
@@ -172,8 +175,9 @@ async fn a_value_that_many_spans_share_is_counted_before_it_is_copied_for_each()
     server.local.flush().await.unwrap();
     server.local.compact(Phase::Closed).await.unwrap();
 
-    let (start, end, end_millis) =
-        (T0.to_string(), (T0 + 60).to_string(), format!("{}000", T0 + 60));
+    let start = T0.to_string();
+    let end = (T0 + 60).to_string();
+    let end_millis = format!("{}000", T0 + 60);
     let quantiles = itertools::join((1..2_000).map(|n| f64::from(n) / 2e3), ",");
     let mut failures = Vec::new();
     for (path, query) in [
@@ -210,7 +214,8 @@ async fn a_value_that_many_spans_share_is_counted_before_it_is_copied_for_each()
 
 #[tokio::test]
 async fn a_key_that_a_resource_repeats_is_not_read_that_often_for_each_span() {
-    let (_alone, server) = (ONE_AT_A_TIME.lock().await, Server::new().await);
+    let _alone = ONE_AT_A_TIME.lock().await;
+    let server = Server::new().await;
     let resource = attribute(1, "service.name", "cart").repeat(20_000);
     let spans = (1..=10_000).map(|n| encoded_span(n, 1, &[]));
     server.write_encoded(request(&resource, &[], spans)).await;
@@ -227,7 +232,8 @@ async fn a_key_that_a_resource_repeats_is_not_read_that_often_for_each_span() {
 
 #[tokio::test(start_paused = true)]
 async fn files_that_are_small_only_when_compressed_are_not_all_read_at_once() {
-    let (_alone, mut server) = (ONE_AT_A_TIME.lock().await, Server::new().await);
+    let _alone = ONE_AT_A_TIME.lock().await;
+    let mut server = Server::new().await;
     for file in 0..32 {
         let large = |n: u64| Span {
             attributes: json!({ "text": format!("{n}{}", "a".repeat(50_000)) }),

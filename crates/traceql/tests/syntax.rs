@@ -148,12 +148,14 @@ fn random_text_is_parsed_or_refused_without_a_panic() {
         "{ } | quantile_over_time ( duration , .5 ) by ( name ) > 1 | topk ( 3 ) with ( a = true )",
         "{ nil != .a } | compare ( { status = error } , 5 , 1 , 2 )",
     ];
-    let (mut rng, limits, mut accepted) = (StdRng::seed_from_u64(1), QueryLimits::default(), 0);
+    let mut rng = StdRng::seed_from_u64(1);
+    let limits = QueryLimits::default();
+    let mut accepted = 0;
     for _ in 0..100_000 {
         let mut words: Vec<_> = seeds.choose(&mut rng).unwrap().split(' ').collect();
         for _ in 0..rng.random_range(1..6) {
-            let (at, piece) =
-                (rng.random_range(0..=words.len()), *pieces.choose(&mut rng).unwrap());
+            let at = rng.random_range(0..=words.len());
+            let piece = *pieces.choose(&mut rng).unwrap();
             let end =
                 if rng.random_ratio(1, 8) { words.len() } else { at + rng.random_range(0..2) };
             words.splice(at..end.min(words.len()), [piece]);

@@ -38,15 +38,19 @@ fn argument<T: std::str::FromStr>(position: usize, default: T) -> T {
 async fn main() -> Result<()> {
     let spec = Spec::larkspur(argument(1, 1.0), START_NS);
     let world = World::new(Spec { spans_per_second: SPANS_PER_SECOND, ..spec });
-    let (flushes, flush_seconds) = (argument(2, 10), argument(3, 66));
+    let flushes = argument(2, 10);
+    let flush_seconds = argument(3, 66);
     let local = Local::new(Arc::new(SpanEngine::default())).await?;
     let [mut decode, mut write, mut pack, mut flush, mut compact] = [Duration::ZERO; 5];
-    let (mut spans, mut sent_bytes, mut part_bytes) = (0, 0, 0);
+    let mut spans = 0;
+    let mut sent_bytes = 0;
+    let mut part_bytes = 0;
     for second in 0..flushes * flush_seconds {
         let window_ns = START_NS + second * SECOND_NS..START_NS + (second + 1) * SECOND_NS;
         let batch = Batch { sources: 0..world.lane_count(), window_ns, request_records: 512 };
         for request in batch.encode(&world, Encoding::OtlpTraces) {
-            (spans, sent_bytes) = (spans + request.records, sent_bytes + request.body.len());
+            spans = spans + request.records;
+            sent_bytes = sent_bytes + request.body.len();
             let decoding = async { SpanBatch::decode(Tenant::default(), request.body.into()) };
             let (batch, _) = timed(&mut decode, decoding).await?;
             part_bytes += batch.encode(&Vec::from_iter(0..request.records as u32), &[]).len();
@@ -100,15 +104,18 @@ async fn report(
     name: &str,
     mut work: impl AsyncFnMut(Reader) -> Result<usize>,
 ) -> Result<()> {
-    let (local, mut times, mut found) = (local.cold(), [Duration::ZERO; 2], 0);
+    let local = local.cold();
+    let mut times = [Duration::ZERO; 2];
+    let mut found = 0;
     let queries = [Query::default(), Query::default()];
     for (time, query) in times.iter_mut().zip(&queries) {
         found = timed(time, work(Reader::new(local.shard(query)))).await?;
     }
-    let (stats, [cold, warm]) = (queries[0].stats(), times);
+    let stats = queries[0].stats();
+    let [cold, warm] = times;
     let stored: u64 = local.list().iter().map(|file| file.size).sum();
-    let (requests, share) =
-        (stats.requests, 100.0 * stats.bytes_fetched as f64 / stored.max(1) as f64);
+    let requests = stats.requests;
+    let share = 100.0 * stats.bytes_fetched as f64 / stored.max(1) as f64;
     println!(
         "  {name}: {found}; {requests} requests, {share:.2}% of the bytes, {cold:.1?} cold, {warm:.1?} warm"
     );

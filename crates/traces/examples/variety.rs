@@ -40,7 +40,8 @@ fn pair(key: impl Into<String>, value: impl ToString) -> KeyValue {
 
 /// Gives a plain span what sets its kind apart.
 fn vary(kind: &str, operation: u32, span: &mut Span, rng: &mut SmallRng) {
-    let (id, attributes) = (rng.random_range(0..10_000_000), &mut span.attributes);
+    let id = rng.random_range(0..10_000_000);
+    let attributes = &mut span.attributes;
     match kind {
         "names" => span.name = format!("GET /api/v1/items{operation}/{id}"),
         "subsets" => {
@@ -82,11 +83,13 @@ fn vary(kind: &str, operation: u32, span: &mut Span, rng: &mut SmallRng) {
 }
 
 fn trace(kind: &str, start_nanos: u64, rng: &mut SmallRng) -> ResourceSpans {
-    let (service, trace_id) = (rng.random_range(0..SERVICES), rng.random::<[u8; 16]>());
+    let service = rng.random_range(0..SERVICES);
+    let trace_id = rng.random::<[u8; 16]>();
     let pod = if kind == "resources" { rng.random() } else { rng.random_range(0..10u32) };
     let mut spans = Vec::<Span>::new();
     for position in 0..if kind == "single" { 1 } else { 8 } {
-        let (operation, start) = (rng.random_range(0..20), start_nanos + position * 1_000_000);
+        let operation = rng.random_range(0..20);
+        let start = start_nanos + position * 1_000_000;
         let start = start + rng.random_range(0..1_000_000);
         let mut span = Span {
             trace_id: trace_id.into(),
@@ -114,10 +117,14 @@ fn trace(kind: &str, start_nanos: u64, rng: &mut SmallRng) -> ResourceSpans {
 
 async fn measure(kind: &str) -> Result<(), Box<dyn std::error::Error>> {
     let local = Local::new(Arc::new(SpanEngine::default())).await?;
-    let (mut rng, mut now_nanos) = (SmallRng::seed_from_u64(1), 1_800_000_000_000_000_000);
-    let (mut zstd_bytes, mut some_id, mut writing) = (0, [0; 16], Duration::ZERO);
+    let mut rng = SmallRng::seed_from_u64(1);
+    let mut now_nanos = 1_800_000_000_000_000_000;
+    let mut zstd_bytes = 0;
+    let mut some_id = [0; 16];
+    let mut writing = Duration::ZERO;
     for request in 1..=FLUSHES * REQUESTS_PER_FLUSH {
-        let (mut data, mut spans) = (TracesData::default(), 0);
+        let mut data = TracesData::default();
+        let mut spans = 0;
         while spans < REQUEST_SPANS {
             now_nanos += 100_000;
             let trace = trace(kind, now_nanos, &mut rng);
@@ -136,7 +143,8 @@ async fn measure(kind: &str) -> Result<(), Box<dyn std::error::Error>> {
     }
     let began = ThreadTime::now();
     local.compact(Phase::Closed).await?;
-    let (compacting, began) = (began.elapsed(), ThreadTime::now());
+    let compacting = began.elapsed();
+    let began = ThreadTime::now();
     let found = Reader::new(local.cold().shard(&Query::default())).traces(&[some_id]).await?;
     assert!(!found[0].is_empty());
     let each = |total: f64| total / (FLUSHES * REQUESTS_PER_FLUSH * REQUEST_SPANS) as f64;

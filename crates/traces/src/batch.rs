@@ -95,7 +95,8 @@ impl<'a> Decoder<'a> {
         resource: Origin,
         scope: Origin,
     ) -> Result<(), (&'static str, Fault)> {
-        let (resource, scope) = (resource?, scope?);
+        let resource = resource?;
+        let scope = scope?;
         let header = self.shredder.span(message).map_err(|fault| ("it", fault))?;
         let record = self.shredder.out.record();
         let layout = self.rows.catalog.add_layout(record.layout);
@@ -104,7 +105,8 @@ impl<'a> Decoder<'a> {
         if !*self.sound_layouts[layout as usize].get_or_insert_with(is_sound) {
             return Err(("it", Fault::Utf8));
         }
-        let (key, offset) = (Key::trace(self.seed, &header.trace_id), self.buffer.len());
+        let key = Key::trace(self.seed, &header.trace_id);
+        let offset = self.buffer.len();
         header.put(&mut self.buffer);
         self.buffer.extend_from_slice(record.values);
         self.rows.push(key, Shared { resource, scope, layout }, &self.buffer, offset);

@@ -72,7 +72,8 @@ impl Column {
 
     /// The column of some rows, with only their values.
     pub(crate) fn select(&self, rows: &[u32]) -> Self {
-        let (mut own, mut known) = (Self::default(), vec![NO_VALUE; self.values.len()]);
+        let mut own = Self::default();
+        let mut known = vec![NO_VALUE; self.values.len()];
         for &row in rows.iter().filter(|_| !self.codes.is_empty()) {
             let codes = self.codes(row as usize);
             for &code in codes {
@@ -144,7 +145,8 @@ impl Weigh for Column {
 /// `Vec::retain` without a branch on the verdict, which a processor cannot predict.
 #[inline(always)]
 pub(crate) fn keep(rows: &mut Vec<u32>, passes: impl Fn(usize) -> bool) {
-    let (all, mut kept) = (&mut rows[..], 0);
+    let all = &mut rows[..];
+    let mut kept = 0;
     for at in 0..all.len() {
         let row = all[at];
         all[kept] = row;

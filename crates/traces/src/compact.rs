@@ -65,7 +65,8 @@ pub(crate) async fn merge_files(
     next: FileMeta,
     out: &FileWriter,
 ) -> Result<Option<(FileMeta, Names, Vec<(Key, Lifetime)>)>> {
-    let (mut main_start, mut last_sequence) = (Timestamp::MAX, 0);
+    let mut main_start = Timestamp::MAX;
+    let mut last_sequence = 0;
     for file in inputs {
         let summary = Summary::of(files, file)?;
         main_start = main_start.min(summary.main_start);
@@ -82,7 +83,8 @@ pub(crate) async fn merge_files(
         tenants.entry(stored.section().tenant.clone()).or_default().push(stored);
     }
 
-    let (file, encoder) = (FileBuilder::default(), Encoder::new(Effort::Tight));
+    let file = FileBuilder::default();
+    let encoder = Encoder::new(Effort::Tight);
     let mut segment = SegmentWriter {
         file,
         encoder,
@@ -92,15 +94,14 @@ pub(crate) async fn merge_files(
         workspace: files.workspace(),
     };
     let mut directory = Directory::default();
-    let (mut copies, mut counted) = (Copies::new(neighbours, segment.workspace), Vec::new());
+    let mut copies = Copies::new(neighbours, segment.workspace);
+    let mut counted = Vec::new();
     for (tenant, sections) in tenants {
         let blocks = sections.iter().flat_map(|stored| &stored.section().blocks);
         let is_large = COUNTED_TENANTS * blocks.map(|block| u64::from(block.spans)).sum::<u64>()
             >= inputs.iter().map(|file| file.records).sum();
-        let (mut counts, start) = (
-            if is_large { CountsWriter::both(segment.workspace) } else { Vec::new() },
-            segment.file.size(),
-        );
+        let mut counts = if is_large { CountsWriter::both(segment.workspace) } else { Vec::new() };
+        let start = segment.file.size();
         let late_before = main_start.plus_nanos(-LATE_NANOS);
         let traces = erased.get(&tenant).map(|own| own.traces()).unwrap_or_default();
         directory.sections.extend(
@@ -183,7 +184,8 @@ async fn merge_sections(
             .transpose()
     });
     let trace_ids = try_join_all(each).await?;
-    let (mut census, mut has_spans) = (Census::default(), false);
+    let mut census = Census::default();
+    let mut has_spans = false;
     let mut own: Vec<_> =
         inputs.iter().map(|stored| stored.traces().map(|_| Census::default())).collect();
     let mut blocks = Blocks::new(inputs, &trace_ids, &steps, false, fetch_bytes);
@@ -204,7 +206,8 @@ async fn merge_sections(
     if !has_spans {
         return Ok(None);
     }
-    let (ids, mut own_ids) = (census.finish().await, Vec::new());
+    let ids = census.finish().await;
+    let mut own_ids = Vec::new();
     for own in own {
         own_ids.push(own.unwrap_or_default().finish().await);
     }
@@ -221,9 +224,10 @@ async fn merge_sections(
         counts,
         service_bytes,
     };
-    let (mut blocks, mut ahead) =
-        (Blocks::new(inputs, &trace_ids, &steps, true, fetch_bytes), &steps[..]);
-    let (mut fresh, mut held_bytes) = (0, 0);
+    let mut blocks = Blocks::new(inputs, &trace_ids, &steps, true, fetch_bytes);
+    let mut ahead = &steps[..];
+    let mut fresh = 0;
+    let mut held_bytes = 0;
     while let Some((step, decoded, named)) = blocks.next().await? {
         let rows: Vec<_> = (0..decoded.frame().len() as u32).collect();
         let added = decoded.expand(&rows, &mut pool.all).and_then(|()| {
@@ -234,7 +238,8 @@ async fn merge_sections(
             pool.take_new_rows(floor, erased)
         });
         added.map_err(|error| inputs[step.input].blame(error))?;
-        (ahead, fresh) = (&ahead[1..], fresh + rows.len());
+        ahead = &ahead[1..];
+        fresh = fresh + rows.len();
         // No unread block has a service below the frontier.
         let frontier = ahead.first().map(position).filter(|next| next.0 == step.late);
         if frontier.is_none()
@@ -245,7 +250,8 @@ async fn merge_sections(
             if pool.memory_bytes() > pool_bytes || pool.all.catalog.memory_bytes() > catalog_bytes {
                 pool.empty(step.late).await;
             }
-            (fresh, held_bytes) = (0, pool.memory_bytes());
+            fresh = 0;
+            held_bytes = pool.memory_bytes();
         }
     }
     Ok(Some(pool.out.finish().await))
@@ -289,7 +295,8 @@ impl<'a> Blocks<'a> {
             self.fetch().await?;
         }
         self.steps = &self.steps[1..];
-        let (stored, last) = (&self.inputs[step.input], &mut self.dictionaries[step.input]);
+        let stored = &self.inputs[step.input];
+        let last = &mut self.dictionaries[step.input];
         let fetched = self.fetched[step.input].next().expect("each step is fetched");
         let decoded =
             stored.decode(fetched, &Filter::All, last).map_err(|error| stored.blame(error))?;
@@ -303,7 +310,8 @@ impl<'a> Blocks<'a> {
     }
 
     async fn fetch(&mut self) -> Result<()> {
-        let (mut blocks, mut bytes) = (vec![Vec::new(); self.inputs.len()], 0);
+        let mut blocks = vec![Vec::new(); self.inputs.len()];
+        let mut bytes = 0;
         for step in self.steps {
             let entry = self.inputs[step.input].entry(step.block);
             blocks[step.input].push(step.block);
@@ -381,8 +389,9 @@ impl Pool<'_> {
         let end = frontier.map_or(u64::MAX, |frontier| u64::from(frontier) + u64::from(is_large));
         let mut ready = self.waiting.extract_if(.., |(order, _)| *order >> 32 < end).collect_vec();
         ready.sort_unstable_by_key(|&(order, _)| order);
-        let (mut spans, mut rows, pieces) =
-            (Vec::new(), Vec::new(), ready.chunk_by(|a, b| a.0 == b.0).collect_vec());
+        let mut spans = Vec::new();
+        let mut rows = Vec::new();
+        let pieces = ready.chunk_by(|a, b| a.0 == b.0).collect_vec();
         let mut last_name = None;
         for (round, pieces) in pieces.chunks(PREFETCHED_PIECES).enumerate() {
             self.ids.prefetch(pieces.iter().map(|piece| piece[0].0 as u32));

@@ -180,8 +180,8 @@ impl Engine for SpanEngine {
 
     async fn compact(&self, job: &Job, files: &Files, out: &FileWriter) -> Result<Vec<FileMeta>> {
         let mut time = job.inputs.iter().fold(TimeRange::EMPTY, |hull, file| hull.hull(file.time));
-        let (mut next, entries) =
-            (successor(&job.inputs), files.workspace().scaled(self.index_file_entries));
+        let mut next = successor(&job.inputs);
+        let entries = files.workspace().scaled(self.index_file_entries);
         let JobDetail { deletes, neighbours, sums } =
             if job.detail.is_empty() { JobDetail::default() } else { wire::decode(&job.detail)? };
         if let Some(period) = sums {

@@ -47,7 +47,8 @@ pub(crate) async fn plan(
         } else if is_index(&file) {
             for tenant in Names::read(files, file).await?.listed_tenants() {
                 let own = erased(&tenant);
-                let (keys, mut is_touched) = (keys_of(&own), file.time.start < own.floor);
+                let keys = keys_of(&own);
+                let mut is_touched = file.time.start < own.floor;
                 for part in run_of(file) {
                     is_touched = is_touched || !look_up(files, &part, &keys).await?.is_empty();
                 }
@@ -77,8 +78,10 @@ async fn has_traces(
     erased: &Erased,
 ) -> Result<bool> {
     let limits = QueryLimits { memory_bytes: u64::MAX, ..QueryLimits::default() };
-    let (query, keys) = (Query::new(tenant.clone(), limits), keys_of(erased));
-    let (list, wish) = (std::slice::from_ref(file), Wish::every_span(Detail::Fields(&[])));
+    let query = Query::new(tenant.clone(), limits);
+    let keys = keys_of(erased);
+    let list = std::slice::from_ref(file);
+    let wish = Wish::every_span(Detail::Fields(&[]));
     Ok(!keys.is_empty()
         && stored_spans(&query, (files, list), &keys, &wish)
             .await?

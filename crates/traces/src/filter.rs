@@ -172,8 +172,8 @@ mod tests {
     async fn a_pattern_is_not_run_on_short_values_once_its_query_has_stopped() {
         let budget = Budget::start(Config::default(), tokio::runtime::Handle::current()).unwrap();
         let test = Test::Text(Matcher::new("", MatchOp::Regex, ".*x[xy]{14}z.*").unwrap());
-        let ((before, has_begun), (after, has_ended)) =
-            (tokio::sync::oneshot::channel(), mpsc::channel());
+        let (before, has_begun) = tokio::sync::oneshot::channel();
+        let (after, has_ended) = mpsc::channel();
         let (stopped, has_stopped) = mpsc::channel::<()>();
         let account = budget.query(Rank::default());
         let batch = account.run(async move {

@@ -95,7 +95,8 @@ async fn encode(
         minutes: SeenMinutes::default(),
     };
     writer.file.reserve(spans * USUAL_SPAN_BYTES);
-    let (mut directory, mut names) = (Directory::default(), Names::default());
+    let mut directory = Directory::default();
+    let mut names = Names::default();
     for (tenant, all) in tenants {
         let (section, own) = writer.section(Tenant::from_stored(tenant), &all).await;
         names.add(&section.tenant, Some(&own));
@@ -153,11 +154,12 @@ impl FlushWriter {
         let mut services = Services::default();
         services.catch_up(&all.catalog);
         // Lateness, service, and the order of arrival, which keeps a trace's spans together.
-        let (cutoff, mut order) = (late_cutoff(all), Vec::with_capacity(all.rows.len()));
+        let cutoff = late_cutoff(all);
+        let mut order = Vec::with_capacity(all.rows.len());
         for rows in all.rows.chunks(ROWS_PER_YIELD) {
             for row in rows {
-                let (is_late, service) =
-                    (all.span(row).header.start < cutoff, services.of(row.shared.resource));
+                let is_late = all.span(row).header.start < cutoff;
+                let service = services.of(row.shared.resource);
                 order
                     .push(u64::from(is_late) << 63 | u64::from(service) << 31 | order.len() as u64);
             }
@@ -166,10 +168,14 @@ impl FlushWriter {
         order.sort_unstable();
         tokio::task::yield_now().await;
 
-        let (mut section, mut outline) =
-            (Section { tenant, ..Section::default() }, Outline::default());
-        let (mut indexer, mut zone_start, mut zone_spans) = (Indexer::new(all), 0, 0);
-        let (mut rest, mut rows, mut named) = (&order[..], Vec::new(), BTreeSet::new());
+        let mut section = Section { tenant, ..Section::default() };
+        let mut outline = Outline::default();
+        let mut indexer = Indexer::new(all);
+        let mut zone_start = 0;
+        let mut zone_spans = 0;
+        let mut rest = &order[..];
+        let mut rows = Vec::new();
+        let mut named = BTreeSet::new();
         while let Some(&first) = rest.first() {
             let mut size = BlockSize::default();
             rows.clear();
@@ -185,9 +191,11 @@ impl FlushWriter {
             }
             rest = &rest[rows.len()..];
             all.prefetch(&rows);
-            let (mut last_key, mut last_name) = (None::<Key>, None);
+            let mut last_key = None::<Key>;
+            let mut last_name = None;
             for row in &rows {
-                let (span, resource) = (all.span(row), row.shared.resource);
+                let span = all.span(row);
+                let resource = row.shared.resource;
                 outline.add(services.of(resource), &span.header, span.is_error());
                 self.minutes.add(span.header.start.minute());
                 indexer.add(row, span.values);
@@ -205,7 +213,8 @@ impl FlushWriter {
             if zone_spans >= ZONE_SPANS || rest.is_empty() {
                 let end = section.blocks.len() as u32;
                 indexer.index.end_zone(zone_start..end);
-                (zone_start, zone_spans) = (end, 0);
+                zone_start = end;
+                zone_spans = 0;
             }
             budget::give_way().await;
         }
@@ -250,14 +259,16 @@ struct Indexer<'a> {
 
 impl<'a> Indexer<'a> {
     fn new(all: &'a Rows) -> Self {
-        let (mut index, catalog) = (ValueIndexWriter::default(), &all.catalog);
+        let mut index = ValueIndexWriter::default();
+        let catalog = &all.catalog;
         let layouts = (0..catalog.layouts.values.len() as u32).map(|id| {
             index.note_layout(catalog.layout(id));
             slots(catalog.layout(id))
                 .map(|slot| (index.field(slot.place, slot.key), slot.kind))
                 .collect()
         });
-        let (layouts, zones) = (layouts.collect(), vec![u32::MAX; catalog.origins.values.len()]);
+        let layouts = layouts.collect();
+        let zones = vec![u32::MAX; catalog.origins.values.len()];
         Self { all, index, layouts, zones }
     }
 

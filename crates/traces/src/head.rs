@@ -101,7 +101,8 @@ impl Table for Head {
 
     fn apply(&self, record: Bytes) -> Result<()> {
         let part = Part::open(&record)?;
-        let (spans, time) = (part.len(), part.time());
+        let spans = part.len();
+        let time = part.time();
         let mut chunks = self.chunks.lock();
         if !chunks.tail.last_mut().and_then(Arc::get_mut).is_some_and(Chunk::is_unread) {
             chunks.tail.push(Arc::default());
@@ -142,7 +143,8 @@ impl Table for Head {
 
     fn freeze(&self) {
         let mut chunks = self.chunks.lock();
-        let (_replaced, full) = (chunks.join_tail(), std::mem::take(&mut chunks.full));
+        let _replaced = chunks.join_tail();
+        let full = std::mem::take(&mut chunks.full);
         chunks.frozen = chunks.frozen.iter().chain(&*full).cloned().collect();
         drop(chunks);
     }

@@ -91,13 +91,15 @@ pub(crate) async fn write(
     period: i64,
     out: &FileWriter,
 ) -> Result<FileMeta> {
-    let (minutes, mut by_tenant) = (minutes_of(period), BTreeMap::<_, Vec<_>>::new());
+    let minutes = minutes_of(period);
+    let mut by_tenant = BTreeMap::<_, Vec<_>>::new();
     for file in segments {
         for (key, [head, _, by_duration]) in Summary::of(files, file)?.counts.tenants {
             by_tenant.entry(key).or_default().push((file, [head, by_duration]));
         }
     }
-    let (mut file, mut tenants) = (FileBuilder::default(), Vec::new());
+    let mut file = FileBuilder::default();
+    let mut tenants = Vec::new();
     for (key, parts) in by_tenant {
         let mut sum = CountsWriter::new(false, files.workspace());
         let added = async {

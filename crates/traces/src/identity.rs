@@ -24,7 +24,8 @@ pub(crate) struct Digests {
 
 impl Digests {
     fn of(record: Record) -> Self {
-        let (mut content, mut bytes) = (Sha256::new(), Vec::new());
+        let mut content = Sha256::new();
+        let mut bytes = Vec::new();
         for (place, key, kind, value) in sorted(record) {
             bytes.clear();
             bytes.extend([place as u8, kind as u8]);

@@ -81,11 +81,12 @@ impl Pages {
         let width = (last - first_prefix) / count + 1;
         let mut pages =
             Self { first_prefix, width, offset: file.size() as u32, lengths: Vec::new() };
-        let (mut encoder, mut rest) = (Encoder::new(effort), entries);
+        let mut encoder = Encoder::new(effort);
+        let mut rest = entries;
         for end in (1..=count).map(|page| first_prefix + page * width) {
             let (page, mut out);
-            ((page, rest), out) =
-                (rest.split_at(rest.partition_point(|e| entry(e).prefix < end)), vec![]);
+            (page, rest) = rest.split_at(rest.partition_point(|e| entry(e).prefix < end));
+            out = vec![];
             let prefixes =
                 [end - width].into_iter().chain(page.iter().map(|own| entry(own).prefix));
             let gaps: Vec<_> = prefixes.tuple_windows().map(|(a, b)| (b - a) as i64).collect();
@@ -116,7 +117,8 @@ impl Pages {
     }
 
     fn decode(&self, page: usize, mut input: &[u8]) -> Result<Page> {
-        let (gaps, sequences) = (take_integers(&mut input)?, take_integers(&mut input)?);
+        let gaps = take_integers(&mut input)?;
+        let sequences = take_integers(&mut input)?;
         if gaps.len() != sequences.len() {
             return Err(damaged("an index page"));
         }
@@ -233,7 +235,8 @@ pub(crate) fn last_sequence(index: &FileMeta) -> u64 {
 
 /// A second copy of a flush's keys. Without it, any trace might have spans in a flush that is lost.
 pub(crate) fn spare(flushed: &FileMeta, entries: &[Entry]) -> (FileBuilder, FileMeta) {
-    let (mut file, sequence) = (FileBuilder::default(), flushed.sequence);
+    let mut file = FileBuilder::default();
+    let sequence = flushed.sequence;
     let entries = entries.iter().map(|&entry| Entry { sequence, ..entry }).dedup().collect_vec();
     let pages = Some(Pages::write(&entries, Effort::Fast, &mut file));
     // A compactor that knows no spares opens each input of a job as a file of spans.
@@ -274,7 +277,8 @@ pub(crate) async fn merge(
     {
         runs.push(Run { files: run, next_page: 0, entries: Vec::new() });
     }
-    let (mut merged, mut outputs) = (Vec::new(), Vec::new());
+    let mut merged = Vec::new();
+    let mut outputs = Vec::new();
     let pages =
         (files.workspace().scaled(HELD_PAGES) / runs.len().max(1)).clamp(1, PAGES_PER_FETCH);
     loop {
@@ -318,7 +322,8 @@ async fn write_file(
 ) -> Result<FileMeta> {
     let mut file = FileBuilder::default();
     let pages = Pages::write_as(entries, Timed::entry, Effort::Tight, &mut file);
-    let (lifetimes, pages) = (lifetimes::write(entries, &pages, &mut file), Some(pages));
+    let lifetimes = lifetimes::write(entries, &pages, &mut file);
+    let pages = Some(pages);
     let names = names.map(|names| names.write(Effort::Tight, &mut file));
     let [first, last] = [0, entries.len() - 1].map(|at| prefix(entries[at].key) << DROPPED_BITS);
     let keys = KeyRange::new(Key(first), Key(last | ((1 << DROPPED_BITS) - 1)));

@@ -50,8 +50,8 @@ pub(crate) struct Numbering<'a> {
 
 impl<'a> Numbering<'a> {
     pub fn of<'r>(catalog: &'a Catalog, rows: impl Iterator<Item = &'r Row>) -> Self {
-        let (mut layouts, mut origins) =
-            (Used::of(&catalog.layouts.values), Used::of(&catalog.origins.values));
+        let mut layouts = Used::of(&catalog.layouts.values);
+        let mut origins = Used::of(&catalog.origins.values);
         let mut row_bytes = 0;
         for row in rows {
             origins.number(row.shared.resource);
@@ -112,7 +112,8 @@ pub(crate) fn encode<'a>(
 
 /// One part with the rows of several, and each layout and origin once, if all are one tenant's.
 pub(crate) fn join<'a>(parts: impl Iterator<Item = &'a Bytes>) -> Option<Bytes> {
-    let (mut all, mut tenant) = (Rows::default(), None);
+    let mut all = Rows::default();
+    let mut tenant = None;
     for part in parts {
         let part = Part::open(part).ok()?;
         if *tenant.get_or_insert(part.tenant) != part.tenant {
@@ -252,7 +253,8 @@ impl<'a> Lists<'a> {
         [resource, scope, layout]: [usize; 3],
         catalog: &mut Catalog,
     ) -> Shared {
-        let (resource, scope) = (self.origin(resource, catalog), self.origin(scope, catalog));
+        let resource = self.origin(resource, catalog);
+        let scope = self.origin(scope, catalog);
         Shared { resource, scope, layout: self.layout(layout, catalog) }
     }
 

@@ -62,19 +62,23 @@ impl Reader {
     /// Each trace as an encoded `TracesData`, in the order of `ids`. Empty if it is absent or
     /// outside the shard.
     pub async fn traces(&self, ids: &[TraceId]) -> Result<Vec<Bytes>> {
-        let (mut all, mut charge) = (Rows::default(), Charge::new(self.query()));
+        let mut all = Rows::default();
+        let mut charge = Charge::new(self.query());
         for hits in self.gather(self.keys(ids), TimeRange::ALL, Detail::Whole).await? {
             hits.expand(&hits.rows, &mut all, &mut charge)?;
             tokio::task::yield_now().await;
         }
         all.sort_and_drop_repeats();
-        let (trace_of, mut traces) = (|row: &Row| all.span(row).header.trace_id, Vec::new());
+        let trace_of = |row: &Row| all.span(row).header.trace_id;
+        let mut traces = Vec::new();
         for id in ids {
             let rows = &all.rows[all.rows.partition_point(|row| trace_of(row) < *id)..];
-            let (mut rows, mut out) =
-                (rows[..rows.partition_point(|row| trace_of(row) == *id)].to_vec(), Vec::new());
+            let mut rows = rows[..rows.partition_point(|row| trace_of(row) == *id)].to_vec();
+            let mut out = Vec::new();
             sort_by_origin(&all.catalog, &mut rows);
-            let (mut spans, mut bytes, mut last) = (0, 0, None);
+            let mut spans = 0;
+            let mut bytes = 0;
+            let mut last = None;
             let is_enough = |row: &Row| {
                 let Shared { resource, scope, layout } = row.shared;
                 spans += 1;
@@ -84,7 +88,8 @@ impl Reader {
                 }
                 let is_enough = spans >= ASSEMBLED_SPANS || bytes >= ASSEMBLED_BYTES;
                 if is_enough {
-                    (spans, bytes) = (0, 0);
+                    spans = 0;
+                    bytes = 0;
                 }
                 is_enough
             };
@@ -145,7 +150,8 @@ async fn snapshots(
     time: TimeRange,
     wanted: &Wanted,
 ) -> Result<Vec<(Snapshot, Answer)>> {
-    let (tenant, keys) = (shard.query.tenant().clone(), shard.keys.clone());
+    let tenant = shard.query.tenant().clone();
+    let keys = shard.keys.clone();
     let selection =
         Selection { signal: Signal::Traces, tenant, keys, time, filter: wire::encode(wanted) };
     let mut all = Vec::new();

@@ -119,7 +119,8 @@ impl Header {
     #[inline(always)]
     pub fn put(&self, out: &mut Vec<u8>) {
         out.extend_from_slice(&self.trace_id);
-        let (span, parent) = (self.span_id.to_be_bytes(), self.parent_id.to_be_bytes());
+        let span = self.span_id.to_be_bytes();
+        let parent = self.parent_id.to_be_bytes();
         let words = [span, parent, self.start.0.to_le_bytes(), self.end.to_le_bytes()];
         out.extend_from_slice(words.as_flattened());
     }
@@ -178,13 +179,15 @@ impl Rows {
     /// Adds the span that fills `buffer` from `offset` on. The caller adds the buffer next.
     #[inline]
     pub fn push(&mut self, key: Key, shared: Shared, buffer: &[u8], offset: usize) {
-        let (length, buffer) = ((buffer.len() - offset) as u32, self.buffers.len() as u32);
+        let length = (buffer.len() - offset) as u32;
+        let buffer = self.buffers.len() as u32;
         self.rows.push(Row { key, shared, buffer, offset: offset as u32, length });
     }
 
     /// Adds the spans at `rows` to `out`, in a buffer of their own.
     pub fn copy(&self, rows: &[u32], out: &mut Self) {
-        let (catalog, rows) = (&self.catalog, rows.iter().map(|&row| &self.rows[row as usize]));
+        let catalog = &self.catalog;
+        let rows = rows.iter().map(|&row| &self.rows[row as usize]);
         let mut buffer = Vec::with_capacity(rows.clone().map(|row| row.length as usize).sum());
         let mut last = None;
         for row in rows {
@@ -207,8 +210,8 @@ impl Rows {
 
     /// Gives the rows, which all lie in the last buffer, the keys and ids that `frame` has for them.
     pub fn set_headers(&mut self, frame: &Frame) {
-        let (mut buffer, mut header) =
-            (Vec::from(self.buffers.pop().unwrap_or_default()), Vec::new());
+        let mut buffer = Vec::from(self.buffers.pop().unwrap_or_default());
+        let mut header = Vec::new();
         for trace in &frame.traces {
             for position in trace.rows.clone() {
                 let row = &mut self.rows[position as usize];

@@ -132,7 +132,9 @@ impl Frame {
         if rows.len() == self.len() {
             return self.clone();
         }
-        let (mut own, mut ids, mut last) = (Self::default(), vec![[0; 8]; rows.len()], None);
+        let mut own = Self::default();
+        let mut ids = vec![[0; 8]; rows.len()];
+        let mut last = None;
         own.reserve(rows.len());
         ids.reserve_exact(rows.len());
         for (position, (trace, row)) in (0..).zip(self.with_traces(rows)) {
@@ -204,9 +206,11 @@ pub(crate) fn duration_nanos(start: i64, end: i64) -> u64 {
 /// Like `partition_point`, but quicker when the point is near the start.
 #[inline(always)]
 pub(crate) fn gallop<T>(items: &[T], is_before: impl Fn(&T) -> bool) -> usize {
-    let (mut start, mut step) = (0, 8);
+    let mut start = 0;
+    let mut step = 8;
     while items.get(start + step - 1).is_some_and(&is_before) {
-        (start, step) = (start + step, 2 * step);
+        start = start + step;
+        step = 2 * step;
     }
     start + items[start..items.len().min(start + step)].partition_point(is_before)
 }
@@ -255,7 +259,8 @@ pub(crate) struct RowSource {
 
 impl RowSource {
     pub fn new(all: Rows) -> Self {
-        let (mut frame, count) = (Frame::default(), all.rows.len());
+        let mut frame = Frame::default();
+        let count = all.rows.len();
         let mut ids = vec![[0; 8]; 2 * count];
         frame.reserve(count);
         for (index, row) in all.rows.iter().enumerate() {
@@ -270,8 +275,8 @@ impl RowSource {
                     frame.traces.push(Trace { id: header.trace_id, key: row.key, rows });
                 }
             }
-            (ids[index], ids[count + index]) =
-                (header.span_id.to_be_bytes(), header.parent_id.to_be_bytes());
+            ids[index] = header.span_id.to_be_bytes();
+            ids[count + index] = header.parent_id.to_be_bytes();
             frame.parents.push((count + index) as u32);
             frame.starts.push(header.start.0);
             frame.ends.push(header.end);
@@ -288,17 +293,17 @@ impl RowSource {
         if let Some(stored) = field.of_any_span() {
             return self.new_column(&stored);
         }
-        let (catalog, place) = (&self.all.catalog, field.place);
-        let (mut cells, mut own) = (Column::default(), Interner::default());
+        let catalog = &self.all.catalog;
+        let place = field.place;
+        let mut cells = Column::default();
+        let mut own = Interner::default();
         // For each layout, the positions, types and items of the field.
         let mut of_layout = vec![None; catalog.layouts.values.len()];
         let find = |layout: u32| {
             let mut items = Items::default();
             let found = slots(catalog.layout(layout)).enumerate().filter_map(|(position, slot)| {
-                let (item, is_wanted) = (
-                    items.ordinal_of(slot.place),
-                    slot.place == place && slot.key == field.key.as_bytes(),
-                );
+                let item = items.ordinal_of(slot.place);
+                let is_wanted = slot.place == place && slot.key == field.key.as_bytes();
                 is_wanted.then_some((position, slot.kind, item))
             });
             let most = if place.in_origin() { MAX_ORIGIN_VALUES } else { usize::MAX };
@@ -319,8 +324,9 @@ impl RowSource {
                 Some(_) => catalog.origin_values(origin),
                 None => (row.shared.layout, &self.all.bytes(row)[HEADER_BYTES..]),
             };
-            let (mut values, mut next, start) =
-                (std::iter::from_fn(|| take_sized(&mut values)), 0, cells.codes.len());
+            let mut values = std::iter::from_fn(|| take_sized(&mut values));
+            let mut next = 0;
+            let start = cells.codes.len();
             for &(position, kind, item) in
                 &*of_layout[layout as usize].get_or_insert_with(|| find(layout))
             {

@@ -93,10 +93,13 @@ impl Values {
     }
 
     pub(crate) fn encode(&self, encoder: &mut Encoder, out: &mut Vec<u8>) {
-        let (mut kinds, mut numbers, mut strings) = (Vec::new(), Vec::new(), Vec::new());
+        let mut kinds = Vec::new();
+        let mut numbers = Vec::new();
+        let mut strings = Vec::new();
         let scale = self.decimal_scale();
         for code in 0..self.len() as u32 {
-            let (kind, bytes) = (self.kind(code), self.bytes(code));
+            let kind = self.kind(code);
+            let bytes = self.bytes(code);
             if kind == Type::Double
                 && let Some(scale) = scale
                 && let Some(digits) = decimal_digits(read_number(bytes), scale)
@@ -145,7 +148,8 @@ impl Values {
             return Ok(Self { kinds, ends, bytes });
         }
         let mut values = Self::default();
-        let (mut numbers, mut strings) = (numbers.into_iter(), strings.iter());
+        let mut numbers = numbers.into_iter();
+        let mut strings = strings.iter();
         for (kind, stored) in kinds.into_iter().zip(stored) {
             if kind.is_number() {
                 let number = numbers.next().unwrap_or(0);
@@ -270,7 +274,8 @@ mod tests {
     fn prices_take_their_digits_and_every_double_keeps_its_bits() {
         let prices = (0..1000).map(|n| f64::from(n * 7919 % 10_000) / 100.0);
         let odd = [-0.0, f64::NAN, f64::INFINITY, 1e300, 0.001, 5e-324, 9.3e16];
-        let (mut values, mut stored) = (Values::default(), Vec::new());
+        let mut values = Values::default();
+        let mut stored = Vec::new();
         for number in prices.chain(odd) {
             put_number_bytes(&mut values.bytes, number.to_bits());
             values.end_value(Type::Double);

@@ -52,7 +52,8 @@ pub(crate) async fn verify_file(
             .blocks(file, &Vec::from_iter(values.extents().chain(traces.locator.extents())))
             .await?;
         let limits = QueryLimits { memory_bytes: u64::MAX, ..QueryLimits::default() };
-        let (query, mut spans) = (Query::new(stored.section().tenant.clone(), limits), 0u32);
+        let query = Query::new(stored.section().tenant.clone(), limits);
+        let mut spans = 0u32;
         let blocks = Vec::from_iter(0..stored.section().blocks.len() as u32);
         let batches = blocks.split_inclusive(|&block| {
             spans = spans.saturating_add(stored.entry(block).spans);
@@ -63,9 +64,12 @@ pub(crate) async fn verify_file(
             let mut extracts =
                 extract_as(&query, &stored, batch, &wish, Extract::without_values).await?;
             name_traces(&stored, &mut extracts).await?;
-            let (mut due, mut due_blocks) = (Vec::new(), Vec::new());
+            let mut due = Vec::new();
+            let mut due_blocks = Vec::new();
             for (&block, extract) in batch.iter().zip(&extracts) {
-                let (entry, frame, before) = (stored.entry(block), &extract.frame, due.len());
+                let entry = stored.entry(block);
+                let frame = &extract.frame;
+                let before = due.len();
                 let own = Bounds { keys: entry.keys.unwrap_or(file.keys), time: entry.time };
                 for trace in &frame.traces {
                     for start in trace.rows.clone().map(|row| Timestamp(frame.starts[row as usize]))

@@ -34,7 +34,8 @@ struct Due {
 impl EarlierRows {
     pub fn read(path: &Path, key_columns: usize) -> Result<Self> {
         let file = SerializedFileReader::new(File::open(path)?)?;
-        let (mut sorted_hashes, mut difference) = (Vec::new(), Wrapping(0));
+        let mut sorted_hashes = Vec::new();
+        let mut difference = Wrapping(0);
         for row in rows(&file)? {
             let row = row?;
             sorted_hashes.push(hash(&row, key_columns));

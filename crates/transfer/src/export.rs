@@ -28,7 +28,8 @@ pub struct Args {
 }
 
 pub async fn run(Args { mut folder, scope, target }: Args) -> Result<()> {
-    let (windows, length) = (scope.windows()?, scope.window_ms());
+    let windows = scope.windows()?;
+    let length = scope.window_ms();
     let source = Source::new(target.request(Method::GET, "")?, &scope);
     let reader = Reader::new(&source, scope.signal).await?;
     folder.extend(scope.tenant.iter().map(|own| format!("tenant={own}")));
@@ -52,7 +53,8 @@ pub async fn run(Args { mut folder, scope, target }: Args) -> Result<()> {
         let (from_ms, stem, earlier) = place_of(&window);
         // The file that replaces another has that one's times too.
         if let Some((_, [first, last])) = earlier {
-            (first_ms, last_ms) = (first_ms.min(from_ms + first), last_ms.max(from_ms + last));
+            first_ms = first_ms.min(from_ms + first);
+            last_ms = last_ms.max(from_ms + last);
         }
         let window = Window { first_ms, last_ms };
         let part = format!("-{}-{}{PART}", first_ms - from_ms, last_ms - from_ms);

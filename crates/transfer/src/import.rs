@@ -59,7 +59,8 @@ pub async fn run(args: Args) -> Result<()> {
         prometheus.prepare_import(&target, distinct_deltas).await?;
     }
     let copy = async |window| {
-        let (count, refused) = (Cell::new(0), Cell::new(0));
+        let count = Cell::new(0);
+        let refused = Cell::new(0);
         let take = async |batch: Batch| {
             count.update(|own| own + batch.count());
             if let Some(refusal) = target.send(batch).await? {
@@ -72,9 +73,12 @@ pub async fn run(args: Args) -> Result<()> {
         (window, failed, count.get(), refused.get())
     };
 
-    let (total, mut done) = (windows.clone().count(), 0);
+    let total = windows.clone().count();
+    let mut done = 0;
     let mut copies = pin!(stream::iter(windows).map(copy).buffered(scope.windows_at_once()));
-    let (mut failed_reads, mut refused_requests, mut again) = (0, 0, String::new());
+    let mut failed_reads = 0;
+    let mut refused_requests = 0;
+    let mut again = String::new();
     while let Some((window, failed, count, refused)) = copies.next().await {
         let from = show_millis(window.first_ms);
         if failed_reads + refused_requests == 0 {
@@ -82,7 +86,8 @@ pub async fn run(args: Args) -> Result<()> {
         }
         failed_reads +=
             failed.with_context(|| format!("stopped: to go on, give --start {again}"))?;
-        (refused_requests, done) = (refused_requests + refused, done + 1);
+        refused_requests = refused_requests + refused;
+        done = done + 1;
         print(format!("{from}: {count} {} ({done} of {total})", signal.unit()))?;
     }
     ensure!(

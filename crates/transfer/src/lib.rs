@@ -83,7 +83,8 @@ impl Scope {
     /// They end on the hour.
     fn windows(&self) -> Result<impl DoubleEndedIterator<Item = Window> + Clone> {
         let end = self.end.unwrap_or_else(treering_eval::http::now).millis();
-        let (start, length) = (self.start.millis(), self.window_ms());
+        let start = self.start.millis();
+        let length = self.window_ms();
         ensure!(start <= end, "--start is after the end");
         Ok((start.div_euclid(length)..=end.div_euclid(length)).map(move |number| Window {
             first_ms: start.max(number * length),

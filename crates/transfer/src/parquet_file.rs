@@ -86,8 +86,8 @@ impl ParquetFile {
         for Column { levels, integers, floats, texts } in
             self.columns.iter_mut().map(std::mem::take)
         {
-            let (mut column, levels) =
-                (group.next_column()?.expect("it is in the schema"), Some(&*levels));
+            let mut column = group.next_column()?.expect("it is in the schema");
+            let levels = Some(&*levels);
             match column.untyped() {
                 ColumnWriter::Int64ColumnWriter(own) => own.write_batch(&integers, levels, None),
                 ColumnWriter::DoubleColumnWriter(own) => own.write_batch(&floats, levels, None),

@@ -19,7 +19,8 @@ impl Retries {
         write: impl AsyncFn() -> Result<T>,
         is_busy: fn(&T) -> bool,
     ) -> Result<T> {
-        let (mut attempts, mut taken) = (0, self.taken.get());
+        let mut attempts = 0;
+        let mut taken = self.taken.get();
         loop {
             let reply = write().await?;
             if !is_busy(&reply) {
@@ -46,7 +47,8 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_write_waits_its_turn_for_as_long_as_others_are_taken() {
         for (gap_seconds, expected) in [(100, 16), (1000, 1)] {
-            let (retries, free_at) = (Retries::default(), Cell::new(Instant::now()));
+            let retries = Retries::default();
+            let free_at = Cell::new(Instant::now());
             let write = async || {
                 let is_busy = Instant::now() < free_at.get();
                 free_at.update(|at| at + Duration::from_secs(gap_seconds) * u32::from(!is_busy));

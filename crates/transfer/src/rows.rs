@@ -90,7 +90,8 @@ pub fn write(batch: Batch, file: &mut ParquetFile) -> Result<()> {
 pub fn dismiss_replicas(batch: Batch, earlier: &mut EarlierRows) -> Result<()> {
     let Batch::Series(all) = batch else { return Ok(()) };
     let merge = |labels: &mut Map<String, Value>| {
-        let (list, count) = (labels.get(REPLICA_LIST_LABEL).cloned(), labels.len());
+        let list = labels.get(REPLICA_LIST_LABEL).cloned();
+        let count = labels.len();
         let hidden = ReplicaLabels::of(list.as_ref().and_then(Value::as_str).unwrap_or_default());
         labels.retain(|name, _| !hidden.contains(name));
         labels.len() < count
@@ -116,7 +117,8 @@ fn samples(
         return Ok(());
     }
     let name = labels.remove(METRIC_NAME).unwrap_or_default();
-    let (name, labels) = (Cell::text(name.as_str().unwrap_or_default()), Cell::text(json!(labels)));
+    let name = Cell::text(name.as_str().unwrap_or_default());
+    let labels = Cell::text(json!(labels));
     let mut push = |millis, value, histogram| {
         take([Cell::Integer(millis), name.clone(), labels.clone(), value, histogram])
     };
@@ -153,7 +155,8 @@ fn spans(all: ResourceSpans, file: &mut ParquetFile) -> Result<()> {
             json!({"name": scope.name, "version": scope.version, "attributes": attributes}),
         );
         for span in scoped.spans {
-            let (start, status) = (span.start_time_unix_nano, span.status.unwrap_or_default());
+            let start = span.start_time_unix_nano;
+            let status = span.status.unwrap_or_default();
             file.push([
                 Cell::Integer(start as i64),
                 Cell::Integer(span.end_time_unix_nano.wrapping_sub(start) as i64),

@@ -86,7 +86,8 @@ pub async fn in_batches<T>(
 ) -> Result<()> {
     let items = lists.map_ok(|list| stream::iter(list).map(anyhow::Ok)).try_flatten();
     let batches = stream::try_unfold(Box::pin(items.fuse()), async |mut items| {
-        let (mut batch, mut bytes) = (Vec::new(), 0);
+        let mut batch = Vec::new();
+        let mut bytes = 0;
         while bytes < BATCH_BYTES
             && let Some(item) = items.try_next().await?
         {
@@ -123,7 +124,8 @@ pub async fn reach(request: RequestBuilder) -> Result<Response> {
 }
 
 pub async fn body(reply: Response) -> Result<Bytes> {
-    let (status, body) = (reply.status(), reply.bytes().await?);
+    let status = reply.status();
+    let body = reply.bytes().await?;
     ensure!(status.is_success(), "the source answered {status}: {}", excerpt(&body));
     Ok(body)
 }

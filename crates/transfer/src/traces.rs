@@ -86,7 +86,9 @@ impl Missing {
 async fn ids(source: &Source, window: Window) -> Result<BTreeSet<u128>> {
     let mut pending =
         vec![(window.first_ms / 1000, window.last_ms / 1000 + 1, PAGE_TRACES, String::new())];
-    let (mut ids, mut glimpsed, mut is_cut_by_id) = (BTreeSet::new(), BTreeSet::new(), false);
+    let mut ids = BTreeSet::new();
+    let mut glimpsed = BTreeSet::new();
+    let mut is_cut_by_id = false;
     while let Some((start, end, limit, ending)) = pending.pop() {
         let query = match ending.as_str() {
             "" => "{}".into(),

@@ -178,7 +178,8 @@ impl Cluster {
         }
 
         for (index, port) in (args.port..=last_port).enumerate() {
-            let (address, name) = (format!("127.0.0.1:{port}"), format!("node-{index}"));
+            let address = format!("127.0.0.1:{port}");
+            let name = format!("node-{index}");
             let mut env = node_variables(args.nodes);
             env.extend(store_variables(&endpoint, &name));
             env.insert("TREERING_RANGES_PER_WRITER".into(), args.ranges_per_writer.to_string());

@@ -30,21 +30,27 @@ impl<'a> Ribbon<'a> {
     /// Appends a filter that claims one stranger in 2^`bits`. `distinct` is about how many hashes differ.
     pub fn encode(hashes: &[u64], distinct: usize, bits: usize, out: &mut Vec<u8>) {
         let slots = (distinct + distinct / MEMBERS_PER_SPARE_SLOT + 1).next_multiple_of(WIDTH);
-        let (mut rows, mut sums, mut unplaced) = (vec![0u64; slots], vec![0u8; slots], Vec::new());
+        let mut rows = vec![0u64; slots];
+        let mut sums = vec![0u8; slots];
+        let mut unplaced = Vec::new();
         for &hash in hashes {
             let (mut slot, mut row, mut sum) = equation(hash, slots);
             while row != 0 && rows[slot] != 0 {
-                (row, sum) = (row ^ rows[slot], sum ^ sums[slot]);
+                row = row ^ rows[slot];
+                sum = sum ^ sums[slot];
                 let zeros = row.trailing_zeros();
-                (slot, row) = (slot + zeros as usize, row.wrapping_shr(zeros));
+                slot = slot + zeros as usize;
+                row = row.wrapping_shr(zeros);
             }
             if row != 0 {
-                (rows[slot], sums[slot]) = (row, sum);
+                rows[slot] = row;
+                sums[slot] = sum;
             } else if sum != 0 {
                 unplaced.push((hash as u32).to_le_bytes());
             }
         }
-        let (mut words, mut ahead) = (vec![[0; 8]; slots / WIDTH * bits], [0u64; 8]);
+        let mut words = vec![[0; 8]; slots / WIDTH * bits];
+        let mut ahead = [0u64; 8];
         for slot in (0..slots).rev() {
             for (bit, word) in ahead.iter_mut().enumerate() {
                 let others = u64::from((*word << 1 & rows[slot]).count_ones());
@@ -64,8 +70,8 @@ impl<'a> Ribbon<'a> {
 
     pub fn decode(input: &mut &'a [u8]) -> Result<Self> {
         let bits = usize::from(take_byte(input)?);
-        let (words, unplaced) =
-            (take_bytes(input)?.as_chunks().0, take_bytes(input)?.as_chunks().0);
+        let words = take_bytes(input)?.as_chunks().0;
+        let unplaced = take_bytes(input)?.as_chunks().0;
         let is_sound = (1..=8).contains(&bits) && words.len() >= bits;
         is_sound.then_some(Self { bits, words, unplaced }).ok_or_else(|| damaged("a filter"))
     }

@@ -75,7 +75,8 @@ impl Templates {
             most -= count;
             successors.push(References::decode(&mut input, count)?);
         }
-        let (mut known, mut column) = (0, END);
+        let mut known = 0;
+        let mut column = END;
         while self.starts.len() <= templates {
             let piece = successors[column as usize].next(known);
             let piece = piece.filter(|&piece| (piece as usize) < self.piece_columns.len());
@@ -127,10 +128,13 @@ impl Templates {
 
     /// See [`crate::Text::fixed_field`].
     pub fn fixed_field(&self, opening: &[u8], closing: u8) -> Option<Dictionary> {
-        let (finder, mut values) = (Finder::new(opening), Interner::default());
+        let finder = Finder::new(opening);
+        let mut values = Interner::default();
         values.refer(&[][..]);
-        let (texts, mut ids) = (&self.piece_texts, vec![0; self.starts.len() - 1]);
-        let (mut pieces, mut piece) = (Vec::new(), 0);
+        let texts = &self.piece_texts;
+        let mut ids = vec![0; self.starts.len() - 1];
+        let mut pieces = Vec::new();
+        let mut piece = 0;
         for at in finder.find_iter(&texts.bytes) {
             pieces.resize(texts.len(), None);
             while texts.span(piece).end <= at {

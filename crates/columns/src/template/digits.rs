@@ -13,7 +13,8 @@ pub(super) struct Digits<'a> {
 impl<'a> Digits<'a> {
     /// `None` unless a number can contain the run, which has at least four bytes.
     pub fn new(finder: &'a Finder<'a>) -> Option<Self> {
-        let (text, length) = (finder.needle(), finder.needle().len());
+        let text = finder.needle();
+        let length = finder.needle().len();
         let value = str::from_utf8(text).ok().filter(|_| length <= MAX_DIGITS)?.parse().ok()?;
         Some(Self { finder, length, value })
     }
@@ -28,7 +29,8 @@ impl<'a> Digits<'a> {
     }
 
     pub fn places_in(&self, kind: Kind, numbers: &[i64]) -> Vec<usize> {
-        let (mut text, mut places) = (Vec::new(), Vec::new());
+        let mut text = Vec::new();
+        let mut places = Vec::new();
         let is_clock = matches!(kind, Kind::Clock { .. });
         for (place, number) in numbers.iter().map(|&own| own as u64).enumerate() {
             // Only a clock's fraction is a long run.

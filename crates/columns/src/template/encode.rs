@@ -128,8 +128,10 @@ impl<'a> Split<'a> {
     }
 
     fn add_row(&mut self, row: &'a [u8], classes: &Classes, time: Option<i64>) {
-        let (first, known_pieces) = (self.template_pieces.len(), self.pieces.len() as u32);
-        let (mut at, mut previous) = (0, END);
+        let first = self.template_pieces.len();
+        let known_pieces = self.pieces.len() as u32;
+        let mut at = 0;
+        let mut previous = END;
         while let Some(variable) = next_variable(row, classes, at) {
             previous = self.add_text(&row[at..variable.start], variable.kind, previous);
             let column = &mut self.columns[previous as usize];
@@ -238,7 +240,8 @@ impl<'a> Split<'a> {
     /// Ends a row whose pieces start at `first`, and keeps them if its template is new.
     fn add_template(&mut self, first: usize, mut known_pieces: u32) {
         let all = &self.template_pieces;
-        let (own, known) = (&all[first..], self.templates.len() as u32);
+        let own = &all[first..];
+        let known = self.templates.len() as u32;
         let hash = self.hasher.hash_one(own);
         if let Some(&(id, ..)) = self.templates.find(hash, |&(_, from, to)| all[from..to] == *own) {
             self.rows.push(Reference { id, known });
@@ -279,7 +282,8 @@ impl<'a> Split<'a> {
         encoder.bytes_at(1, &successors, out);
         encoder.references(&self.rows, out);
 
-        let (mut variables, mut values) = (Vec::new(), Vec::new());
+        let mut variables = Vec::new();
+        let mut values = Vec::new();
         for (name, column) in self.names.values().iter().zip(&self.columns).skip(1) {
             values.clear();
             column.encode(name.kind, encoder, &mut values);

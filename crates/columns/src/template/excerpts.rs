@@ -15,7 +15,8 @@ impl Templates {
     ) -> Option<Vec<Range<usize>>> {
         let word = needle.words.first().filter(|_| !needle.any_case)?;
         let offset = word.find(needle.finder.needle())?;
-        let (before, after) = (before + offset, after + needle.finder.needle().len() - offset);
+        let before = before + offset;
+        let after = after + needle.finder.needle().len() - offset;
         if word.find(&self.words.bytes).is_some() {
             return None;
         }
@@ -39,12 +40,14 @@ impl Templates {
                 .filter_map(|(at, &own)| Some((2 * at, places[own as usize]?)));
             let Some(first) = found.next() else { return 0..0 };
             let last = found.next_back().unwrap_or(first);
-            let (mut start, mut left) = (first.0, before.saturating_sub(first.1.0));
+            let mut start = first.0;
+            let mut left = before.saturating_sub(first.1.0);
             while left > 0 && start > 0 {
                 start -= 1;
                 left = left.saturating_sub(least_bytes(start));
             }
-            let (mut end, mut left) = (last.0, after + last.1.1);
+            let mut end = last.0;
+            let mut left = after + last.1.1;
             while left > 0 && end < 2 * pieces.len() {
                 left = left.saturating_sub(least_bytes(end));
                 end += 1;

@@ -42,7 +42,8 @@ pub(super) fn push_binary(id: &[u8], out: &mut Vec<u8>) {
 /// or a version compresses and a random one is left alone.
 pub(super) fn put_ids(ids: &[u8], width: usize, encoder: &mut Encoder, out: &mut Vec<u8>) {
     const MIN_PLANE_ROWS: usize = 64;
-    let (count, mut planes) = (ids.len() / width, Vec::with_capacity(ids.len()));
+    let count = ids.len() / width;
+    let mut planes = Vec::with_capacity(ids.len());
     for position in 0..width {
         planes.extend(ids.chunks_exact(width).map(|id| id[position]));
     }
@@ -114,7 +115,8 @@ impl Ids {
 
     /// Is quicker than spelling the ids one by one, if most are wanted.
     pub fn spell_all(&mut self) {
-        let (mut binary, width) = (vec![0; self.planes.len()], self.digits.div_ceil(2));
+        let mut binary = vec![0; self.planes.len()];
+        let width = self.digits.div_ceil(2);
         for (position, plane) in self.planes.chunks(self.count.max(1)).enumerate() {
             binary.chunks_exact_mut(width).zip(plane).for_each(|(id, &byte)| id[position] = byte);
         }
@@ -149,7 +151,8 @@ impl Ids {
         if any_case {
             self.to_letters = b'a' - 10 - b'0';
         }
-        let (stride, sought) = (self.digits.next_multiple_of(2), run.needle());
+        let stride = self.digits.next_multiple_of(2);
+        let sought = run.needle();
         if sought.len() > self.digits || !sought.iter().all(u8::is_ascii_hexdigit) {
             return Vec::new();
         } else if sought.len() == self.digits && !self.is_uuid {
@@ -164,7 +167,8 @@ impl Ids {
         }
         if sought.len() >= 5 {
             // Two of its bytes are whole, whether it begins at an even digit or an odd one.
-            let (mut found, mut text) = (Vec::new(), Vec::new());
+            let mut found = Vec::new();
+            let mut text = Vec::new();
             for skipped in 0..2 {
                 let mut pair = Vec::new();
                 push_binary(&sought[skipped..skipped + 4], &mut pair);
@@ -182,7 +186,8 @@ impl Ids {
             return found;
         }
         self.spell_all();
-        let (mut found, mut from) = (Vec::new(), 0);
+        let mut found = Vec::new();
+        let mut from = 0;
         while let Some(at) = run.find(&self.text[from..]) {
             let index = (from + at) / stride;
             found.push(index);

@@ -65,7 +65,8 @@ impl Templates {
         with_numbers: impl Fn(usize) -> bool,
         with_pool: bool,
     ) -> Result<Cursor<'_>> {
-        let (mut columns, mut words_used) = (vec![Values::None], 0);
+        let mut columns = vec![Values::None];
+        let mut words_used = 0;
         for column in self.columns(variables) {
             let (kind, count, mut input) = column?;
             let input = &mut input;
@@ -116,7 +117,8 @@ impl Templates {
         words: &[u8],
         times: &[i64],
     ) -> Result<Option<Vec<Verdict>>> {
-        let (digits, is_in_words) = (Digits::new(run), run.find(words).is_some());
+        let digits = Digits::new(run);
+        let is_in_words = run.find(words).is_some();
         let may_hold =
             |column: usize| digits.as_ref().is_some_and(|own| own.fit(self.kinds[column]));
         let mut cursor = self.cursor(variables, may_hold, true)?;
@@ -151,7 +153,8 @@ impl Templates {
         for (number, column) in cursor.columns.iter_mut().enumerate() {
             if let Values::Numbers { .. } = column {
                 *column = Values::None;
-                let (mut rows, mut next) = (None, 0);
+                let mut rows = None;
+                let mut next = 0;
                 for place in std::mem::take(&mut holders[number]) {
                     let row =
                         rows.get_or_insert_with(|| self.rows_of(number as u32)).nth(place - next);
@@ -187,7 +190,8 @@ impl Templates {
     fn relevant_pieces(&self, names: &FieldNames) -> Vec<u64> {
         let opened: Vec<_> = self.piece_texts.iter().map(|text| names.opened_by(text)).collect();
         let masks = (0..self.of_rows().1).map(|template| {
-            let (mut states, mut mask) = (0, 0);
+            let mut states = 0;
+            let mut mask = 0;
             let first = self.piece_texts.get(self.pieces_of(template)[0] as usize);
             let is_json = first.trim_ascii_start().starts_with(b"{");
             for (at, &piece) in self.pieces_of(template).iter().take(64).enumerate() {
@@ -243,16 +247,20 @@ impl Templates {
         let reads_any = is_read.contains(&true);
         let reads_pool = is_read.iter().zip(&self.kinds).any(|(&is, kind)| is && kind.is_pooled());
         let open = || self.cursor(variables, |at| is_read[at], reads_pool);
-        let (mut cursor, mut firsts) = (reads_any.then(open).transpose()?, Vec::new());
+        let mut cursor = reads_any.then(open).transpose()?;
+        let mut firsts = Vec::new();
 
         // A class is a template, narrowed by one value after another.
-        let (mut narrowed, mut numbers) = (HashMap::new(), vec![u32::MAX; masks.len()]);
-        let (mut classes, mut next) = (Vec::with_capacity(rows.len()), 0);
+        let mut narrowed = HashMap::new();
+        let mut numbers = vec![u32::MAX; masks.len()];
+        let mut classes = Vec::with_capacity(rows.len());
+        let mut next = 0;
         let mut digits = vec![0; measured.map_or(0, |_| rows.len())];
         for row in rows.iter().map(|&row| row as usize) {
             let mut class = self.rows[row] as usize;
             if let Some(cursor) = &mut cursor {
-                let (mask, time) = (masks[class], times.get(row).copied().unwrap_or(0));
+                let mask = masks[class];
+                let time = times.get(row).copied().unwrap_or(0);
                 let measured_at = measured_at[class];
                 let narrow = |at, value| {
                     if at == measured_at {
@@ -310,8 +318,8 @@ impl Templates {
             }
         }
         let reads_pool = is_read.iter().zip(&self.kinds).any(|(&is, kind)| is && kind.is_pooled());
-        let (mut cursor, mut text) =
-            (self.cursor(variables, |at| is_read[at], reads_pool)?, Vec::new());
+        let mut cursor = self.cursor(variables, |at| is_read[at], reads_pool)?;
+        let mut text = Vec::new();
         let verdicts = self.rows.iter().enumerate().map(|(row, &template)| {
             let shown = &near[template as usize];
             if shown.is_empty() {
@@ -397,7 +405,8 @@ impl Cursor<'_> {
     ) -> Result<Strings> {
         let Templates { text_bytes, rows: all, .. } = self.templates;
         let expected_bytes = (text_bytes / all.len().max(1) + 1) * rows.len() + 64;
-        let (mut out, mut next) = (Strings::with_capacity(rows.len(), expected_bytes), 0);
+        let mut out = Strings::with_capacity(rows.len(), expected_bytes);
+        let mut next = 0;
         let reads_any = self.columns.iter().any(|column| !matches!(column, Values::None));
         for (text, row) in rows.enumerate() {
             let time = times.get(row).copied().unwrap_or(0);
@@ -418,7 +427,8 @@ impl Cursor<'_> {
     /// The place in `active` of a row's template.
     #[inline]
     fn active_of(&mut self, row: usize) -> Range<usize> {
-        let (templates, template) = (self.templates, self.templates.rows[row] as usize);
+        let templates = self.templates;
+        let template = self.templates.rows[row] as usize;
         if self.spans[template] == UNLISTED {
             let pieces = templates.pieces_of(template).iter();
             let columns = pieces.map(|&piece| templates.piece_columns[piece as usize]).zip(0..);
@@ -487,13 +497,14 @@ impl Cursor<'_> {
         out: &mut Vec<u8>,
         mut note: impl FnMut(usize, Range<usize>, Kind),
     ) -> Option<()> {
-        let (templates, row_start) = (self.templates, out.len());
+        let templates = self.templates;
+        let row_start = out.len();
         for (at, &piece) in templates.pieces_of(templates.rows[row] as usize).iter().enumerate() {
             if out.len() > templates.text_bytes {
                 return None;
             }
-            let (texts, span) =
-                (&templates.piece_texts, templates.piece_texts.span(piece as usize));
+            let texts = &templates.piece_texts;
+            let span = templates.piece_texts.span(piece as usize);
             match texts.bytes[span.start..].first_chunk::<64>() {
                 Some(chunk) if span.len() <= chunk.len() => put_short(chunk, span.len(), out),
                 _ => out.extend_from_slice(&texts.bytes[span]),
@@ -526,11 +537,12 @@ impl Cursor<'_> {
         shown: &Range<usize>,
         out: &mut Vec<u8>,
     ) -> Option<()> {
-        let (templates, mut values) = (self.templates, std::mem::take(&mut self.shown));
+        let templates = self.templates;
+        let mut values = std::mem::take(&mut self.shown);
         values.clear();
         self.values(row, time, |at| shown.contains(&(2 * at + 1)), |_, value| values.push(value))?;
-        let (pieces, mut rest) =
-            (templates.pieces_of(templates.rows[row] as usize), values.iter().copied());
+        let pieces = templates.pieces_of(templates.rows[row] as usize);
+        let mut rest = values.iter().copied();
         for element in shown.clone() {
             let piece = pieces[element / 2] as usize;
             match templates.kinds[templates.piece_columns[piece] as usize] {

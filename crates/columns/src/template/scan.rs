@@ -20,7 +20,8 @@ const UPPER_HEX: u8 = 4;
 const OTHER_LETTER: u8 = 8;
 
 static CLASSES: [u8; 256] = {
-    let (mut classes, mut byte) = ([0; 256], 0);
+    let mut classes = [0; 256];
+    let mut byte = 0;
     while byte < 256 {
         classes[byte] = match byte as u8 {
             b'0'..=b'9' => DIGIT,
@@ -47,8 +48,10 @@ pub(super) struct Variable {
 #[inline(always)]
 pub(super) fn next_variable(row: &[u8], runs: &Classes, from: usize) -> Option<Variable> {
     let digit = runs.next_digit(from)?;
-    let (start, end) = (runs.run_start(digit).max(from), runs.run_end(digit));
-    let (length, digits_end) = (end - start, runs.digits_end(digit));
+    let start = runs.run_start(digit).max(from);
+    let end = runs.run_end(digit);
+    let length = end - start;
+    let digits_end = runs.digits_end(digit);
     let classes = match length == digits_end - digit {
         true => 0,
         false => classes_of(&row[start..end]),
@@ -127,7 +130,8 @@ fn digits(row: &[u8], mut at: usize) -> (usize, u64) {
         let pairs = (word.wrapping_mul(2561) >> 8) & 0x00ff_00ff_00ff_00ff;
         let fours = (pairs.wrapping_mul(6_553_601) >> 16) & 0x0000_ffff_0000_ffff;
         let own = fours.wrapping_mul(42_949_672_960_001) >> 32;
-        (at, value) = (at + length, value.wrapping_mul(POWERS[length]).wrapping_add(own));
+        at = at + length;
+        value = value.wrapping_mul(POWERS[length]).wrapping_add(own);
         if length < 8 {
             return (at, value);
         }
@@ -162,7 +166,8 @@ fn uuid_case(text: &[u8]) -> Option<bool> {
     if UUID_DASHES.iter().any(|&at| id[at] != b'-') || class(text, UUID_BYTES) != 0 {
         return None;
     }
-    let (mut classes, mut others) = (0, 0);
+    let mut classes = 0;
+    let mut others = 0;
     for class in id.iter().map(|&byte| CLASSES[usize::from(byte)]) {
         classes |= class;
         others += usize::from(class == 0);
@@ -218,28 +223,32 @@ fn numeric(row: &[u8], start: usize, end: usize, value: u64) -> Variable {
 #[inline]
 fn clock(row: &[u8], start: usize, hours: u64) -> Option<Variable> {
     let field = |at| group(row, at, b':').filter(|&(end, value)| end == at + 3 && value < 60);
-    let (minutes, (mut end, seconds)) = (field(start + 2)?.1, field(start + 5)?);
-    let (mut value, mut kind) =
-        (hours * 3600 + minutes * 60 + seconds, Kind::Clock { scale: 0, comma: false });
+    let minutes = field(start + 2)?.1;
+    let (mut end, seconds) = field(start + 5)?;
+    let mut value = hours * 3600 + minutes * 60 + seconds;
+    let mut kind = Kind::Clock { scale: 0, comma: false };
     let comma = row.get(end) == Some(&b',');
     if let Some((fraction_end, fraction)) = group(row, end, if comma { b',' } else { b'.' })
         && let scale @ ..=MAX_CLOCK_SCALE = fraction_end - end - 1
     {
         kind = Kind::Clock { scale: scale as u8, comma };
-        (end, value) = (fraction_end, value * POWERS[scale] + fraction);
+        end = fraction_end;
+        value = value * POWERS[scale] + fraction;
     }
     ends_cleanly(row, end).then_some(Variable { start, end, kind, value })
 }
 
 fn ipv4(row: &[u8], start: usize) -> Option<Variable> {
-    let (mut at, mut value) = (start, 0);
+    let mut at = start;
+    let mut value = 0;
     for index in 0..4 {
         let (end, octet) = digits(row, at);
         let canonical = end == at + 1 || (at + 2..=at + 3).contains(&end) && row[at] != b'0';
         if !canonical || octet > 255 || index < 3 && row.get(end) != Some(&b'.') {
             return None;
         }
-        (at, value) = (end + 1, value << 8 | octet);
+        at = end + 1;
+        value = value << 8 | octet;
     }
     ends_cleanly(row, at - 1).then_some(Variable { start, end: at - 1, kind: Kind::Ipv4, value })
 }

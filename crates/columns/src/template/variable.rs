@@ -11,7 +11,8 @@ pub(super) const UUID_DASHES: [usize; 4] = [8, 13, 18, 23];
 const DAY_SECONDS: u64 = 86_400;
 
 pub(super) const POWERS: [u64; MAX_DIGITS + 1] = {
-    let (mut powers, mut i) = ([1; MAX_DIGITS + 1], 1);
+    let mut powers = [1; MAX_DIGITS + 1];
+    let mut i = 1;
     while i <= MAX_DIGITS {
         powers[i] = powers[i - 1] * 10;
         i += 1;
@@ -137,7 +138,8 @@ impl Kind {
             Self::Clock { scale, comma } => {
                 let unit = POWERS[usize::from(scale)];
                 let seconds = value / unit;
-                let (h, m) = (two_digits(seconds / 3600), two_digits(seconds / 60 % 60));
+                let h = two_digits(seconds / 3600);
+                let m = two_digits(seconds / 60 % 60);
                 let s = two_digits(seconds % 60);
                 out.extend_from_slice(&[h[0], h[1], b':', m[0], m[1], b':', s[0], s[1]]);
                 if scale > 0 {
@@ -146,8 +148,10 @@ impl Kind {
                 }
             }
             Self::Date => {
-                let (c, y) = (two_digits(value / 1_000_000), two_digits(value / 10_000));
-                let (m, d) = (two_digits(value / 100), two_digits(value));
+                let c = two_digits(value / 1_000_000);
+                let y = two_digits(value / 10_000);
+                let m = two_digits(value / 100);
+                let d = two_digits(value);
                 out.extend_from_slice(&[
                     c[0], c[1], y[0], y[1], b'-', m[0], m[1], b'-', d[0], d[1],
                 ]);

@@ -48,9 +48,11 @@ fn widest_gap(extents: &[Extent], indexes: &[usize]) -> u64 {
     let mut gaps: Vec<_> = indexes.array_windows().map(gap).collect();
     gaps.sort_unstable();
     let wanted: u64 = indexes.iter().map(|&index| u64::from(extents[index].length)).sum();
-    let (mut spent, mut requests) = (0, indexes.len() + 1);
+    let mut spent = 0;
+    let mut requests = indexes.len() + 1;
     let taken = gaps.into_iter().take_while(|&gap| {
-        (spent, requests) = (spent + gap, requests - 1);
+        spent = spent + gap;
+        requests = requests - 1;
         gap <= MAX_GAP_BYTES && (spent <= FREE_GAP_BYTES + wanted || requests > FEW_REQUESTS)
     });
     taken.last().unwrap_or(0)

@@ -44,7 +44,8 @@ async fn store(content: &str, disk: Option<Arc<FakeDisk>>) -> Stored {
         InMemory::new(),
         ThrottleConfig { wait_get_per_call, ..Default::default() },
     );
-    let (cache, query) = (Cache::new(1 << 20), Query::default());
+    let cache = Cache::new(1 << 20);
+    let query = Query::default();
     disk.into_iter().for_each(|disk| cache.attach(disk));
     let files = Files::new(Arc::new(store), cache, "db".into()).for_query(&query);
     let blocks: Vec<_> = (0..4).map(|n| Bytes::from(format!("{content} {n}"))).collect();
@@ -83,7 +84,8 @@ async fn a_reader_that_stalls_or_is_cancelled_holds_up_no_other() {
     assert!(futures::poll!(&mut stalled).is_pending());
     stored.check(0..1).await;
 
-    let (mut cancelled, mut second) = (Box::pin(stored.check(2..4)), Box::pin(stored.check(3..4)));
+    let mut cancelled = Box::pin(stored.check(2..4));
+    let mut second = Box::pin(stored.check(3..4));
     assert!(
         futures::poll!(&mut cancelled).is_pending() && futures::poll!(&mut second).is_pending()
     );
@@ -128,7 +130,8 @@ async fn a_pass_leaves_nothing_in_either_cache() {
 
 #[tokio::test(start_paused = true)]
 async fn a_file_that_was_swapped_for_one_with_blocks_as_long_fails_its_check() {
-    let (old, new) = (store("old", None).await, store("new", None).await);
+    let old = store("old", None).await;
+    let new = store("new", None).await;
     assert_eq!(new.files.verify(&new.file).await, Ok(()));
     assert!(matches!(new.files.verify(&old.file).await, Err(Error::Corrupt(_))));
 }
@@ -158,7 +161,8 @@ async fn a_file_that_is_cut_short_anywhere_is_named_as_damaged() {
 #[tokio::test(start_paused = true)]
 async fn a_written_file_stays_in_memory_only_if_a_query_reads_it() {
     let files = Files::new(Arc::new(InMemory::new()), Cache::new(1 << 20), "db".into());
-    let (out, query) = (files.writer("own".into()), Query::default());
+    let out = files.writer("own".into());
+    let query = Query::default();
     let put = async || {
         let mut builder = FileBuilder::default();
         let extent = builder.push(b"block");
@@ -168,7 +172,8 @@ async fn a_written_file_stays_in_memory_only_if_a_query_reads_it() {
         files.for_query(&query).block(file, *extent).await.unwrap();
         query.stats().requests
     };
-    let (queried, compacted) = (put().await, put().await);
+    let queried = put().await;
+    let compacted = put().await;
     assert_eq!(requests_after(&queried).await, 0);
     files.passing().block(&compacted.0, compacted.1).await.unwrap();
 
@@ -183,7 +188,8 @@ async fn blocks_between_those_wanted_are_kept_if_sound_and_while_there_is_room()
     let stored = store("a", None).await;
     let Stored { files, query, file, extents, blocks } = &stored;
     let misplaced = Extent { length: extents[1].length - 1, ..extents[1] };
-    let (ends, within) = ([extents[0], extents[3]], |_| vec![misplaced, extents[1], extents[2]]);
+    let ends = [extents[0], extents[3]];
+    let within = |_| vec![misplaced, extents[1], extents[2]];
     let read = files.blocks_and_gaps(file, &ends, &within).await.unwrap();
     assert_eq!(read, [blocks[0].clone(), blocks[3].clone()]);
     stored.check(0..4).await;

@@ -114,7 +114,8 @@ impl Regex {
             ));
         }
         let id = COUNT.fetch_add(1, Ordering::Relaxed);
-        let (width, stepper) = (width(&hir), OnceLock::new());
+        let width = width(&hir);
+        let stepper = OnceLock::new();
         Ok(Self(Arc::new(Compiled { id, translated, engine, width, stepper })))
     }
 

@@ -34,7 +34,8 @@ fn is_costly(pattern: &str) -> bool {
 /// make of their variables.
 pub fn alternatives(pattern: &str) -> Option<Vec<String>> {
     let inner = pattern.strip_prefix('(').and_then(|rest| rest.strip_suffix(')'));
-    let (mut characters, mut texts) = (inner.unwrap_or(pattern).chars(), vec![String::new()]);
+    let mut characters = inner.unwrap_or(pattern).chars();
+    let mut texts = vec![String::new()];
     while let Some(next) = characters.next() {
         match next {
             '|' => texts.push(String::new()),

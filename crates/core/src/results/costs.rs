@@ -38,7 +38,8 @@ impl Costs {
         work: impl Future<Output = crate::Result<T>>,
         is_whole: impl Fn(&T) -> bool,
     ) -> crate::Result<T> {
-        let (last, used_before) = (self.0.get(&question), query.rank().used);
+        let last = self.0.get(&question);
+        let used_before = query.rank().used;
         let least = last.unwrap_or_default().mul_f64(FADING);
         let mut run = Run { costs: self, question, query, used_before, least };
         if let Some(last) = last {
@@ -76,7 +77,8 @@ mod tests {
         let budget = Budget::start(config, tokio::runtime::Handle::current()).unwrap();
         let costs = std::sync::Arc::new(Costs::new());
         let first_class = async |question, fetched_bytes| {
-            let (account, costs) = (budget.query(Rank::default()), costs.clone());
+            let account = budget.query(Rank::default());
+            let costs = costs.clone();
             let query = Query::default().on(Some(account.clone()));
             let work = async move {
                 let class = account.class();

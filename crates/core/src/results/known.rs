@@ -22,7 +22,8 @@ pub(super) struct Known {
 
 impl Known {
     pub fn none(steps: Range<i64>) -> Self {
-        let (is_true, revisions) = (vec![false; (steps.end - steps.start) as usize], Vec::new());
+        let is_true = vec![false; (steps.end - steps.start) as usize];
+        let revisions = Vec::new();
         let floors = TimeRange::new(Timestamp::MIN, Timestamp::MIN);
         Self {
             first_step: steps.start,
@@ -74,7 +75,8 @@ impl Known {
 
     /// Forgets every other step, and all that is known of these.
     pub fn narrow_to(&mut self, steps: Range<i64>) {
-        (self.first_step, self.is_true) = (steps.start, Self::none(steps).is_true);
+        self.first_step = steps.start;
+        self.is_true = Self::none(steps).is_true;
     }
 
     /// Forgets the steps that have changed. The first one reads `first_time`.
@@ -93,7 +95,8 @@ impl Known {
         });
         let expired = self.floors_with(*floor, *floor);
         let erased = std::mem::replace(&mut self.cutoffs, cutoffs.clone()).differences(cutoffs);
-        let (read, step_nanos) = (first_time.widened(self.margin_nanos), step_nanos.max(1));
+        let read = first_time.widened(self.margin_nanos);
+        let step_nanos = step_nanos.max(1);
         let steps_between = |from: Timestamp, to: Timestamp| {
             let steps = (i128::from(to.0) - i128::from(from.0)).div_euclid(step_nanos.into());
             steps.clamp(-1, 1 << 32) as i64

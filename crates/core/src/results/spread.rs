@@ -87,8 +87,8 @@ impl Shard {
             reply = alone => return take(reply?).map(drop),
             () = helpers.are_needed(&self.query) => {}
         }
-        let (count, length) =
-            (helpers.count() + 1, i128::from(time.end.0) - i128::from(time.start.0));
+        let count = helpers.count() + 1;
+        let length = i128::from(time.end.0) - i128::from(time.start.0);
         let edge = |number: usize| {
             Timestamp((i128::from(time.start.0) + length * number as i128 / count as i128) as i64)
         };

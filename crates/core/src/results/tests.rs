@@ -154,7 +154,8 @@ impl Stepped for Count {
     }
 
     fn time(&self) -> TimeRange {
-        let (first, last) = (self.steps.start * STEP, (self.steps.end - 1) * STEP);
+        let first = self.steps.start * STEP;
+        let last = (self.steps.end - 1) * STEP;
         TimeRange::inclusive(Timestamp(first - WIDTH + 1), Timestamp(last))
     }
 
@@ -224,7 +225,8 @@ async fn an_epoch_that_was_deleted_between_two_equal_floors_leaves_no_step() {
 
 #[tokio::test(start_paused = true)]
 async fn any_windows_among_any_writes_get_the_uncached_answer() {
-    let (node, mut random) = (Node::new(), StdRng::seed_from_u64(1));
+    let node = Node::new();
+    let mut random = StdRng::seed_from_u64(1);
     for now in 100..3000 {
         node.write(now - random.random_range(0..20));
         if random.random_ratio(1, 5) {

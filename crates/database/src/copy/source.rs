@@ -28,7 +28,8 @@ pub(super) struct Copier<'a> {
 
 impl<'a> Copier<'a> {
     pub fn new(from: &'a Bucket, to: &'a Target, damage: Vec<String>) -> Self {
-        let (turns, damage) = (Semaphore::new(AT_ONCE), Mutex::new(damage));
+        let turns = Semaphore::new(AT_ONCE);
+        let damage = Mutex::new(damage);
         Self { from, to, turns, copied: Mutex::default(), damage }
     }
 
@@ -82,7 +83,8 @@ impl<'a> Copier<'a> {
     pub async fn database(&self, id: DatabaseId, map: &Map) -> Result<Option<Manifest>> {
         // One that has been copied cannot turn out never to have been written.
         let copied = self.to.earlier.as_ref().map_or(0, |own| own.least_version(id).min(1));
-        let (mut least_version, mut failed) = (map.least_version(id), None);
+        let mut least_version = map.least_version(id);
+        let mut failed = None;
         loop {
             let (manifest, damage) =
                 match Stored::load(self.from, id, least_version.max(copied)).await {
@@ -91,8 +93,8 @@ impl<'a> Copier<'a> {
                 };
             // A compaction may have replaced a file meanwhile, or the epoch may have expired.
             if !damage.is_empty() {
-                let (map, version) =
-                    (read_map(self.from).await?, manifest.as_ref().map(|own| own.version));
+                let map = read_map(self.from).await?;
+                let version = manifest.as_ref().map(|own| own.version);
                 if map.holding(id).is_none() {
                     return Ok(None);
                 }
@@ -122,7 +124,8 @@ impl<'a> Copier<'a> {
 
     /// Returns the damage that it meets.
     async fn files(&self, id: DatabaseId, stored: Stored) -> Result<Vec<String>> {
-        let (Stored { manifest, damage, .. }, folder) = (stored, layout::segments(id));
+        let Stored { manifest, damage, .. } = stored;
+        let folder = layout::segments(id);
         // An open database's backup manifest may lack files that the target has already.
         let damage = damage.filter(|_| !manifest.logs.is_empty());
         let damage = damage.into_iter().chain(manifest.gaps().map(|gap| gap.error()));

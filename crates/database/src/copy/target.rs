@@ -62,8 +62,9 @@ impl Target {
         };
         let has_a_copy =
             earlier.is_some() || present.keys().any(|own| own.prefix_matches(&layout::backups()));
-        let (map_version, present, receipts) =
-            (Mutex::new(map_version), Mutex::new(present), Mutex::default());
+        let map_version = Mutex::new(map_version);
+        let present = Mutex::new(present);
+        let receipts = Mutex::default();
         Ok(Self {
             bucket,
             earlier,

@@ -75,7 +75,8 @@ impl FileSet {
     }
 
     pub fn set(&mut self, list: FileList) {
-        (self.delta, self.list) = (Delta::between(&self.base, &list), list);
+        self.delta = Delta::between(&self.base, &list);
+        self.list = list;
     }
 
     /// Makes it stand without its base.
@@ -99,8 +100,8 @@ impl FileSet {
 
     /// Stores the whole list in `folder`, under a stem that has never been used.
     pub async fn write_base(&mut self, bucket: &Bucket, folder: &Path, stem: &str) -> Result<()> {
-        let (names, body) =
-            ([0, 1].map(|copy| format!("{stem}-{copy}")), layout::encode(BASE_MAGIC, &self.list));
+        let names = [0, 1].map(|copy| format!("{stem}-{copy}"));
+        let body = layout::encode(BASE_MAGIC, &self.list);
         let paths = names.each_ref().map(|name| folder.clone().join(name.as_str()));
         let write = async |path| match bucket.swap(path, None, body.clone().into()).await? {
             Swap::Done(_) => Ok(()),
@@ -171,7 +172,8 @@ mod tests {
 
     #[tokio::test]
     async fn a_base_is_not_taken_for_written_if_its_name_holds_another() {
-        let (bucket, folder) = (Bucket::data(Arc::new(InMemory::new())), Path::from("segments"));
+        let bucket = Bucket::data(Arc::new(InMemory::new()));
+        let folder = Path::from("segments");
         for (number, is_written) in [(0, true), (0, true), (1, false)] {
             let mut set = FileSet::default();
             set.set([file(number)].into());
@@ -182,10 +184,14 @@ mod tests {
     /// 4 TB in files of 100 MB, with flushes, compactions of the newest, and retention.
     #[tokio::test]
     async fn a_list_of_40_000_files_costs_a_commit_a_few_kilobytes() {
-        let (store, mut random) = (Arc::new(InMemory::new()), StdRng::seed_from_u64(1));
-        let (bucket, folder) = (Bucket::data(store.clone()), Path::from("segments"));
-        let (mut set, mut list) = (FileSet::default(), Vec::from_iter((0..40_000).map(file)));
-        let (mut bases, mut largest) = (0, 0);
+        let store = Arc::new(InMemory::new());
+        let mut random = StdRng::seed_from_u64(1);
+        let bucket = Bucket::data(store.clone());
+        let folder = Path::from("segments");
+        let mut set = FileSet::default();
+        let mut list = Vec::from_iter((0..40_000).map(file));
+        let mut bases = 0;
+        let mut largest = 0;
         for number in 40_000..40_300 {
             let old = set.list().clone();
             let at = list.len() - random.random_range(0..20);

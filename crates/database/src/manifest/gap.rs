@@ -37,7 +37,8 @@ pub(crate) fn advise(cause: impl Display, slot: impl Display) -> Error {
 
 impl Gap {
     pub fn new(lost: &Slot, cause: &Error) -> Self {
-        let (object, cause) = (lost.path().to_string(), cause.to_string());
+        let object = lost.path().to_string();
+        let cause = cause.to_string();
         let (slots, bytes, files) = Default::default();
         Self { object, cause, slots, time: TimeRange::EMPTY, bytes, files }
     }
@@ -67,7 +68,8 @@ impl Gap {
     /// This is `None` if the ends of all its logs are known, since it then closes by itself.
     pub fn awaiting_command(&self) -> Option<Self> {
         let log = self.open_ends().next()?;
-        let (object, note) = (log.folder().to_string(), log.end().to_string());
+        let object = log.folder().to_string();
+        let note = log.end().to_string();
         // A damaged note makes a gap at a slot that may never have existed.
         let back = if self.cause.contains(&note) { &note } else { &self.object };
         let cause = match self.object == object {

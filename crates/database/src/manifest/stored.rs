@@ -120,10 +120,12 @@ impl Stored {
     /// Only a database of which neither the map nor the bucket has any trace is new. It has an empty
     /// manifest, of version zero.
     pub async fn load(bucket: &Bucket, id: DatabaseId, least_version: u64) -> Result<Self> {
-        let (mut found, mut least_version) = (Self::as_found(bucket, id).await?, least_version);
+        let mut found = Self::as_found(bucket, id).await?;
+        let mut least_version = least_version;
         if found.manifest.version.max(least_version) == 0 && Self::has_trace(bucket, id).await? {
             // Its first owner may have written all of that since.
-            (found, least_version) = (Self::as_found(bucket, id).await?, 1);
+            found = Self::as_found(bucket, id).await?;
+            least_version = 1;
         }
         if found.manifest.descends_from(least_version) { Ok(found) } else { Err(out_of_date(id)) }
     }
@@ -143,7 +145,8 @@ impl Stored {
     /// The same, with its lists of files left for [`FileSet::resolve`](super::FileSet::resolve).
     pub async fn unresolved(bucket: &Bucket, id: DatabaseId) -> Result<Self> {
         let (own, backup) = read_both(bucket, id).await?;
-        let ((own, version), (backup, backup_version)) = (own.unzip(), backup.unzip());
+        let (own, version) = own.unzip();
+        let (backup, backup_version) = backup.unzip();
         let (manifest, damage) = match (own, backup) {
             (Some(Err(newer @ Error::Newer(_))), _) => return Err(newer),
             (Some(Ok(mut manifest)), Some(Ok(backup)))
@@ -213,8 +216,8 @@ impl Stored {
                     .iter_mut()
                     .for_each(|table| table.changes.mark(token.0, TimeRange::ALL));
                 // First, or its last owner could go on to delete what this one is about to replay.
-                let (path, expected) =
-                    (layout::backup_manifest(database), self.backup_version.as_ref());
+                let path = layout::backup_manifest(database);
+                let expected = self.backup_version.as_ref();
                 let Swap::Done(version) =
                     bucket.swap(&path, expected, next.encode().into()).await?
                 else {
@@ -223,7 +226,8 @@ impl Stored {
                 };
                 self.backup_version = Some(version);
             }
-            let (path, expected) = (layout::manifest(database), self.version.as_ref());
+            let path = layout::manifest(database);
+            let expected = self.version.as_ref();
             match bucket.swap(&path, expected, next.encode().into()).await {
                 Ok(Swap::Done(version)) => {
                     return Ok(Self { manifest: Arc::new(next), version: Some(version), ..self });
@@ -246,7 +250,8 @@ impl Backup {
         owner: Target,
         next: Arc<Manifest>,
     ) -> Result<()> {
-        let (path, body) = (layout::backup_manifest(owner.database), next.encode());
+        let path = layout::backup_manifest(owner.database);
+        let body = next.encode();
         // One that this manifest does not descend from, or whose owner's log it does not list, has records that it lacks.
         let is_forebear = |found: Manifest| {
             let agrees = |(token, place)| next.seals.get(&token) == Some(&place);

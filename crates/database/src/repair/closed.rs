@@ -50,7 +50,9 @@ impl Table for Closed {
 impl Database {
     /// Ends the database once the table's files can be loaded, so that it is opened anew.
     pub(crate) async fn await_repair(self: Arc<Self>, signal: Signal) -> Result<()> {
-        let (cx, database, mut retry_after) = (&self.cx, self.target.database, FIRST_LOOK);
+        let cx = &self.cx;
+        let database = self.target.database;
+        let mut retry_after = FIRST_LOOK;
         loop {
             cx.count(|counters| counters.databases_failed += 1);
             // The next epoch's database will take this signal's records again.

@@ -104,7 +104,8 @@ impl Database {
         gap: &Gap,
         slots: Vec<Slot>,
     ) -> Result<Salvage> {
-        let (files, list) = (self.cx.files(self.target.database), gap.files.list().clone());
+        let files = self.cx.files(self.target.database);
+        let list = gap.files.list().clone();
         let table = self.cx.engine(signal).open_gap(files, list).await?;
         let fetch = async |slot| self.fetch(signal, &slot).await.map(|found| (slot, found));
         let mut sections = stream::iter(slots).map(fetch).buffered(SLOTS_AT_ONCE);
@@ -190,7 +191,8 @@ impl Database {
         end: Timestamp,
         change: impl FnOnce(&mut Manifest),
     ) -> Result<()> {
-        let (changes, time) = (&self.changes[signal as usize], TimeRange::new(Timestamp::MIN, end));
+        let changes = &self.changes[signal as usize];
+        let time = TimeRange::new(Timestamp::MIN, end);
         // Before, for the manifest's copy, and after, since any write may publish the first.
         let change = |next: &mut Manifest| {
             changes.lock().mark(self.target.token.0, time);

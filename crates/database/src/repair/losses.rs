@@ -51,7 +51,9 @@ impl Database {
         let _turn = self.mending.lock().await;
         // What is given up may be sent again.
         self.stream.forget_records();
-        let (mut losses, mut is_needed, mut goes_on) = (Vec::new(), false, Ok(()));
+        let mut losses = Vec::new();
+        let mut is_needed = false;
+        let mut goes_on = Ok(());
         let give_up = async {
             for signal in Signal::ALL {
                 let mut verdicts = self.give_up_slots(signal, object).await?;
@@ -116,7 +118,8 @@ impl Database {
 
     /// Closes the gap of one slot, or all that wait for a log, in one commit. Whatever can be read is kept.
     async fn give_up_slots(&self, signal: Signal, object: &Path) -> Result<Vec<Verdict>> {
-        let (manifest, database) = (self.manifest(), self.target.database);
+        let manifest = self.manifest();
+        let database = self.target.database;
         let all_of = object.as_ref().strip_suffix(ALL_SLOTS).filter(|own| own.ends_with("/log"));
         let is_named =
             |path: &str| all_of.map_or(path == object.as_ref(), |log| path.starts_with(log));
@@ -133,7 +136,8 @@ impl Database {
             let slots = gap.needed_slots(&self.cx.data, database).await?;
             Result::<_>::Ok((self.salvage(signal, &gap, slots).await?, gap))
         };
-        let (mut verdicts, mut closed) = (Vec::new(), Vec::new());
+        let mut verdicts = Vec::new();
+        let mut closed = Vec::new();
         for some in gaps.chunks(GAPS_AT_ONCE) {
             let mut lost_times = Vec::new();
             for (salvage, gap) in try_join_all(some.iter().cloned().map(salvage)).await? {
@@ -169,7 +173,8 @@ impl Database {
     }
 
     async fn give_up_file(&self, signal: Signal, object: &Path) -> Result<Option<Verdict>> {
-        let (manifest, files) = (self.manifest(), self.cx.files(self.target.database));
+        let manifest = self.manifest();
+        let files = self.cx.files(self.target.database);
         let table = manifest.table(signal);
         let sets = [&table.files].into_iter().chain(table.gaps.iter().map(|gap| &gap.files));
         let mut listed = sets.flat_map(|set| set.list().iter());
@@ -214,7 +219,8 @@ impl Database {
     }
 
     async fn add_missing_tombstone(&self, signal: Signal, sound: &FileMeta) -> Result<Verdict> {
-        let (manifest, files) = (self.manifest(), self.cx.files(self.target.database));
+        let manifest = self.manifest();
+        let files = self.cx.files(self.target.database);
         let list = manifest.table(signal).files.list();
         let Some(missing) = self.cx.engine(signal).missing_tombstone(&files, list, sound).await?
         else {
@@ -231,7 +237,8 @@ impl Database {
     /// Writes a lost manifest and backup, or their lists, from memory. If the bucket has a manifest after all, it may
     /// not list this owner's log, so the owner stops.
     async fn write_manifest_anew(&self) -> Result<Vec<String>> {
-        let (cx, database) = (&self.cx, self.target.database);
+        let cx = &self.cx;
+        let database = self.target.database;
         let mut stored = self.stored.lock().await;
         let found = cx.data.get(&layout::manifest(database)).await?.map(|found| found.version);
         let loaded = Stored::load(&cx.data, database, cx.view.map().least_version(database)).await;
@@ -255,7 +262,8 @@ impl Database {
 /// No refusal or failure may hide what has been given up elsewhere: a slot may be sound in part.
 pub fn gather_losses(answers: Vec<Result<Vec<String>>>) -> Result<Vec<String>> {
     let (losses, errors): (Vec<_>, Vec<_>) = answers.into_iter().partition_result();
-    let (losses, is_refusal) = (losses.concat(), |own: &Error| matches!(own, Error::Invalid(_)));
+    let losses = losses.concat();
+    let is_refusal = |own: &Error| matches!(own, Error::Invalid(_));
     let (mut refusals, failures): (Vec<_>, Vec<_>) = errors.into_iter().partition(is_refusal);
     match (&failures[..], losses.is_empty()) {
         ([], true) => refusals.pop().map_or(Ok(losses), Err),
@@ -287,7 +295,8 @@ mod tests {
 
     #[test]
     fn one_owners_failure_hides_nothing_that_others_gave_up() {
-        let (busy, lost) = (Error::Stale("it is opening".into()), |own: &str| Ok(vec![own.into()]));
+        let busy = Error::Stale("it is opening".into());
+        let lost = |own: &str| Ok(vec![own.into()]);
         let of_one = gather_losses(vec![lost("the first"), Err(busy.clone())]);
         let error = gather_losses(vec![of_one, lost("the second")]).unwrap_err();
         let says = |text| error.to_string().contains(text);

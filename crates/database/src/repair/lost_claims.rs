@@ -27,7 +27,8 @@ fn suspects(cx: &Context, id: DatabaseId, manifest: &Manifest, below: Token) -> 
     if !safeguard::holds(Safeguard::ManifestToken) {
         return Vec::new();
     }
-    let (map, seen) = (cx.view.map(), cx.unreported.lock());
+    let map = cx.view.map();
+    let seen = cx.unreported.lock();
     let seen = seen.range((id, Token(0))..(id, below));
     let seen = seen.map(|(&(_, token), &member)| Lease { member, token });
     let leases = map.ended.get(&id).into_iter().flatten().copied().chain(seen);
@@ -134,7 +135,8 @@ async fn claim_again(
         // An owner logs nothing before its claim is stored.
         if token <= *granted && !stored.manifest.follows_claim_of(token) {
             tracing::warn!(%database, %log, "a manifest was lost or rolled back: listing a log again");
-            let (source, least) = (Source::Shared { log, from: 0 }, map.least_version(database));
+            let source = Source::Shared { log, from: 0 };
+            let least = map.least_version(database);
             *stored = stored.clone().claim(&cx.data, (owner, source), least).await?;
         }
     }

@@ -93,7 +93,8 @@ async fn describe_replaced_files(
     id: DatabaseId,
     older: &Manifest,
 ) -> Result<Vec<String>> {
-    let (files, listed) = (cx.files(id), cx.data.list(&layout::segments(id)).await?);
+    let files = cx.files(id);
+    let listed = cx.data.list(&layout::segments(id)).await?;
     let present = BTreeSet::from_iter(listed.into_iter().map(|own| own.location));
     let describe = |signal| {
         let stored = older.table(signal).files.list().iter().filter(|own| own.size > 0);
@@ -123,13 +124,15 @@ async fn drop_lost_lists(
                 || set.objects().any(|own| Some(own) == lost.filename())),
             resolved => resolved.map(|()| false),
         };
-    let (mut losses, mut loses_samples) = (Vec::new(), false);
+    let mut losses = Vec::new();
+    let mut loses_samples = false;
     for (table, signal) in next.tables.iter_mut().zip(Signal::ALL) {
         let before = losses.len();
         let gaps = std::mem::take(&mut table.gaps);
         if is_lost(&mut table.files).await? {
             // Its records in the log may build on those files.
-            (table.files, table.replay_from) = (FileSet::default(), Position::after(next.token));
+            table.files = FileSet::default();
+            table.replay_from = Position::after(next.token);
             losses.push(format!("all {}", describe_table(signal, id)));
         } else {
             for mut gap in gaps {

@@ -19,7 +19,8 @@ use crate::{
 
 /// Fences out a lost map's leases without loading anything.
 pub async fn rest_after_restore(cx: &Context, target: Target) -> Option<Dormant> {
-    let (Target { database, token }, map) = (target, cx.view.map());
+    let Target { database, token } = target;
+    let map = cx.view.map();
     // Only an opening deletes what lies below the floor.
     let is_due = map.floor <= map.database(database)?.bounds.time.start
         && is_leap(Token::of_version(map.least_version(database)).0, token.0);
@@ -33,7 +34,8 @@ impl Opening {
     /// Loads a woken database's files before its claim lists a log, which only an open one can close.
     /// If a file stays unreadable, it drops what it has loaded and sleeps again.
     pub async fn load_or_rest(&mut self) -> Result<Option<Dormant>> {
-        let (cx, target) = (&self.shared.cx, self.target);
+        let cx = &self.shared.cx;
+        let target = self.target;
         if self.replay.is_some() || !owns_ended(cx, target) {
             return Ok(None);
         }

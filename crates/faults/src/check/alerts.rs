@@ -11,7 +11,8 @@ const CHANGED_WITHIN_US: i64 = 100_000_000;
 
 /// The time between these that was free of faults, which are in order of their starts.
 fn calm_us(faults: &[&Entry], since_us: i64, now_us: i64) -> i64 {
-    let (mut calm_us, mut counted_us) = (now_us - since_us, since_us);
+    let mut calm_us = now_us - since_us;
+    let mut counted_us = since_us;
     for fault in faults {
         let end_us = fault.end_us.min(now_us);
         calm_us -= (end_us - fault.start_us.max(counted_us)).max(0);
@@ -29,11 +30,14 @@ pub fn check(history: &[Entry], report: &mut Report) {
     let mut faults =
         Vec::from_iter(history.iter().filter(|it| matches!(it.event, Event::Fault(_))));
     faults.sort_by_key(|fault| fault.start_us);
-    let (mut conditions, mut slowest_firing_us, mut slowest_ending_us) = (0, 0, 0);
+    let mut conditions = 0;
+    let mut slowest_firing_us = 0;
+    let mut slowest_ending_us = 0;
     for condition in history {
         let Event::Condition { id, rule } = &condition.event else { continue };
         conditions += 1;
-        let (began_us, ended_us) = (condition.start_us, condition.end_us);
+        let began_us = condition.start_us;
+        let ended_us = condition.end_us;
         let name = format!(
             "{rule} for condition {id}, which held from {} to {},",
             time_of_day(began_us),

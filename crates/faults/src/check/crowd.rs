@@ -22,13 +22,15 @@ fn groups(size: u32, cohort: u64) -> Groups {
     for number in 1..=size {
         let (count, sum) =
             groups.entry((cohort_of(number, size, cohort), number % PARTS)).or_default();
-        (*count, *sum) = (*count + 1, *sum + u64::from(number));
+        *count = *count + 1;
+        *sum = *sum + u64::from(number);
     }
     groups
 }
 
 pub fn check(history: &[Entry], retention: &Retention, damages: &Damages, report: &mut Report) {
-    let (mut scrapes, mut cohorts) = (BTreeMap::new(), BTreeMap::new());
+    let mut scrapes = BTreeMap::new();
+    let mut cohorts = BTreeMap::new();
     for entry in history {
         let &Event::Scrape { time_ms, cohort, size, ref reply } = &entry.event else { continue };
         if let Err(Failure::Unreachable) = reply {
@@ -46,7 +48,8 @@ pub fn check(history: &[Entry], retention: &Retention, damages: &Damages, report
             Err(_) => {}
         }
     }
-    let (mut answers, mut heavy_answers) = (0, 0);
+    let mut answers = 0;
+    let mut heavy_answers = 0;
     for entry in history {
         let Event::Censuses { question, reply: Ok(censuses) } = &entry.event else { continue };
         answers += 1;

@@ -18,7 +18,9 @@ pub struct Damages<'a> {
 
 impl<'a> Damages<'a> {
     pub fn new(history: &'a [Entry]) -> Self {
-        let (mut rounds, mut losses, mut spares) = (Vec::new(), Vec::new(), Vec::new());
+        let mut rounds = Vec::new();
+        let mut losses = Vec::new();
+        let mut spares = Vec::new();
         for entry in history {
             match &entry.event {
                 Event::SpareRestored => spares.push(entry),

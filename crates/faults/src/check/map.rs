@@ -15,10 +15,11 @@ const FLOOR_LAG_US: i64 = 20_000_000;
 
 /// How far the floor may be behind. It stands still in a fault, and then takes as long again to catch up.
 fn longest_lag_us(faults: &[&Entry], now_us: i64) -> i64 {
-    let (mut lag_us, mut since_us) = (0, 0);
+    let mut lag_us = 0;
+    let mut since_us = 0;
     for fault in faults.iter().filter(|fault| fault.start_us < now_us) {
-        let (start_us, end_us) =
-            (fault.start_us.max(since_us), now_us.min(fault.end_us + FLOOR_LAG_US));
+        let start_us = fault.start_us.max(since_us);
+        let end_us = now_us.min(fault.end_us + FLOOR_LAG_US);
         lag_us = (lag_us - (start_us - since_us)).max(0) + (end_us - start_us).max(0);
         since_us = end_us.max(start_us);
     }
@@ -89,7 +90,8 @@ pub fn check(history: &[Entry], settings: &Settings, damages: &Damages, report: 
     if let Some((_, last)) = shown.iter().max_by_key(|(_, status)| status.generation) {
         let epochs = shown.iter().flat_map(|(_, status)| &status.epochs);
         let seen = BTreeSet::from_iter(epochs.map(|epoch| epoch.id)).len();
-        let (generation, expired) = (last.generation, seen - last.epochs.len());
+        let generation = last.generation;
+        let expired = seen - last.epochs.len();
         report.figures.push(format!(
             "map: generation {generation}, {seen} epochs, {expired} of them expired"
         ));
@@ -117,7 +119,8 @@ fn check_progress(
 
     for (&(_, before), &(entry, status)) in by_generation.iter().zip(by_generation.iter().skip(1)) {
         if status.floor < before.floor {
-            let (from, to) = (before.generation, status.generation);
+            let from = before.generation;
+            let to = status.generation;
             let evidence = format_args!("the floor fell from generation {from} to {to}");
             report.flag(Violation::MapWentBack, entry, evidence);
         }
@@ -125,7 +128,8 @@ fn check_progress(
 }
 
 fn check_epochs(ordered: &[(&Entry, &Status)], report: &mut Report) {
-    let (mut shapes, mut tokens) = (BTreeMap::new(), BTreeMap::new());
+    let mut shapes = BTreeMap::new();
+    let mut tokens = BTreeMap::new();
     for (index, &(entry, status)) in ordered.iter().enumerate() {
         let before = ordered[index.saturating_sub(1)].1;
         let generations = format!("generation {} to {}", before.generation, status.generation);

@@ -294,8 +294,8 @@ impl Ledger<'_> {
             storable.into_iter().partition(|record| {
                 timely.contains(&record.time_ms) && !has_rival(record) && !meets_damage
             });
-        let (least, most) =
-            (weight(signal, &hopeless), weight(signal, &hopeless) + weight(signal, &doubtful));
+        let least = weight(signal, &hopeless);
+        let most = weight(signal, &hopeless) + weight(signal, &doubtful);
         if *refused < least {
             self.report.flag(
                 Violation::MissingRefusal,
@@ -349,7 +349,8 @@ impl Ledger<'_> {
         listing.sort_unstable();
         let kept_from_ms = self.retention.kept_from_ms(entry);
         for copies in listing.chunk_by(|a, b| a == b) {
-            let (record, identity) = (&copies[0], identity(selection.signal, &copies[0]));
+            let record = &copies[0];
+            let identity = identity(selection.signal, &copies[0]);
             let allowance = self.allowance(record.id);
             if record.time_ms < self.floor_ms(entry, MAP_LAG_US) {
                 self.report.flag(Violation::Expired, entry, format_args!("{record:?} in {query}"));
@@ -371,7 +372,8 @@ impl Ledger<'_> {
             fate.first_seen_us = fate.first_seen_us.min(entry.end_us);
             fate.last_seen_us = fate.last_seen_us.max(entry.start_us);
             fate.settle(selection.signal, record, entry, self.damages, self.report);
-            let (found, sent) = (copies.len() as u64, selection.signal.copies(record.id));
+            let found = copies.len() as u64;
+            let sent = selection.signal.copies(record.id);
             if found > sent * allowance || found < sent && record.time_ms >= kept_from_ms {
                 let violation = if found > sent { Violation::Doubled } else { Violation::Lost };
                 self.report.flag(
@@ -470,7 +472,8 @@ impl Ledger<'_> {
             ..*selection
         };
         let possible = names(&asked, &|_, fate| fate.invisible_until_us() < entry.end_us);
-        let (missing, invented) = (&owed - &named, &named - &possible);
+        let missing = &owed - &named;
+        let invented = &named - &possible;
         if !missing.is_empty() {
             self.report.flag(
                 Violation::PartialLookUp,
@@ -533,7 +536,8 @@ impl Ledger<'_> {
         }
         let mut wrong = groups.iter().filter(|(_, bounds)| !bounds.is_sorted());
         if let Some((group, [least, total, most])) = wrong.next() {
-            let (others, until_ms) = (wrong.count(), selection.until_ms);
+            let others = wrong.count();
+            let until_ms = selection.until_ms;
             let evidence = format!(
                 "group {group} has {total}, not {least} to {most}, and {others} more are wrong"
             );
@@ -553,7 +557,8 @@ impl Ledger<'_> {
                 && fate.stored_id.is_none_or(|id| id == record.id)
         };
         let candidates: Vec<_> = doubt.records.iter().copied().filter(may_be_stored).collect();
-        let (found, stored) = (weight(doubt.signal, &candidates), doubt.stored);
+        let found = weight(doubt.signal, &candidates);
+        let stored = doubt.stored;
         if found < stored {
             let evidence = format_args!(
                 "{stored} of {:?} were not refused, but only {found} are stored",

@@ -76,7 +76,8 @@ pub fn check(history: &[Entry], report: &mut Report) {
             requests.map(|request| request.end_us - request.start_us).max().unwrap_or(0) as f64
                 / 1e6
         };
-        let (write_wait, read_wait) = (longest(true), longest(false));
+        let write_wait = longest(true);
+        let read_wait = longest(false);
         let first_error = errors.first().map(|error| format!(" ({error:?})")).unwrap_or_default();
         let waits = format!(
             "{} errors{first_error}, longest write {write_wait:.2} s, longest read {read_wait:.2} s",

@@ -62,9 +62,14 @@ fn had_news(history: &[Entry], silence: &Entry, selection: &Selection) -> bool {
 }
 
 pub fn check(history: &[Entry], settings: &Settings, damages: &Damages, report: &mut Report) {
-    let (mut unavailable, mut unanswered, mut faults, mut peak_bytes, mut peak_reroutes) =
-        (0, 0, 0, 0, 0);
-    let (mut last_gauges, mut last_reused, mut reused) = (BTreeMap::new(), BTreeMap::new(), 0);
+    let mut unavailable = 0;
+    let mut unanswered = 0;
+    let mut faults = 0;
+    let mut peak_bytes = 0;
+    let mut peak_reroutes = 0;
+    let mut last_gauges = BTreeMap::new();
+    let mut last_reused = BTreeMap::new();
+    let mut reused = 0;
     for entry in history {
         match outcome(entry).flatten() {
             Some(Failure::Status(503, _)) => unavailable += 1,

@@ -62,7 +62,8 @@ impl Story {
     }
 
     fn selection(&self) -> Selection {
-        let (after_ms, until_ms) = (NOW_MS - 1000, NOW_MS + 2 * DAY_MS);
+        let after_ms = NOW_MS - 1000;
+        let until_ms = NOW_MS + 2 * DAY_MS;
         Selection { signal: self.signal, scope: Scope::All, after_ms, until_ms, id: None }
     }
 
@@ -73,8 +74,8 @@ impl Story {
 
     /// A tail that has been open since the story began.
     fn tailed(self, looks: &[&[Record]]) -> Self {
-        let (selection, looks) =
-            (self.selection(), looks.iter().map(|look| look.to_vec()).collect());
+        let selection = self.selection();
+        let looks = looks.iter().map(|look| look.to_vec()).collect();
         let mut story = self.then(Event::Tail { selection, looks });
         story.entries.last_mut().unwrap().start_us = NOW_MS * 1000;
         story
@@ -205,7 +206,8 @@ fn a_series_is_named_only_for_times_when_it_has_a_sample() {
 
 #[test]
 fn a_tail_sends_each_line_once_and_skips_none() {
-    let (c, d) = (Record { id: 3, ..A }, Record { id: 4, ..A });
+    let c = Record { id: 3, ..A };
+    let d = Record { id: 4, ..A };
     let story = || Story::new(Signal::Logs).acked(&[A]).acked(&[B]).acked(&[c]).acked(&[d]);
     story().tailed(&[&[A], &[B, c], &[d]]).breaks(&[]);
     // A look may meet a later line while it reads, and leave an earlier one to the next look.
@@ -269,7 +271,8 @@ fn the_crowd_is_stored_whole_and_counted_exactly() {
 fn a_probe_states_each_fact_that_it_owes_once_and_no_other() {
     let facts = |facts: &[&str]| facts.iter().map(|fact| fact.to_string()).collect();
     let probed = |reply| {
-        let (probe, owed) = (Probe::Staleness, facts(&["one", "two"]));
+        let probe = Probe::Staleness;
+        let owed = facts(&["one", "two"]);
         Story::new(Signal::Metrics).then(Event::Probe {
             probe,
             request: String::new(),
@@ -530,13 +533,14 @@ fn a_node_that_spins_swells_or_dies_is_caught() {
 fn a_slow_recovery_is_caught() {
     let resumes_after = |trial, wait_ms: i64| {
         let crashed = Story::new(Signal::Logs).then(Event::Trial(trial));
-        let (index, fresh) = (crashed.entries.len() - 1, Record { time_ms: NOW_MS + 14_000, ..A });
+        let index = crashed.entries.len() - 1;
+        let fresh = Record { time_ms: NOW_MS + 14_000, ..A };
         let mut story = Signal::ALL
             .into_iter()
             .fold(crashed, |story, signal| Story { signal, ..story }.acked(&[fresh]));
         let resumed_us = story.entries.last().unwrap().end_us;
-        (story.entries[index].start_us, story.entries[index].end_us) =
-            (resumed_us - wait_ms * 1000, resumed_us);
+        story.entries[index].start_us = resumed_us - wait_ms * 1000;
+        story.entries[index].end_us = resumed_us;
         story
     };
     for trial in [Trial::WriterCrash, Trial::CoordinatorCrash, Trial::WriterPause] {
@@ -573,7 +577,8 @@ fn a_pause_of_over_15_s_in_an_upgrade_is_caught() {
             let records = vec![Record { time_ms: end_us / 1000, id: at as u64 * 2 + 1001, ..A }];
             story = story.acked(&records);
             let entry = story.entries.last_mut().unwrap();
-            (entry.start_us, entry.end_us) = (end_us - 1, end_us);
+            entry.start_us = end_us - 1;
+            entry.end_us = end_us;
             if let Event::Write { signal: own, .. } = &mut entry.event {
                 *own = signal;
             }
@@ -587,14 +592,10 @@ fn a_pause_of_over_15_s_in_an_upgrade_is_caught() {
 #[test]
 fn a_resent_line_may_count_again_only_if_its_clock_may_have_whole_seconds_and_its_batch_changed() {
     // This id has three copies.
-    let (whole, single) = (
-        Record { time_ms: NOW_MS + 1000, id: 16, ..A },
-        Record { time_ms: NOW_MS + 1000, id: 17, ..A },
-    );
-    let (fine, other) = (
-        Record { time_ms: NOW_MS + 1, id: 18, ..A },
-        Record { stream: 9, time_ms: NOW_MS + 1, id: 19 },
-    );
+    let whole = Record { time_ms: NOW_MS + 1000, id: 16, ..A };
+    let single = Record { time_ms: NOW_MS + 1000, id: 17, ..A };
+    let fine = Record { time_ms: NOW_MS + 1, id: 18, ..A };
+    let other = Record { stream: 9, time_ms: NOW_MS + 1, id: 19 };
     let sent =
         |first: &[Record], second: &[Record]| Story::new(Signal::Logs).acked(first).acked(second);
     let with = |copies, rest: Record| [vec![whole; copies], vec![rest]].concat();
@@ -612,7 +613,8 @@ fn a_resent_line_may_count_again_only_if_its_clock_may_have_whole_seconds_and_it
         story.entries.last_mut().unwrap().node = None;
         story.acked(after)
     };
-    let (rebatched, twice) = ([&[single][..], &[single, other]], [single, single, other]);
+    let rebatched = [&[single][..], &[single, other]];
+    let twice = [single, single, other];
     upgrading(1, &rebatched, &[other]).lists(&twice).breaks(&[Doubled]);
     for format in [2, 3] {
         upgrading(format, &rebatched, &[other]).lists(&twice).breaks(&[]);

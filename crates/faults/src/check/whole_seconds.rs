@@ -18,7 +18,8 @@ fn shows_whole_seconds(request: &[Record], stream: u32) -> bool {
         let instants = lines.iter().filter(|(time_ms, _)| (*time_ms % 1000 == 0) == whole);
         instants.fold((0, 0), |(instants, sum), (_, lines)| (instants + 1, sum + lines))
     };
-    let ((seconds, whole), (instants, finer)) = (tally(true), tally(false));
+    let (seconds, whole) = tally(true);
+    let (instants, finer) = tally(false);
     let spans_seconds = request.iter().any(|record| record.time_ms != request[0].time_ms);
     finer == 0 && whole >= 2
         || seconds >= 2 && whole * instants > 2 * finer * seconds

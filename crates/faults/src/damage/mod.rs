@@ -59,19 +59,25 @@ struct Round<'a> {
 }
 
 pub async fn play(run: &Run, mut nemesis: Nemesis, end: Instant) -> Result<()> {
-    let (cluster, workload) = (nemesis.cluster.clone(), nemesis.workload.clone());
-    let (bucket, client) = (cluster.bucket()?, &*cluster.client);
+    let cluster = nemesis.cluster.clone();
+    let workload = nemesis.workload.clone();
+    let bucket = cluster.bucket()?;
+    let client = &*cluster.client;
     let gives_up = run.scenario == Scenario::Loss;
     let chosen = if run.targets.is_empty() && gives_up { Target::LOSABLE } else { &run.targets };
-    let (mut targets, mut upsets, mut older) = (Vec::new(), Vec::new(), Copies::new());
+    let mut targets = Vec::new();
+    let mut upsets = Vec::new();
+    let mut older = Copies::new();
     // The plan has its own generator, so that a seed gives the same rounds however each of them turns out.
     let mut plan = StdRng::from_rng(&mut nemesis.random);
     // Until every node has flushed.
     sleep(3 * CALM).await;
     while Instant::now() < end {
-        let (target, upset) = (deal(&mut targets, chosen, &mut plan), draw(&mut upsets, &mut plan));
+        let target = deal(&mut targets, chosen, &mut plan);
+        let upset = draw(&mut upsets, &mut plan);
         let manner = deal(&mut Vec::new(), &run.manners, &mut plan);
-        let (keeps_copies, is_neglected) = (plan.random(), plan.random_ratio(1, 3));
+        let keeps_copies = plan.random();
+        let is_neglected = plan.random_ratio(1, 3);
         let copies = harm::copy(&bucket).await?;
         older.extend(
             copies
@@ -138,7 +144,8 @@ async fn take_aim(
         return Some((Aim { target, manner, folder: format!("writer/{log}") }, node));
     }
     let cluster = &nemesis.cluster;
-    let (status, now_us) = (cluster.client.status(), cluster.client.history.now_us());
+    let status = cluster.client.status();
+    let now_us = cluster.client.history.now_us();
     let database = target::choose_database(&status, earlier, now_us, &mut nemesis.random)?;
     let owner = database.owner.as_ref().and_then(|owner| cluster.node_at(owner));
     let victim = owner.or(cluster.coordinator())?;
@@ -304,6 +311,7 @@ fn loss(line: &str, status: &Status) -> Result<Vec<Loss>> {
     };
     // A database that has expired since has nothing left to lose.
     let Some((first_ms, last_ms)) = status.times_ms(database) else { return Ok(Vec::new()) };
-    let (from_ms, to_ms) = (from_ms.max(first_ms), to_ms.min(last_ms));
+    let from_ms = from_ms.max(first_ms);
+    let to_ms = to_ms.min(last_ms);
     Ok(signals.iter().map(|&signal| Loss { signal, from_ms, to_ms }).collect())
 }

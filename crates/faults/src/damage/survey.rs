@@ -97,7 +97,8 @@ impl Survey<'_> {
 
     /// Every recorded trace has spans of all ages, so this one is of another tenant.
     async fn new_trace(&self) -> Result<(), Failure> {
-        let (client, tenant) = (self.client, format!("{}-new", self.client.tenant));
+        let client = self.client;
+        let tenant = format!("{}-new", self.client.tenant);
         let stream = self.random.lock().random_range(STREAMS..1 << 20);
         let span = self.workload.new_record(stream, client.history.now_ms());
         client.write_unrecorded(self.any_node(), &tenant, Signal::Traces, &[span]).await;

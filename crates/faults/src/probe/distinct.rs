@@ -53,7 +53,8 @@ impl Plan for Lookalikes {
     }
 
     fn asks(&self, done: usize) -> Vec<Ask> {
-        let (name, [first, last]) = (&self.0.name, [-1, ROUNDS].map(|n| self.0.time_ms(n) / 1000));
+        let name = &self.0.name;
+        let [first, last] = [-1, ROUNDS].map(|n| self.0.time_ms(n) / 1000);
         let rest = format!("[{}s]))&time={last}", last - first);
         vec![match self.0.probe {
             Probe::AccessLog => {

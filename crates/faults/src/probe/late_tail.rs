@@ -23,11 +23,14 @@ const LINGERING: Duration = Duration::from_secs(8);
 
 pub async fn play(prober: &Prober, setting: Setting, mut random: StdRng) {
     let client = &prober.client;
-    let (start_us, node) = (client.history.now_us(), client.pick_node(&mut random));
-    let (service, first) = (&setting.name, start_us / 1_000_000 - FOLLOWED_SECONDS);
+    let start_us = client.history.now_us();
+    let node = client.pick_node(&mut random);
+    let service = &setting.name;
+    let first = start_us / 1_000_000 - FOLLOWED_SECONDS;
     // With a node's clock 90 s behind, the newest is still 5 minutes late.
     let times = (1..=LINES).map(|line| format!("{}000000000", first + line * 130));
-    let (owed, mut heard) = (times.collect::<Vec<_>>(), Vec::new());
+    let owed = times.collect::<Vec<_>>();
+    let mut heard = Vec::new();
     let sending = owed.iter().map(|time| {
         let mut random = StdRng::from_rng(&mut random);
         let stream = json!({"stream": {"service_name": service}, "values": [[time, time]]});

@@ -31,7 +31,8 @@ impl Plan for Lines {
     }
 
     fn asks(&self, done: usize) -> Vec<Ask> {
-        let (setting, mut stored) = (&self.setting, self.writes[..done].concat());
+        let setting = &self.setting;
+        let mut stored = self.writes[..done].concat();
         stored.sort_unstable();
         let path = |path: &str, rest: &str| {
             let [start, end] = [0, ROUNDS].map(|round| setting.time_ms(round) / 1000);

@@ -111,7 +111,8 @@ impl Prober {
 
     /// The time of a first round, such that the rounds straddle a cutover or end near the present.
     fn choose_start_ms(&self, interval_ms: i64, random: &mut StdRng) -> i64 {
-        let (now_ms, status) = (self.client.history.now_ms(), self.client.status());
+        let now_ms = self.client.history.now_ms();
+        let status = self.client.status();
         let newest =
             status.epochs.iter().rev().take(if random.random_ratio(1, 10) { 8 } else { 2 });
         let cutover = newest.filter_map(|epoch| epoch.start).choose(random);
@@ -238,7 +239,8 @@ impl Prober {
         ask: &Ask,
         reply: Result<Vec<String>, Failure>,
     ) -> bool {
-        let (is_answered, Ask { probe, path, since_ms, owed }) = (reply.is_ok(), ask.clone());
+        let is_answered = reply.is_ok();
+        let Ask { probe, path, since_ms, owed } = ask.clone();
         let event = Event::Probe { probe, request: path, since_ms, owed, reply };
         self.client.history.record(start_us, Some(node), event);
         is_answered

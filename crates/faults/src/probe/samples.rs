@@ -72,7 +72,8 @@ impl Samples {
 
     /// A described gauge, a delta, a counter and a histogram, whose series lie in different databases.
     fn otlp(&self, scrape: &Scrape) -> [Value; 4] {
-        let (name, value) = (&self.setting.name, scrape.value.unwrap_or(0.0));
+        let name = &self.setting.name;
+        let value = scrape.value.unwrap_or(0.0);
         let mut point = json!({
             "timeUnixNano": format!("{}000000", self.time_ms(scrape)),
             "attributes": [attribute("probe", name)],
@@ -107,7 +108,8 @@ impl Samples {
 
     /// What an instant selector reads. The second replica misses no round and has no stale marker.
     fn latest(&self, done: usize, time_ms: i64) -> Option<f64> {
-        let (replicas, window) = (self.replicas(done), time_ms - LOOKBACK_MS + 1..=time_ms);
+        let replicas = self.replicas(done);
+        let window = time_ms - LOOKBACK_MS + 1..=time_ms;
         let [first, second] = replicas.each_ref().map(|own| own.range(window.clone()));
         match (first.last(), second.last()) {
             (Some((&first_ms, &Some(value))), Some((&second_ms, &newer))) => {
@@ -147,7 +149,8 @@ impl Plan for Samples {
     }
 
     fn asks(&self, done: usize) -> Vec<Ask> {
-        let (name, [first, second]) = (&self.setting.name, self.replicas(done));
+        let name = &self.setting.name;
+        let [first, second] = self.replicas(done);
         // A range selector reads the fullest replica.
         let shown = if second.is_empty() { first } else { second };
         let suffixes: &[_] = match self.setting.probe {
@@ -160,8 +163,10 @@ impl Plan for Samples {
             let series = suffixes.iter().map(move |suffix| format!("{name}{suffix}"));
             series.map(move |series| fact(&series, time_ms, &value.to_string()))
         };
-        let (first, step) = (self.setting.start_ms / 1000, self.setting.interval_ms / 1000);
-        let (last, selector) = (first + 2 * ROUNDS * step, format!(r#"{{probe="{name}"}}"#));
+        let first = self.setting.start_ms / 1000;
+        let step = self.setting.interval_ms / 1000;
+        let last = first + 2 * ROUNDS * step;
+        let selector = format!(r#"{{probe="{name}"}}"#);
         let listed = shown.iter().filter_map(|(time_ms, value)| Some((*time_ms, (*value)?)));
         // The steps begin after the first rounds, so that they must look back, perhaps into another epoch.
         let steps = (first + 3 * step..=last).step_by(step as usize);
@@ -215,7 +220,8 @@ mod tests {
             vec![scrape("a", 2, Some(f64::NAN)), scrape("a", 4, None)],
             vec![scrape("b", 2, Some(7.0)), scrape("b", 4, Some(8.0))],
         ];
-        let (probe, name) = (Probe::Failover, "probe1".into());
+        let probe = Probe::Failover;
+        let name = "probe1".into();
         let setting = Setting { probe, number: 1, name, start_ms: 0, interval_ms: 1000 };
         let plan = Samples { setting, lag_ms: 200, is_v2: false, writes };
         let owed = |done, ask: usize| plan.asks(done)[ask].owed.clone();

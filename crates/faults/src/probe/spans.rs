@@ -43,7 +43,8 @@ impl Plan for Chain {
     }
 
     fn asks(&self, done: usize) -> Vec<Ask> {
-        let (setting, stored) = (&self.setting, self.writes[..done].concat());
+        let setting = &self.setting;
+        let stored = self.writes[..done].concat();
         let ours = format!(r#"{{span.probe="{}"}}"#, setting.name);
         // The range has only the later rounds. Operators see the others too, and so does the reply.
         let search = |query: String, found: Vec<i64>| {

@@ -211,7 +211,8 @@ impl Admission {
             let records = self.overrides.of(tenant.seed()).records_per_sec;
             [records.unwrap_or(self.records_per_sec) as f64, f64::MAX]
         };
-        let (own_rates, shared) = (on_node(tenant), (tenant.seed(), *signal));
+        let own_rates = on_node(tenant);
+        let shared = (tenant.seed(), *signal);
         let rates = self.overrides.of(tenant.seed()).global_rates(*signal);
         let refuse = |(rate, unit), place| {
             let signal = signal.as_str();
@@ -247,12 +248,14 @@ impl Held {
 
     /// A sender drops what gets a 413, so that comes only once waiting has proved useless.
     fn refuse_large(&mut self, permit: &Permit, bytes: usize) -> Error {
-        let (now, signal) = (Instant::now(), permit.signal().as_str());
+        let now = Instant::now();
+        let signal = permit.signal().as_str();
         self.shortages.retain(|_, shortage| now <= shortage.time.end + LONGEST_BACKOFF);
         let is_hopeless = permit.digest.is_some_and(|digest| {
             let first = Shortage { bytes, time: now..now };
             let shortage = self.shortages.entry((permit.flow.clone(), digest)).or_insert(first);
-            (shortage.bytes, shortage.time.end) = (shortage.bytes.min(bytes), now);
+            shortage.bytes = shortage.bytes.min(bytes);
+            shortage.time.end = now;
             now >= shortage.time.start + TOO_LARGE_AFTER
         });
         let cause = format!(
@@ -323,7 +326,8 @@ impl Permit {
     fn grow_within(&mut self, bytes: usize, times: usize) -> Result<()> {
         self.over_rate.clone().map_or(Ok(()), Err)?;
         let Admission { budget_bytes, headroom, held, .. } = &*self.admission;
-        let (wanted, largest) = (self.bytes + bytes, budget_bytes * LARGEST_REQUEST_BUDGETS);
+        let wanted = self.bytes + bytes;
+        let largest = budget_bytes * LARGEST_REQUEST_BUDGETS;
         if wanted > largest {
             return Err(Error::Limit(format!(
                 "decoding the request takes more than {} MiB, the most that this node's memory \
@@ -337,7 +341,8 @@ impl Permit {
         if !self.is_large && *held.account(self) + bytes <= free * times {
             held.replace(self, 0, bytes);
         } else if is_large && bytes as u64 > headroom.bytes() {
-            (self.granted_bytes, self.refused_bytes) = (0, Some(wanted));
+            self.granted_bytes = 0;
+            self.refused_bytes = Some(wanted);
             return Err(held.refuse_large(self, wanted));
         } else if bytes as u64 > headroom.bytes() || !(self.is_large || is_large && !held.has_large)
         {
@@ -346,7 +351,8 @@ impl Permit {
             return Err(memory_in_use(self.signal()));
         } else if !self.is_large {
             held.replace(self, self.bytes, 0);
-            (held.has_large, self.is_large) = (true, true);
+            held.has_large = true;
+            self.is_large = true;
         }
         (self.bytes, self.granted_bytes) = (wanted, self.granted_bytes.max(wanted));
         Ok(())
@@ -383,8 +389,10 @@ impl Permit {
     /// Waits behind the flow's other requests, so that other flows never wait behind them all.
     /// `writers` tells whether the flow has credit.
     pub async fn take_turn(&mut self, writers: impl Fn(&Self) -> Result<()>) -> Result<Turn> {
-        let (held, queued_at) = (&self.admission.held, Instant::now());
-        let (tenant, kind) = (self.tenant().seed(), self.signal() as usize);
+        let held = &self.admission.held;
+        let queued_at = Instant::now();
+        let tenant = self.tenant().seed();
+        let kind = self.signal() as usize;
         let look = || writers(self).and_then(|()| self.check_room());
         let wait = async {
             let place = self.take_place().await;
@@ -408,7 +416,8 @@ impl Permit {
             return Err(held.share(&self.flow).obstacle_since(queued_at).unwrap_or_else(busy));
         };
         held.replace(self, self.bytes, 0);
-        (self.is_decoding, self.has_started) = (true, true);
+        self.is_decoding = true;
+        self.has_started = true;
         self.queued = queued_at..Instant::now();
         held.replace(self, 0, self.bytes);
         Ok(turn)
@@ -427,7 +436,8 @@ impl Permit {
 
     fn check_room(&self) -> Result<()> {
         let mut held = self.admission.held.lock();
-        let (free, share) = (self.admission.free_bytes(&held), held.share(&self.flow));
+        let free = self.admission.free_bytes(&held);
+        let share = held.share(&self.flow);
         let needed = share.usual_bytes.min(self.admission.budget_bytes / LARGE_FRACTION);
         let fits = share.working_bytes + needed <= free.saturating_sub(needed) * SHARE_OF_FREE;
         if !fits && share.working_bytes > 0 {
@@ -445,7 +455,8 @@ impl Permit {
             held.replace(self, self.bytes, 0);
             held.has_large &= !self.is_large;
         }
-        (self.bytes, self.is_large) = (0, false);
+        self.bytes = 0;
+        self.is_large = false;
         let queue_ends = async {
             while held.lock().share(&self.flow).waiting_bytes > 0 {
                 sleep(REFUSAL_STEP).await;
@@ -460,7 +471,8 @@ impl Permit {
     pub fn decoded(&mut self, bytes: usize) {
         self.is_decoding = false;
         let mut held = self.admission.held.lock();
-        let (share, most) = (held.share(&self.flow), bytes.max(self.bytes));
+        let share = held.share(&self.flow);
+        let most = bytes.max(self.bytes);
         share.usual_bytes = most.max(share.usual_bytes / 2);
         held.replace(self, self.bytes, bytes);
         drop(held);

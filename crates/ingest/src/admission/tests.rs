@@ -94,7 +94,9 @@ async fn a_large_request_is_refused_for_good_only_once_waiting_has_proved_useles
 
 #[tokio::test(start_paused = true)]
 async fn flows_take_turns_at_the_cores_and_a_request_that_gets_none_is_refused() {
-    let (admission, began, served) = (admission(), Instant::now(), Mutex::new(Vec::new()));
+    let admission = admission();
+    let began = Instant::now();
+    let served = Mutex::new(Vec::new());
     let decode = async |tenant| {
         let mut permit = permit(&admission, tenant, Signal::Logs);
         let _turn = permit.take_turn(|_| Ok(())).await?;
@@ -128,10 +130,12 @@ async fn a_burst_of_five_times_the_budget_is_taken_at_the_first_attempt() {
 
 #[tokio::test(start_paused = true)]
 async fn a_request_waits_for_full_writers_and_is_refused_with_their_reason_if_they_stay_full() {
-    let (admission, began) = (admission(), Instant::now());
+    let admission = admission();
+    let began = Instant::now();
     let full = Error::Unavailable("a writer is full".into());
     let full_for = |seconds| {
-        let (full, until) = (full.clone(), began + Duration::from_secs(seconds));
+        let full = full.clone();
+        let until = began + Duration::from_secs(seconds);
         move |_: &Permit| if Instant::now() < until { Err(full.clone()) } else { Ok(()) }
     };
     permit(&admission, "a", Signal::Logs).take_turn(full_for(3)).await.unwrap();
@@ -143,7 +147,8 @@ async fn a_request_waits_for_full_writers_and_is_refused_with_their_reason_if_th
 
 #[tokio::test(start_paused = true)]
 async fn a_request_with_no_room_to_wait_is_refused_late_while_the_queue_stands() {
-    let (admission, began) = (admission(), Instant::now());
+    let admission = admission();
+    let began = Instant::now();
     let queue = storm(&admission, "a", Signal::Logs);
     permit(&admission, "a", Signal::Logs).delay_refusal().await;
     assert_eq!(began.elapsed(), MAX_WAIT);
@@ -153,7 +158,8 @@ async fn a_request_with_no_room_to_wait_is_refused_late_while_the_queue_stands()
 
 #[tokio::test(start_paused = true)]
 async fn in_a_queue_that_stands_most_requests_start_while_their_senders_still_wait() {
-    let (admission, waits) = (admission(), Mutex::new(Vec::new()));
+    let admission = admission();
+    let waits = Mutex::new(Vec::new());
     let send = async |number| {
         sleep(Duration::from_millis(2) * number).await;
         let mut permit = permit(&admission, "a", Signal::Logs);
@@ -169,7 +175,8 @@ async fn in_a_queue_that_stands_most_requests_start_while_their_senders_still_wa
 
 #[test]
 fn a_tenant_past_its_rate_waits_and_others_do_not() {
-    let (admission, now) = (admission(), Instant::now());
+    let admission = admission();
+    let now = Instant::now();
     let at = |tenant, seconds| {
         let flow = (Tenant::from_stored(tenant), Signal::Logs);
         admission.permit(flow, now + Duration::from_secs(seconds))

@@ -25,13 +25,18 @@ fn string_end(text: &[u8], open: usize) -> Option<usize> {
 /// A number counts only if none is text.
 #[inline]
 pub(super) fn in_json<'a>(line: &'a str, names: [&[&str]; 2]) -> Option<&'a str> {
-    let (text, mut at) = (line.as_bytes(), 0);
-    let (mut objects, mut arrays, mut nested, mut number) = (0, 0, None, None);
+    let text = line.as_bytes();
+    let mut at = 0;
+    let mut objects = 0;
+    let mut arrays = 0;
+    let mut nested = None;
+    let mut number = None;
     while let Some(&byte) = text.get(at) {
         match byte {
             b'"' => {
                 let Some(end) = string_end(text, at) else { break };
-                let (name, rest) = (&line[at + 1..end - 1], line[end..].trim_ascii_start());
+                let name = &line[at + 1..end - 1];
+                let rest = line[end..].trim_ascii_start();
                 if let Some(value) = rest.strip_prefix(':')
                     && (names.iter().any(|list| list.contains(&name)) || name == DOTTED)
                 {
@@ -62,7 +67,9 @@ pub(super) fn in_json<'a>(line: &'a str, names: [&[&str]; 2]) -> Option<&'a str>
 /// The field whose name, in any case, comes first among these.
 #[inline]
 pub(super) fn in_logfmt<'a>(line: &'a str, names: &[&str]) -> Option<&'a str> {
-    let (text, mut at, mut best) = (line.as_bytes(), 0, None);
+    let text = line.as_bytes();
+    let mut at = 0;
+    let mut best = None;
     // Every name has a `v`, so no field begins after the last one.
     let last = memchr::memrchr2(b'v', b'V', text)?;
     while at <= last

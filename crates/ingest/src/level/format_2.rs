@@ -88,7 +88,8 @@ mod tests {
         use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
         use regex::Regex;
 
-        let (names, words) = (FIELDS.join("|"), WORDS.join("|"));
+        let names = FIELDS.join("|");
+        let words = WORDS.join("|");
         let field = format!(r#"(?-u)"(?:log\.level|{names})"\s*:\s*"|(?:^|\s)(?:{names})="#);
         let word = format!(r#"(?i-u)(?:^|[\s\[({{"'=|])({words})(?:$|[\s\[\](){{}}:,!"'=|])"#);
         let [field, word] = [field, word].map(|pattern| Regex::new(&pattern).unwrap());
@@ -96,7 +97,8 @@ mod tests {
             [" ", "\x0b", "\"", "\"", "=", "=\"", "\":\"", "\" : \"", "[", "]", "é", "x", "1"];
         let others = ["\"log.", "ERROR", "Warn", "inf", "dbg", "information"];
         let pieces = [&FIELDS[..], &WORDS, &others, &marks, &marks, &marks].concat();
-        let (rng, mut found) = (&mut StdRng::seed_from_u64(1), [0; 2]);
+        let rng = &mut StdRng::seed_from_u64(1);
+        let mut found = [0; 2];
         for _ in 0..200_000 {
             let count = rng.random_range(0..24);
             let line: String = (0..count).map(|_| *pieces.choose(rng).unwrap()).collect();

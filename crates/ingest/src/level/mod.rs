@@ -160,8 +160,10 @@ mod tests {
             [" level=debug ", r#""level":"debug""#, "\\", "\"", "{", "}", "[", "é", " info "];
         let rng = &mut StdRng::seed_from_u64(1);
         for _ in 0..20_000 {
-            let (name, level) = (FIELDS.choose(rng).unwrap(), ["WRN", "warn"].choose(rng).unwrap());
-            let (mut in_json, mut in_logfmt) = (Vec::new(), Vec::new());
+            let name = FIELDS.choose(rng).unwrap();
+            let level = ["WRN", "warn"].choose(rng).unwrap();
+            let mut in_json = Vec::new();
+            let mut in_logfmt = Vec::new();
             for number in 0..rng.random_range(0..4) {
                 let count = rng.random_range(0..6);
                 let text: String = (0..count).map(|_| *noise.choose(rng).unwrap()).collect();

@@ -45,7 +45,9 @@ pub(crate) fn reading_bytes(body: &[u8], usual: usize) -> usize {
     if body.iter().filter(|&&byte| byte == b',').count() * ITEM_BYTES <= usual {
         return usual;
     }
-    let (mut items, mut is_quoted, mut bytes) = (0, false, body.iter());
+    let mut items = 0;
+    let mut is_quoted = false;
+    let mut bytes = body.iter();
     while let Some(byte) = bytes.next() {
         match byte {
             b'\\' => _ = bytes.next(),

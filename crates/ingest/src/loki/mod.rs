@@ -52,7 +52,8 @@ fn push_stream(lines: &mut Lines<'_>, labels: &mut LabelSet, stream: Fields<'_>)
 }
 
 fn push_entry(lines: &mut Lines<'_>, metadata: &mut LabelSet, entry: Fields<'_>) -> Result<()> {
-    let (mut time, mut line) = (Timestamp(0), &[][..]);
+    let mut time = Timestamp(0);
+    let mut line = &[][..];
     metadata.clear();
     for field in entry.clone() {
         match field? {
@@ -73,7 +74,8 @@ fn push_entry(lines: &mut Lines<'_>, metadata: &mut LabelSet, entry: Fields<'_>)
 }
 
 fn timestamp(message: &[u8]) -> Result<Timestamp> {
-    let (mut secs, mut nanos) = (0, 0);
+    let mut secs = 0;
+    let mut nanos = 0;
     for field in Fields(message) {
         match field? {
             (1, Value::Varint(value)) => secs = value as i64,

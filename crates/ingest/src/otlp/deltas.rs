@@ -163,7 +163,8 @@ impl Deltas {
     }
 
     pub(super) fn start_point(&mut self) {
-        (self.point, self.sent) = (self.point + 1, None);
+        self.point = self.point + 1;
+        self.sent = None;
     }
 
     #[inline]
@@ -186,7 +187,8 @@ impl Deltas {
             *self.unnamed.entry(service.to_owned()).or_default() += 1;
             return Ok(Err((Reason::NoSender, no_sender_cause(service))));
         }
-        let (name, millis) = (delta.instrument.name_hash, delta.millis);
+        let name = delta.instrument.name_hash;
+        let millis = delta.millis;
         let series = series_hash(name, delta.labels);
         let is_finer = i128::from(end) >= context.finer_identity_from.0.into();
         let exemplars = if is_finer { delta.exemplars_hash() } else { 0 };
@@ -197,7 +199,9 @@ impl Deltas {
         let among = if is_event { 0 } else { self.metric };
         let copies = self.copies.entry((series, fingerprint, among)).or_default();
         let fingerprint = fingerprint.wrapping_add(std::mem::replace(copies, *copies + 1));
-        let (point, rows, moves_point) = (self.point, (0, 0), is_finer);
+        let point = self.point;
+        let rows = (0, 0);
+        let moves_point = is_finer;
         self.sent = Some(Claim {
             point,
             rows,
@@ -218,7 +222,8 @@ impl Deltas {
         context: &Context<'_>,
         marker: &Delta<'_>,
     ) -> Result<(), Refused> {
-        let (name, millis) = (marker.instrument.name_hash, marker.millis);
+        let name = marker.instrument.name_hash;
+        let millis = marker.millis;
         let may_merge =
             !context.relabel.is_empty() && millis > context.finer_identity_from.millis();
         self.sent = may_merge.then(|| Claim {
@@ -317,7 +322,8 @@ impl Delta<'_> {
 
     /// Hashes the whole point but its exemplars, however it is encoded. This never changes.
     fn fingerprint(&self, start: u64, end: u64) -> Result<u32> {
-        let (point, shape) = (self.point, self.instrument.shape);
+        let point = self.point;
+        let shape = self.instrument.shape;
         // These are its value, or its count and sum, which are all that format 2 went by.
         let as_integer = if shape == Shape::Number { 6 } else { 0 };
         let value = number(point.clone(), 4, as_integer)?.unwrap_or_default().to_bits();

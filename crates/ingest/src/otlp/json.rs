@@ -175,7 +175,8 @@ struct Field<'a> {
 
 impl Field<'_> {
     fn put_integer(&mut self, number: i128) -> Option<()> {
-        let (tag, out) = (self.field.number, &mut self.out.protobuf);
+        let tag = self.field.number;
+        let out = &mut self.out.protobuf;
         match &self.field.kind {
             Kind::Double => wire::double::encode(tag, &(number as f64), out),
             Kind::Int32 | Kind::Enum(_) => wire::int32::encode(tag, &number.try_into().ok()?, out),
@@ -287,7 +288,8 @@ impl<'de> Visitor<'de> for Field<'_> {
             return Ok(());
         }
         while let Some(item) = items.next_element::<&RawValue>()? {
-            let (length, refused) = (out.protobuf.len(), out.refused);
+            let length = out.protobuf.len();
+            let refused = out.refused;
             if let Err(error) = (Field { field, is_item: true, isolates, out }).deserialize(item) {
                 out.protobuf.truncate(length);
                 out.refused = refused + count_records(field, item).max(1);
@@ -306,7 +308,8 @@ impl<'de> Visitor<'de> for Field<'_> {
         let start = self.out.protobuf.len();
         Message { descriptor, isolates: self.isolates, out: self.out }.visit_map(entries)?;
         // The length is known only now. One byte was kept for it, which is enough for most.
-        let (length, out) = (self.out.protobuf.len() - start, &mut self.out.protobuf);
+        let length = self.out.protobuf.len() - start;
+        let out = &mut self.out.protobuf;
         out[start - 1] = length as u8;
         if length >= 0x80 {
             out[start - 1] |= 0x80;

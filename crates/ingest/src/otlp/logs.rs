@@ -169,7 +169,9 @@ fn push_scope(metadata: &mut LabelSet, scope_logs: &Fields<'_>) -> Result<()> {
 /// Reads a `LogRecord`. Returns its time, or else the time at which it was observed, and the
 /// [kind](kind_of) of its body.
 fn read_record(record: &[u8], line: &mut String, metadata: &mut LabelSet) -> Result<(u64, u32)> {
-    let (mut time, mut observed, mut kind) = (0, 0, 0);
+    let mut time = 0;
+    let mut observed = 0;
+    let mut kind = 0;
     let push_number = |metadata: &mut LabelSet, name, number: u64| {
         if number != 0 {
             metadata.push(name, itoa::Buffer::new().format(number));

@@ -51,8 +51,8 @@ pub(super) fn mark(
         is_lossy: is_joined || labels.contains(char::REPLACEMENT_CHARACTER),
     };
     let hash = |suffix: &str| xxh3_64(format!("{}{suffix}", instrument.name).as_bytes());
-    let ((suffixes, own_label), mut difference) =
-        (instrument.shape.series(), Difference::default());
+    let (suffixes, own_label) = instrument.shape.series();
+    let mut difference = Difference::default();
     for name in suffixes.iter().map(|suffix| hash(suffix)) {
         let named = Spelled { names: names ^ name, series: series ^ name, ..spelled };
         (context.compare)(&named, &mut difference);
@@ -68,7 +68,8 @@ pub(super) fn mark(
     };
     for &(label, suffix) in ladders {
         // A gauge that has the label itself is compared without it, and only by its kind.
-        let (place, is_whole) = (place_of(labels, label), label == own_label);
+        let place = place_of(labels, label);
+        let is_whole = label == own_label;
         if is_whole || !place.is_empty() {
             let rest = [&labels[..place.start], &labels[place.end..]].concat();
             let kind = Spelled {
@@ -88,7 +89,9 @@ pub(super) fn mark(
 /// Returns hashes of a point's job; of its job, its scope and the names and looks of its other
 /// labels; and of its scope's version.
 fn translation_hashes(labels: &str) -> [u64; 3] {
-    let (mut job, mut names, mut version) = (0, 0, 0);
+    let mut job = 0;
+    let mut names = 0;
+    let mut version = 0;
     for (name, value) in LabelsRef::from_packed(labels) {
         names = xxh3_64_with_seed(name.as_bytes(), names);
         match name {

@@ -75,7 +75,8 @@ fn push_resource(
     points: &mut Points<'_>,
     resource_metrics: Fields<'_>,
 ) -> Result<()> {
-    let (resource, promote) = (resource_metrics.bytes(1)?, context.otlp_promoted);
+    let resource = resource_metrics.bytes(1)?;
+    let promote = context.otlp_promoted;
     context.memory.scratch(reading_bytes(resource))?;
     let of_resource = isolated(points.source.read_resource(resource, promote))?;
     points.times.clear();
@@ -122,7 +123,8 @@ fn push_metric(points: &mut Points<'_>, metric: &[u8], suffixes: bool) -> Result
         10 => (Shape::Exponential, "histogram"),
         _ => (Shape::Summary, "summary"),
     };
-    let (is_delta, is_sum) = (data.number(2)? == DELTA, number == 7);
+    let is_delta = data.number(2)? == DELTA;
+    let is_sum = number == 7;
     if name.len() + unit.len() > MAX_NAME_BYTES {
         let cause = format!("a metric's name and unit have over {MAX_NAME_BYTES} bytes");
         return Err(Error::TooLarge(cause));
@@ -131,7 +133,8 @@ fn push_metric(points: &mut Points<'_>, metric: &[u8], suffixes: bool) -> Result
     let instrument = &*translation(name, unit, (shape, kind, [is_delta, is_sum, suffixes]));
     let description = xxh3_64_with_seed(help, points.samples.metadata_seed);
     if instrument.described.get() != description && !instrument.name.is_empty() {
-        let (Instrument { name: metric, unit, .. }, help) = (instrument, &text(help));
+        let Instrument { name: metric, unit, .. } = instrument;
+        let help = &text(help);
         let kind = shown_kind(kind, is_delta);
         if points.samples.describe(Metadata { metric, kind, help, unit })? {
             instrument.described.set(description);
@@ -168,14 +171,15 @@ fn instrument(
     (shape, kind, [is_delta, is_sum, suffixes]): Form,
 ) -> Instrument {
     let sent_hash = text_hash(name, format!("{kind} {} {is_delta} {unit}", shape as u8).as_bytes());
-    let (named, kind) =
-        (|kind| names::metric(&text(name), unit, kind, suffixes), shown_kind(kind, is_delta));
+    let named = |kind| names::metric(&text(name), unit, kind, suffixes);
+    let kind = shown_kind(kind, is_delta);
     // Prometheus calls only an OTLP gauge a ratio, where format 2 called a sum one too.
     let former = named(kind);
     let name = if is_sum && kind == "gauge" { named("sum") } else { former.clone() };
     let instrument = |name| Instrument::new(name, shape, [is_delta, is_sum], sent_hash);
     let former = (former != name).then(|| Box::new(instrument(former)));
     let mut own = instrument(name);
-    (own.former, own.unit) = (former, names::unit(unit));
+    own.former = former;
+    own.unit = names::unit(unit);
     own
 }

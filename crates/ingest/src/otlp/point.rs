@@ -221,7 +221,8 @@ impl<'a> Points<'a> {
     /// Ends the series that format 2 gave a point's stream, if they are others. Sums would
     /// otherwise count it twice.
     fn end_former(&mut self, instrument: &Instrument, point: Fields<'_>) -> Result<()> {
-        let (current, former) = (self.common.clone(), instrument.under(Rules::Format2));
+        let current = self.common.clone();
+        let former = instrument.under(Rules::Format2);
         self.label(former, Rules::Format2, &point)?;
         if former.name == instrument.name && self.common == current {
             return Ok(());
@@ -307,8 +308,11 @@ impl<'a> Points<'a> {
     }
 
     fn read(&mut self, instrument: &Instrument, point: Fields<'_>) -> Result<()> {
-        let ((attributes, flags, exemplars), mut sent) = (instrument.shape.fields(), 0u64);
-        (self.millis, self.stale, self.spelling) = (0, false, 0);
+        let (attributes, flags, exemplars) = instrument.shape.fields();
+        let mut sent = 0u64;
+        self.millis = 0;
+        self.stale = false;
+        self.spelling = 0;
         self.attributes.clear();
         self.exemplars.clear();
         for field in point {
@@ -342,9 +346,10 @@ impl<'a> Points<'a> {
 
     /// Writes the labels that all of the point's series have.
     fn label(&mut self, instrument: &Instrument, rules: Rules, point: &Fields<'_>) -> Result<()> {
-        (self.common_count, self.suffix) = (self.attributes.len(), None);
-        let (attributes, reserved) =
-            (self.attributes.pack(Clash::Join), instrument.shape.series().1);
+        self.common_count = self.attributes.len();
+        self.suffix = None;
+        let attributes = self.attributes.pack(Clash::Join);
+        let reserved = instrument.shape.series().1;
         let (count, lengths) = self.source.label(rules, &attributes, reserved, &mut self.common);
         self.common_count += count;
         let lengths =
@@ -358,7 +363,8 @@ impl<'a> Points<'a> {
             self.samples.variant = Variant::of(sent ^ self.source.variant_hash(is_finer));
         } else {
             self.samples.variant = Variant::NONE;
-            let (labels, is_joined) = (&self.common, self.attributes.has_clash());
+            let labels = &self.common;
+            let is_joined = self.attributes.has_clash();
             let labelled = Labelled { point, labels, stream: self.stream, is_joined };
             self.samples.expand(labels.len())?;
             if let Some(id) = mark(self.context, &self.source, instrument, &labelled)? {
@@ -377,7 +383,9 @@ impl<'a> Points<'a> {
         rules: Rules,
         point: &Fields<'_>,
     ) -> Result<Result<(), Refused>> {
-        let (labels, stream, millis) = (&self.common, self.stream, self.millis);
+        let labels = &self.common;
+        let stream = self.stream;
+        let millis = self.millis;
         if self.collisions.refuses(stream) {
             let cause = format!(
                 "two streams of one export become the same series, {}{}: rename one, or spell their \
@@ -413,7 +421,8 @@ impl<'a> Points<'a> {
     }
 
     fn push_buckets(&mut self, name: &str, point: &Fields<'_>) -> Result<()> {
-        let (counts, bounds) = (point.fixed64s(6)?, point.fixed64s(7)?);
+        let counts = point.fixed64s(6)?;
+        let bounds = point.fixed64s(7)?;
         // A point with no recorded value has no sum, and its series must end all the same.
         self.push_totals(name, point, self.stale.then_some(0.0))?;
         let mut below = 0.0;

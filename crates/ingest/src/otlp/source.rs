@@ -92,7 +92,8 @@ impl Source {
     pub fn read_resource(&mut self, resource: &[u8], promote: &[String]) -> Result<()> {
         let [mut namespace, mut service, mut instance] = [const { String::new() }; 3];
         // Hashes are summed, because senders order attributes freely.
-        let (mut hash, mut by_subject) = (0u64, [(0u64, 0); 2]);
+        let mut hash = 0u64;
+        let mut by_subject = [(0u64, 0); 2];
         self.typed_hash = 0;
         self.attributes.clear();
         self.promoted.clear();
@@ -121,7 +122,8 @@ impl Source {
             hash = hash.wrapping_add(own);
             if let Some(subject) = only_describes(key) {
                 let (hash, count) = &mut by_subject[subject as usize];
-                (*hash, *count) = (hash.wrapping_add(own), *count + 1);
+                *hash = hash.wrapping_add(own);
+                *count = *count + 1;
             }
         }
         if service.is_empty() && !namespace.is_empty() {
@@ -145,7 +147,8 @@ impl Source {
         let is_unclear = [&namespace, &service, &instance]
             .iter()
             .any(|part| part.contains(['/', char::REPLACEMENT_CHARACTER]));
-        let (count, is_typed) = (self.attributes.len(), self.typed_hash != 0);
+        let count = self.attributes.len();
+        let is_typed = self.typed_hash != 0;
         let ids = [
             (is_unclear || is_typed || count > describing)
                 .then_some(hash.wrapping_sub(describing_hash)),
@@ -179,8 +182,8 @@ impl Source {
             self.scope.push(name, &field_text(value));
             text_hash(name.as_bytes(), value)
         };
-        let (name, version) =
-            (push("otel_scope_name", scope.bytes(1)?), push(VERSION, scope.bytes(2)?));
+        let name = push("otel_scope_name", scope.bytes(1)?);
+        let version = push(VERSION, scope.bytes(2)?);
         self.version_hash = version.wrapping_add(push(SCHEMA, scope_metrics.bytes(3)?));
         self.scope_hash = name.wrapping_add(self.version_hash);
         for attribute in scope.repeated(3) {
@@ -209,7 +212,8 @@ impl Source {
         if identity.shared_count.is_none() {
             let of_scope = self.scope.len();
             identity.push_to(&mut self.scope, &self.job);
-            let (own, promoted) = (self.scope.pack(Clash::Join), self.promoted.pack(Clash::Join));
+            let own = self.scope.pack(Clash::Join);
+            let promoted = self.promoted.pack(Clash::Join);
             let is_reserved = |name: &str| matches!(name, METRIC_NAME | "le" | "quantile");
             merge(&promoted, &own, is_reserved, |_| false, &mut identity.shared);
             identity.shared_count = Some(LabelsRef::from_packed(&identity.shared).count());
@@ -235,7 +239,8 @@ impl Source {
         self.scratch.clear();
         self.identities[rules as usize].push_to(&mut self.scratch, &self.job);
         self.scratch.push(METRIC_NAME, "target_info");
-        let (attributes, own) = (self.attributes.pack(Clash::Join), self.scratch.pack(Clash::Join));
+        let attributes = self.attributes.pack(Clash::Join);
+        let own = self.scratch.pack(Clash::Join);
         merge(&attributes, &own, |name| name == "job", |_| false, out);
         !attributes.packed().is_empty()
     }
@@ -270,14 +275,19 @@ fn merge(
     out: &mut String,
 ) -> u64 {
     out.clear();
-    let (mut rest, mut displaced, mut lengths) = (made.clone(), Vec::new(), 0);
+    let mut rest = made.clone();
+    let mut displaced = Vec::new();
+    let mut lengths = 0;
     // Labels that stay together are copied together.
-    let (mut uncopied, mut unpassed, mut next) = (made.packed(), made.packed(), rest.next());
+    let mut uncopied = made.packed();
+    let mut unpassed = made.packed();
+    let mut next = rest.next();
     for (name, value) in sent.clone() {
         let is_earlier = |other: &str| other.bytes().lt(name.bytes());
         while let Some((earlier, _)) = next.filter(|own| is_earlier(own.0)) {
-            (lengths, unpassed, next) =
-                (lengths | length_bit(earlier.len()), rest.packed(), rest.next());
+            lengths = lengths | length_bit(earlier.len());
+            unpassed = rest.packed();
+            next = rest.next();
         }
         out.push_str(&uncopied[..uncopied.len() - unpassed.len()]);
         let namesake = next.filter(|own| own.0 == name);
@@ -285,11 +295,13 @@ fn merge(
             displaced.push((name, value));
         } else {
             if namesake.is_some() {
-                (unpassed, next) = (rest.packed(), rest.next());
+                unpassed = rest.packed();
+                next = rest.next();
             }
             Labels::pack(out, name, value);
         }
-        (lengths, uncopied) = (lengths | length_bit(name.len()), unpassed);
+        lengths = lengths | length_bit(name.len());
+        uncopied = unpassed;
     }
     out.push_str(uncopied);
     if displaced.is_empty() {

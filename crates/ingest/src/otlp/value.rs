@@ -44,7 +44,8 @@ pub(super) fn push_value(labels: &mut LabelSet, key: &str, value: &[u8]) -> Resu
 #[inline]
 pub(super) fn push_identifying(labels: &mut LabelSet, prefix: &str, pair: &[u8]) -> Result<u64> {
     let (key, value) = Fields(pair).pair()?;
-    let (mut name, mut hash) = (field_text(key), Ok(0));
+    let mut name = field_text(key);
+    let mut hash = Ok(0);
     if !prefix.is_empty() {
         name = format!("{prefix}{name}").into();
     }

@@ -21,7 +21,8 @@ pub(super) fn push(samples: &mut Samples<'_>, message: &[u8]) -> Result<()> {
 }
 
 pub(super) fn read(message: Fields<'_>) -> Result<(i64, Histogram), Malformed> {
-    let (mut histogram, mut millis) = (Histogram::default(), 0);
+    let mut histogram = Histogram::default();
+    let mut millis = 0;
     for field in message.clone() {
         match field? {
             (1, Value::Varint(count)) => histogram.count = count as f64,

@@ -40,7 +40,8 @@ pub(crate) fn decode_v1(context: &Context<'_>, body: &[u8]) -> Result<Decoded> {
     let count = seen * body.len() / (body.len() - rest.0.len()).max(1);
     let count = (count + count / 4).min(MAX_RESERVED_SERIES);
     samples.reserve(count, body.len() * 7 / 8);
-    let (mut packer, mut exemplar_packer) = (Packer::new(body, &[]), Packer::new(body, &[]));
+    let mut packer = Packer::new(body, &[]);
+    let mut exemplar_packer = Packer::new(body, &[]);
     for field in Fields(body) {
         match field? {
             (1, Value::Bytes(series)) => {
@@ -77,8 +78,11 @@ pub(crate) fn decode_v1(context: &Context<'_>, body: &[u8]) -> Result<Decoded> {
 }
 
 pub(crate) fn decode_v2(context: &Context<'_>, body: &[u8]) -> Result<Decoded> {
-    let (mut symbols, mut all, mut has_first_field) = (Vec::new(), None, false);
-    let (mut fields, mut count) = (Fields(body), 0);
+    let mut symbols = Vec::new();
+    let mut all = None;
+    let mut has_first_field = false;
+    let mut fields = Fields(body);
+    let mut count = 0;
     while let (before, Some(field)) = (fields.clone(), fields.next()) {
         match field? {
             (4, Value::Bytes(symbol)) => {
@@ -94,9 +98,11 @@ pub(crate) fn decode_v2(context: &Context<'_>, body: &[u8]) -> Result<Decoded> {
         let cause = "the body is remote write 1.0, but Content-Type says 2.0";
         return Err(Error::Invalid(cause.into()));
     }
-    let (mut samples, count) = (Samples::new(context), count.min(MAX_RESERVED_SERIES));
+    let mut samples = Samples::new(context);
+    let count = count.min(MAX_RESERVED_SERIES);
     samples.reserve(count, count * TYPICAL_LABEL_BYTES);
-    let (mut packer, mut exemplar_packer) = (Packer::new(body, &symbols), None);
+    let mut packer = Packer::new(body, &symbols);
+    let mut exemplar_packer = None;
     let mut described = (String::new(), &[][..]);
     for field in all.into_iter().flatten() {
         let series = match field? {
@@ -194,11 +200,13 @@ fn push_float(samples: &mut Samples<'_>, sample: &[u8]) -> Result<()> {
 /// A value of another type is an error, since skipping it would store a zero.
 #[inline(always)]
 fn read_float(mut sample: &[u8]) -> Result<(u64, u64), Malformed> {
-    let (mut millis, mut bits) = (0, 0);
+    let mut millis = 0;
+    let mut bits = 0;
     if let [0x09, rest @ ..] = sample
         && let Some((value, rest)) = rest.split_first_chunk()
     {
-        (bits, sample) = (u64::from_le_bytes(*value), rest);
+        bits = u64::from_le_bytes(*value);
+        sample = rest;
     }
     // Any time from 1971 to 2109.
     if let [0x10, a, b, c, d, e, f @ ..0x80] = *sample

@@ -90,7 +90,8 @@ fn head_of(padded: &[u8], length: usize) -> u64 {
 }
 
 const HEAD_MASKS: [u64; SHORT_TEXT_BYTES] = {
-    let (mut masks, mut length) = ([u64::MAX; SHORT_TEXT_BYTES], 0);
+    let mut masks = [u64::MAX; SHORT_TEXT_BYTES];
+    let mut length = 0;
     while length < 8 {
         masks[length] = !(u64::MAX >> (8 * length));
         length += 1;
@@ -125,7 +126,8 @@ impl<'a> Packer<'a> {
     pub fn new(body: &'a [u8], symbols: &'a [&'a [u8]]) -> Self {
         let is_table_ascii = symbols.iter().all(|symbol| symbol.is_ascii());
         let (length, packed, count, name_lengths, is_ascii, previous, slow) = Default::default();
-        let (quick, flaw) = ([0; QUICK_BYTES + WINDOW_BYTES], Flaw::None);
+        let quick = [0; QUICK_BYTES + WINDOW_BYTES];
+        let flaw = Flaw::None;
         Self {
             body,
             quick,
@@ -146,24 +148,34 @@ impl<'a> Packer<'a> {
     #[inline]
     fn clear(&mut self) {
         self.packed.clear();
-        (self.length, self.count, self.previous, self.flaw) = (0, 0, &[], Flaw::None);
-        (self.name_lengths, self.is_ascii) = (0, false);
+        self.length = 0;
+        self.count = 0;
+        self.previous = &[];
+        self.flaw = Flaw::None;
+        self.name_lengths = 0;
+        self.is_ascii = false;
     }
 
     /// Takes labels from the front of a 1.0 message while they are short, in order and as senders
     /// usually encode them. Returns the rest.
     #[inline]
     fn take_quick_v1(&mut self, message: &'a [u8]) -> &'a [u8] {
-        let (body, start) = (self.body, offset_in(self.body, message));
-        let (mut at, end, mut length) = (start, start + message.len(), 0);
-        let (mut last_head, mut name_lengths) = (0, 0);
+        let body = self.body;
+        let start = offset_in(self.body, message);
+        let mut at = start;
+        let end = start + message.len();
+        let mut length = 0;
+        let mut last_head = 0;
+        let mut name_lengths = 0;
         while let Some(window) = body.get(at..).and_then(<[u8]>::first_chunk::<WINDOW_BYTES>)
             && length < QUICK_BYTES
         {
             // The next label's place rests on one load, so that the work on several overlaps.
             let tags = u32::from_le_bytes(*window.first_chunk().expect("it is longer")) as usize;
-            let (whole, name) = (tags >> 8 & 0xff, (tags >> 24) % SHORT_TEXT_BYTES);
-            let (value, next) = (whole.wrapping_sub(name + 4), at + 2 + whole);
+            let whole = tags >> 8 & 0xff;
+            let name = (tags >> 24) % SHORT_TEXT_BYTES;
+            let value = whole.wrapping_sub(name + 4);
+            let next = at + 2 + whole;
             if tags & 0xc0ff_80ff != 0x000a_000a
                 || !(1..SHORT_TEXT_BYTES).contains(&value)
                 || window[4 + name..][..2] != [0x12, value as u8]
@@ -181,27 +193,37 @@ impl<'a> Packer<'a> {
             } else {
                 put_label::<SHORT_TEXT_BYTES>(window, name, out);
             }
-            (last_head, self.previous) = (head, &window[4..4 + name]);
-            (at, length, name_lengths) =
-                (next, length + whole - 2, name_lengths | length_bit(name));
+            last_head = head;
+            self.previous = &window[4..4 + name];
+            at = next;
+            length = length + whole - 2;
+            name_lengths = name_lengths | length_bit(name);
         }
         // Each label has lost four bytes.
-        (self.length, self.count) = (length, (at - start - length) / 4);
-        (self.name_lengths, self.is_ascii) = (name_lengths, is_ascii(&body[start..at]));
+        self.length = length;
+        self.count = (at - start - length) / 4;
+        self.name_lengths = name_lengths;
+        self.is_ascii = is_ascii(&body[start..at]);
         &body[at..end]
     }
 
     /// The same for the references of a 2.0 message.
     #[inline]
     fn take_quick_v2(&mut self, references: &[u8]) -> &'a [u8] {
-        let (body, symbols, quick) = (self.body, &self.short_symbols[..], &mut self.quick);
-        let (mut at, mut length, mut count, mut name_lengths) =
-            (offset_in(body, references), 0, 0, 0);
-        let (end, mut last) = (at + references.len(), &Short::NONE);
+        let body = self.body;
+        let symbols = &self.short_symbols[..];
+        let quick = &mut self.quick;
+        let mut at = offset_in(body, references);
+        let mut length = 0;
+        let mut count = 0;
+        let mut name_lengths = 0;
+        let end = at + references.len();
+        let mut last = &Short::NONE;
         // A reference has one byte or two. Which cannot be predicted, so that takes no branch.
         let take = |at: usize| {
             let [low, high] = body.get(at..)?.first_chunk()?.map(usize::from);
-            let (is_long, high) = (low >> 7, high * (low >> 7));
+            let is_long = low >> 7;
+            let high = high * (low >> 7);
             Some((symbols.get(low & 0x7f | high << 7)?.as_ref()?, at + 1 + is_long))
         };
         while length < QUICK_BYTES
@@ -212,17 +234,22 @@ impl<'a> Packer<'a> {
             && (name.head > last.head || name.text() > last.text())
         {
             for Short { packed, .. } in [name, value] {
-                let (own, half) = (usize::from(packed[0]) % SHORT_TEXT_BYTES, SHORT_TEXT_BYTES / 2);
+                let own = usize::from(packed[0]) % SHORT_TEXT_BYTES;
+                let half = SHORT_TEXT_BYTES / 2;
                 quick[length..][..half].copy_from_slice(&packed[..half]);
                 if own >= half {
                     quick[length + half..][..half].copy_from_slice(&packed[half..]);
                 }
                 length += 1 + own;
             }
-            (last, at, count, name_lengths) =
-                (name, next, count + 1, name_lengths | length_bit(name.packed[0].into()));
+            last = name;
+            at = next;
+            count = count + 1;
+            name_lengths = name_lengths | length_bit(name.packed[0].into());
         }
-        (self.length, self.count, self.previous) = (length, count, last.text());
+        self.length = length;
+        self.count = count;
+        self.previous = last.text();
         (self.name_lengths, self.is_ascii) = (name_lengths, self.is_table_ascii);
         &body[at..end]
     }
@@ -230,7 +257,8 @@ impl<'a> Packer<'a> {
     fn push(&mut self, name: &'a [u8], value: &[u8]) {
         self.packed.extend_from_slice(&self.quick[..std::mem::take(&mut self.length)]);
         self.count += 1;
-        (self.name_lengths, self.is_ascii) = (self.name_lengths | length_bit(name.len()), false);
+        self.name_lengths = self.name_lengths | length_bit(name.len());
+        self.is_ascii = false;
         if self.packed.len() < MAX_PACKED_BYTES {
             if self.flaw == Flaw::None && (self.previous >= name || value.is_empty()) {
                 self.flaw = Flaw::Irregular;
@@ -261,7 +289,8 @@ impl<'a> Packer<'a> {
                 (1, _) => return Err(Malformed),
                 _ => continue,
             };
-            let (mut name, mut value) = (&label[..0], &label[..0]);
+            let mut name = &label[..0];
+            let mut value = &label[..0];
             for field in Fields(label) {
                 match field? {
                     (1, Value::Bytes(text)) => name = text,
@@ -370,7 +399,9 @@ impl<'a> Packer<'a> {
 
     #[inline(always)]
     pub fn start_series(&mut self, samples: &mut Samples<'_>) -> Result<LabelsRef<'_>> {
-        let (count, lengths, copied) = (self.count, self.name_lengths, self.copied_bytes());
+        let count = self.count;
+        let lengths = self.name_lengths;
+        let copied = self.copied_bytes();
         match self.labels() {
             Ok(labels) => {
                 if copied > labels.packed().len() {
@@ -431,7 +462,8 @@ mod tests {
                 (pairs.len(), expected.packed())
             );
 
-            let (unused, mut references) = (round % 200, Vec::new());
+            let unused = round % 200;
+            let mut references = Vec::new();
             (unused..unused + 2 * pairs.len())
                 .for_each(|own| prost::encoding::encode_varint(own as u64, &mut references));
             let texts =

@@ -127,7 +127,8 @@ fn loki_json(random: &mut StdRng) -> Value {
 
 /// One OTLP message, in protobuf and in JSON.
 fn otlp(random: &mut StdRng, descriptor: &MessageDescriptor, depth: usize) -> (Vec<u8>, Value) {
-    let (mut protobuf, mut json) = (Vec::new(), json!({"unknown": [{"a": null}]}));
+    let mut protobuf = Vec::new();
+    let mut json = json!({"unknown": [{"a": null}]});
     let choice = random.random_range(0..8);
     for field in descriptor.fields().filter(|_| depth < MAX_DEPTH) {
         let is_present = match field.containing_oneof() {
@@ -148,8 +149,10 @@ fn otlp(random: &mut StdRng, descriptor: &MessageDescriptor, depth: usize) -> (V
 }
 
 fn otlp_value(random: &mut StdRng, field: &FieldDescriptor, depth: usize) -> (Vec<u8>, Value) {
-    let (tag, number) = (field.number(), pick(random, &NUMBERS));
-    let (small, is_quoted) = (number as i32, random.random_bool(0.5));
+    let tag = field.number();
+    let number = pick(random, &NUMBERS);
+    let small = number as i32;
+    let is_quoted = random.random_bool(0.5);
     let spell = |number: Value| if is_quoted { number.to_string().into() } else { number };
     match field.kind() {
         Kind::Message(inner) => {

@@ -76,12 +76,14 @@ pub fn compress(encoding: &str, body: &[u8]) -> Vec<u8> {
         "snappy" => snap::raw::Encoder::new().compress_vec(body).unwrap(),
         "zstd" => zstd::encode_all(body, 1).unwrap(),
         "gzip" => {
-            let (level, mut compressed) = (flate2::Compression::fast(), Vec::new());
+            let level = flate2::Compression::fast();
+            let mut compressed = Vec::new();
             flate2::read::GzEncoder::new(body, level).read_to_end(&mut compressed).unwrap();
             compressed
         }
         "deflate" => {
-            let (level, mut compressed) = (flate2::Compression::fast(), Vec::new());
+            let level = flate2::Compression::fast();
+            let mut compressed = Vec::new();
             flate2::read::ZlibEncoder::new(body, level).read_to_end(&mut compressed).unwrap();
             compressed
         }
@@ -141,7 +143,8 @@ impl Gateway {
         let _alone = ONE_AT_A_TIME.lock();
         // Paused, so that no time limit depends on how busy the machine is.
         let runtime = Builder::new_current_thread().enable_time().start_paused(true).build();
-        let (runtime, kept) = (runtime.unwrap(), Arc::new(Kept::default()));
+        let runtime = runtime.unwrap();
+        let kept = Arc::new(Kept::default());
         let config = Config {
             max_request_bytes: MAX_REQUEST_BYTES,
             memory_bytes,
@@ -168,7 +171,8 @@ impl Gateway {
             .extension(Tenant::default());
         let request = request.body(Body::from(body)).unwrap();
         HEAP.reset_peak_usage();
-        let (heap_before, cpu_before) = (HEAP.current_usage(), thread_cpu());
+        let heap_before = HEAP.current_usage();
+        let cpu_before = thread_cpu();
         let mut reply = self.runtime.block_on(async {
             let (head, body) = self.router.clone().oneshot(request).await.unwrap().into_parts();
             let text = axum::body::to_bytes(body, 10_000).await.expect("a reply is short");

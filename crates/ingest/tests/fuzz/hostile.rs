@@ -39,7 +39,8 @@ fn json_list(before: &str, item: &str, after: &str) -> Vec<u8> {
 }
 
 fn remote_write() -> Vec<(&'static str, Endpoint, Vec<u8>)> {
-    let (name, sample) = (pair(1, "__name__", "a"), bytes(2, varint(2, 1)));
+    let name = pair(1, "__name__", "a");
+    let sample = bytes(2, varint(2, 1));
     let series = |points: Vec<u8>| message(1, &[name.clone(), points]);
     let symbols = [bytes(4, "__name__"), bytes(4, "a"), bytes(4, fill(HALF, "é"))].concat();
     let long = |series: &[Vec<u8>]| [symbols.clone(), fill(HALF, message(5, series))].concat();
@@ -93,7 +94,8 @@ fn loki() -> Vec<(&'static str, Endpoint, Vec<u8>)> {
 
 fn otlp() -> Vec<(&'static str, Endpoint, Vec<u8>)> {
     let resource = |attributes, scope| message(1, &[bytes(1, attributes), bytes(2, scope)]);
-    let (records, scopes) = (fill(HALF, bytes(2, fixed64(1, 1))), fill(HALF, bytes(2, "")));
+    let records = fill(HALF, bytes(2, fixed64(1, 1)));
+    let scopes = fill(HALF, bytes(2, ""));
     let empty_attributes = fill(HALF, pair(1, "a", ""));
     let long_service = pair(1, "service.name", bytes(1, fill(HALF, "a")));
     let long_attribute = pair(1, "a", bytes(1, fill(HALF, "a")));
@@ -220,7 +222,9 @@ fn no_body_takes_memory_or_time_out_of_proportion() {
         assert!(body.len() <= MAX_REQUEST_BYTES, "{endpoint:?}, {name}");
         let encoding = endpoint.encodings()[0];
         let reply = gateway.post(endpoint, encoding, compress(encoding, &body));
-        let (times, cpu, status) = (reply.peak_bytes / MAX_REQUEST_BYTES, reply.cpu, reply.status);
+        let times = reply.peak_bytes / MAX_REQUEST_BYTES;
+        let cpu = reply.cpu;
+        let status = reply.status;
         println!("{endpoint:?}, {name}: {times}x, {cpu:.0?}, {status} {:.80?}", reply.text);
         if reply.peak_bytes > MAX_PEAK_BYTES || cpu > MAX_CPU || status.is_server_error() {
             excessive.push((endpoint, name));

@@ -33,7 +33,8 @@ fn damage(random: &mut StdRng, body: &mut Vec<u8>) {
 fn damaged_bodies_are_stored_or_refused_for_good() {
     let gateway = Gateway::new();
     for endpoint in Endpoint::ALL {
-        let (mut rows, mut refused) = (0, 0);
+        let mut rows = 0;
+        let mut refused = 0;
         for seed in 0..SEEDS {
             let mut random = StdRng::seed_from_u64(seed);
             let mut body = bodies::random(endpoint, &mut random);

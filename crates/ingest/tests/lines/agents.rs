@@ -32,8 +32,9 @@ impl Agent {
     fn new(number: u32, marks: Marks, has_twins: bool, rng: &mut StdRng) -> Self {
         let tick = *[SECOND, 1_000_000, 125_000_000, 1000].choose(rng).unwrap();
         let is_coarse = tick == SECOND;
-        let (streams, kinds, density) =
-            (rng.random_range(1..=3), rng.random_range(1..=4), rng.random_range(0.05..0.9));
+        let streams = rng.random_range(1..=3);
+        let kinds = rng.random_range(1..=4);
+        let density = rng.random_range(0.05..0.9);
         let first_stream = if marks == Marks::Key { 0 } else { 10 * number };
         let mut time = START;
         let line = |place| {
@@ -78,7 +79,8 @@ impl Agent {
             })
         };
         let streams = streams.into_iter().map(|(stream, places)| {
-            let (name, entries) = (stream.to_string(), places.into_iter().map(entry).collect_vec());
+            let name = stream.to_string();
+            let entries = places.into_iter().map(entry).collect_vec();
             if !self.is_otlp {
                 return json!({"stream": {"app": name}, "values": entries});
             }
@@ -111,9 +113,12 @@ impl Agent {
         let is_bare = self.marks == Marks::Nothing;
         let rereads = matches!(self.marks, Marks::Position(_))
             || is_bare && !self.has_twins && !self.is_coarse;
-        let (mut next, mut life, mut named, mut batches) =
-            (0, 0, BTreeMap::new(), Vec::<Vec<usize>>::new());
-        let (most, mut requests) = (1 << rng.random_range(0..5), Vec::new());
+        let mut next = 0;
+        let mut life = 0;
+        let mut named = BTreeMap::new();
+        let mut batches = Vec::<Vec<usize>>::new();
+        let most = 1 << rng.random_range(0..5);
+        let mut requests = Vec::new();
         while next < self.log.len() {
             let places = (next..self.log.len()).take(rng.random_range(1..=most)).collect_vec();
             next += places.len();
@@ -132,8 +137,8 @@ impl Agent {
             let last = requests.len() - 1;
             for (attempt, at) in [last].into_iter().chain(last + 1 - resent..=last).enumerate() {
                 let (places, made_in, key) = &requests[at];
-                let (path, body) =
-                    (if self.is_otlp { OTLP } else { LOKI }, self.body(places, *made_in, rng));
+                let path = if self.is_otlp { OTLP } else { LOKI };
+                let body = self.body(places, *made_in, rng);
                 let reply = post(gateways.choose(rng).unwrap(), path, &body, key.as_deref()).await;
                 if let Some((start, _)) = reply.split_once(" refused as a repeat") {
                     let is_observed_anew = rereads
@@ -172,8 +177,10 @@ async fn trial(
     marks: impl Fn(&mut StdRng) -> Marks,
     has_twins: bool,
 ) -> (Vec<(i64, String)>, Vec<(i64, String)>, usize) {
-    let (rng, cluster) = (&mut StdRng::seed_from_u64(seed), Cluster::new(switch).await);
-    let (mut sent, mut named) = (Vec::new(), 0);
+    let rng = &mut StdRng::seed_from_u64(seed);
+    let cluster = Cluster::new(switch).await;
+    let mut sent = Vec::new();
+    let mut named = 0;
     for number in 0..rng.random_range(1..=3) {
         let agent = Agent::new(number, marks(rng), has_twins, rng);
         // With keys, even two agents that send the very same requests both count.
@@ -244,7 +251,8 @@ async fn without_either_a_twin_at_a_batchs_edge_counts_or_is_named() {
     for seed in 0..SEEDS {
         let (read, sent, named) = trial(seed, Timestamp::MIN, |_| Marks::Nothing, true).await;
         assert_eq!(read.len() + named, sent.len(), "seed {seed}");
-        let (read, sent) = (read.iter().counts(), sent.iter().counts());
+        let read = read.iter().counts();
+        let sent = sent.iter().counts();
         assert!(sent.iter().all(|(line, count)| (1..=*count).contains(&read[line])), "seed {seed}");
         all_named += named;
     }

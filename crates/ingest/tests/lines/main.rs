@@ -73,7 +73,8 @@ impl Cluster {
     }
 
     async fn read(&self) -> Vec<(i64, String, Labels)> {
-        let (select, mut lines) = (Select::all(Vec::new(), TimeRange::ALL), Vec::new());
+        let select = Select::all(Vec::new(), TimeRange::ALL);
+        let mut lines = Vec::new();
         let shard = self.local.shard(&Query::default());
         for unit in scan(&shard, select, Order::OldestFirst).await.unwrap().units {
             for block in unit.read().await.unwrap().map(Result::unwrap) {

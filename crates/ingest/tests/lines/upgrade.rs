@@ -25,7 +25,8 @@ fn request(rng: &mut StdRng) -> Vec<u8> {
     let streams = (0..rng.random_range(1..3)).map(|stream| {
         let entries = (0..rng.random_range(1..12)).map(|_| {
             let time = START + rng.random_range(0..4 * SECOND / tick) * tick;
-            let (line, metadata) = (lines.choose(rng).unwrap(), metadata.choose(rng).unwrap());
+            let line = lines.choose(rng).unwrap();
+            let metadata = metadata.choose(rng).unwrap();
             format!(r#"["{time}", {line:?}, {metadata}]"#)
         });
         let entries = Vec::from_iter(entries).join(",");
@@ -37,7 +38,8 @@ fn request(rng: &mut StdRng) -> Vec<u8> {
 
 /// A hash of the rows before the switch, and one of the others.
 async fn hashes(switch: Timestamp, now: Timestamp) -> [u64; 2] {
-    let (rng, cluster) = (&mut StdRng::seed_from_u64(1), Cluster::new(switch).await);
+    let rng = &mut StdRng::seed_from_u64(1);
+    let cluster = Cluster::new(switch).await;
     let gateway = cluster.gateway(now);
     for _ in 0..300 {
         post(&gateway, LOKI, &request(rng), None).await;
@@ -64,7 +66,8 @@ async fn each_line_has_the_identity_of_its_own_side_of_the_switch() {
 async fn a_request_whose_key_an_earlier_release_ignored_counts_once_when_it_is_resent() {
     let rng = &mut StdRng::seed_from_u64(1);
     for number in 0..300 {
-        let (cluster, body) = (Cluster::new(Timestamp::MAX).await, request(rng));
+        let cluster = Cluster::new(Timestamp::MAX).await;
+        let body = request(rng);
         let mut keys = [None, Some("key")];
         keys.rotate_left(number % 2);
         post(&cluster.gateway(SWITCH), LOKI, &body, keys[0]).await;
@@ -110,7 +113,8 @@ async fn lines_whose_positions_an_earlier_release_ignored_all_stay_and_a_resend_
 #[tokio::test]
 async fn a_request_that_is_read_twice_refuses_each_line_once() {
     for now in [Timestamp(START), SWITCH] {
-        let (cluster, long) = (Cluster::new(SWITCH).await, "x".repeat(2 << 20));
+        let cluster = Cluster::new(SWITCH).await;
+        let long = "x".repeat(2 << 20);
         let [early, late] = [START, SWITCH.0].map(|time| time.to_string());
         let values = json!([[early, "a"], [late, "b"], [early, long], [late, long], ["soon", "c"]]);
         let (path, body) = loki(json!({"app": "a"}), values);

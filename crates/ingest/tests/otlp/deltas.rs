@@ -27,24 +27,29 @@ struct Sender {
 
 impl Point {
     fn json(&self) -> Value {
-        let (route, counts) = (json!({"route": self.route}), [9 - self.amount, self.amount]);
+        let route = json!({"route": self.route});
+        let counts = [9 - self.amount, self.amount];
         let mut point = match self.metric {
             0 => json!({"asInt": self.amount}),
             1 => json!({"count": 9, "sum": 20, "explicitBounds": [2], "bucketCounts": counts}),
             _ => json!({"count": 9, "sum": 20, "positive": {"offset": 1, "bucketCounts": counts}}),
         };
         point["attributes"] = attributes(&route);
-        (point["startTimeUnixNano"], point["timeUnixNano"]) = (self.start.into(), self.end.into());
+        point["startTimeUnixNano"] = self.start.into();
+        point["timeUnixNano"] = self.end.into();
         point
     }
 }
 
 /// Makes replicas of some services, and the points of each of their exports.
 fn world(random: &mut StdRng, has_single_senders: bool) -> (Vec<Sender>, Vec<Point>) {
-    let (mut senders, mut points) = (Vec::new(), Vec::new());
+    let mut senders = Vec::new();
+    let mut points = Vec::new();
     for service in 0..4 {
-        let (naming, clock) = (random.random_range(0..5), random.random_range(0..4));
-        let (is_named, is_aligned) = (naming < 3, clock < 2);
+        let naming = random.random_range(0..5);
+        let clock = random.random_range(0..4);
+        let is_named = naming < 3;
+        let is_aligned = clock < 2;
         let is_single = has_single_senders && !is_named;
         for replica in 0..if is_single { 1 } else { random.random_range(1..6) } {
             let mut resource = match naming {
@@ -56,7 +61,8 @@ fn world(random: &mut StdRng, has_single_senders: bool) -> (Vec<Sender>, Vec<Poi
                 _ => json!({}),
             };
             resource["service.name"] = format!("{service}").into();
-            let (sender, is_refused) = (senders.len(), is_aligned && !is_named && !is_single);
+            let sender = senders.len();
+            let is_refused = is_aligned && !is_named && !is_single;
             senders.push(Sender { service, resource, is_refused });
             // The fine clocks of replicas share their milliseconds, and so may all of one's exports.
             let first = START.0 + if is_aligned { 0 } else { 1000 + replica };
@@ -136,8 +142,8 @@ fn request(
 /// Returns how many resends were refused because their pod had other labels.
 async fn check(seed: u64, rules: Value, changing: Changing) -> usize {
     let random = &mut StdRng::seed_from_u64(seed);
-    let (gateway, has_single_senders) =
-        (Gateway::new(Timestamp::MIN, 0.2, seed).await, seed.is_multiple_of(4));
+    let gateway = Gateway::new(Timestamp::MIN, 0.2, seed).await;
+    let has_single_senders = seed.is_multiple_of(4);
     if has_single_senders {
         gateway.declare_single_senders();
     }
@@ -189,7 +195,8 @@ async fn check(seed: u64, rules: Value, changing: Changing) -> usize {
         }
     }
 
-    let (mut expected, mut found) = (BTreeMap::<_, f64>::new(), BTreeMap::<_, f64>::new());
+    let mut expected = BTreeMap::<_, f64>::new();
+    let mut found = BTreeMap::<_, f64>::new();
     for point in points.iter().filter(|own| !senders[own.sender].is_refused) {
         let amount = f64::from(point.amount);
         let series: &[_] = match point.metric {
@@ -199,7 +206,8 @@ async fn check(seed: u64, rules: Value, changing: Changing) -> usize {
             _ => &[("", amount)],
         };
         for (suffix, value) in series {
-            let (name, service) = (METRICS[point.metric], senders[point.sender].service);
+            let name = METRICS[point.metric];
+            let service = senders[point.sender].service;
             *expected.entry(format!("{name}{suffix} {service} {}", point.route)).or_default() +=
                 value;
         }

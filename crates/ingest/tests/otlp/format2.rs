@@ -12,9 +12,11 @@ const FIXTURE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/otlp/format-2"
 
 #[tokio::test]
 async fn requests_give_the_samples_that_0_4_0_stored() {
-    let (gateway, fixture) = (Gateway::new(Timestamp::MAX, 0.0, 0).await, Path::new(FIXTURE));
+    let gateway = Gateway::new(Timestamp::MAX, 0.0, 0).await;
+    let fixture = Path::new(FIXTURE);
     for entry in fs::read_dir(fixture.join("spellings")).unwrap().map(Result::unwrap) {
-        let (tenant, name) = (Tenant::default().seed(), entry.path());
+        let tenant = Tenant::default().seed();
+        let name = entry.path();
         let path = format!("spellings/{tenant:016x}/{}", name.file_stem().unwrap().display());
         gateway.bucket.put(&path.into(), fs::read(name).unwrap().into()).await.unwrap();
     }

@@ -70,7 +70,8 @@ fn metric(stream: usize, spelling: usize, time: i64, value: i64) -> Value {
     let value_field = if field == "histogram" { "count" } else { "asInt" };
     let mut data = json!({"dataPoints": [{"timeUnixNano": time, "attributes": attributes(&own), value_field: value}]});
     if field == "sum" {
-        (data["aggregationTemporality"], data["isMonotonic"]) = (2.into(), (stream == 1).into());
+        data["aggregationTemporality"] = 2.into();
+        data["isMonotonic"] = (stream == 1).into();
     }
     json!({"name": name, "unit": unit, field: data})
 }
@@ -83,7 +84,8 @@ fn value(source: usize, stream: usize, round: i64) -> i64 {
 /// Sends every source's exports, and returns what must be stored of each stream.
 async fn send(gateway: &Gateway, seed: u64, switch: Timestamp) -> BTreeSet<(i64, i64)> {
     let random = &mut StdRng::seed_from_u64(seed);
-    let (mut exports, mut expected) = (Vec::new(), BTreeSet::new());
+    let mut exports = Vec::new();
+    let mut expected = BTreeSet::new();
     for (source, (mut own, describing)) in sources().into_iter().enumerate() {
         own["service.name"] = "shop".into();
         // Format 2 kept these apart by its spellings, which this bucket has none of.
@@ -101,7 +103,8 @@ async fn send(gateway: &Gateway, seed: u64, switch: Timestamp) -> BTreeSet<(i64,
                     own[key] = random.random_range(0..3).into();
                 }
             }
-            let (mut metrics, mut refused) = (Vec::new(), 0);
+            let mut metrics = Vec::new();
+            let mut refused = 0;
             for (stream, spelling) in spellings.iter_mut().enumerate() {
                 *spelling ^= usize::from(may_change && random.random_bool(0.3));
                 let value = value(source, stream, round);

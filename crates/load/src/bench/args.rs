@@ -382,8 +382,8 @@ impl Args {
             let interval_ms = (spec.pods * SERIES_PER_POD) as f64 * duration_s * 1000.0 / samples;
             spec.scrape_interval_ns =
                 (interval_ms.clamp(100.0, duration_s * 1000.0) as i64) * MILLISECOND_NS;
-            (spec.lines_per_second, spec.spans_per_second) =
-                (lines / duration_s, spans / duration_s);
+            spec.lines_per_second = lines / duration_s;
+            spec.spans_per_second = spans / duration_s;
             spec.pod_lifetime_ns = self.duration_ns() / 4;
         }
         spec.pod_lifetime_ns =

@@ -62,8 +62,8 @@ impl Measured {
         let cores = self.cpu_s / self.larkspur_s;
         let memory_gib = self.peak_memory_bytes / self.peak_scale / f64::from(1 << 30);
         let stored_gb = self.stored_bytes.map(|bytes| bytes / self.larkspur_s * MONTH_S / 1e9);
-        let (cpu_dollars, memory_dollars) =
-            (cores * DOLLARS_PER_CORE, memory_gib * DOLLARS_PER_MEMORY_GIB);
+        let cpu_dollars = cores * DOLLARS_PER_CORE;
+        let memory_dollars = memory_gib * DOLLARS_PER_MEMORY_GIB;
         let storage_dollars = stored_gb.map(|gb| gb * self.dollars_per_gb);
         let StoreCounts { get, head, put, list, .. } = self.store;
         let spent = (put + list) * DOLLARS_PER_PUT + (get + head) * DOLLARS_PER_GET;

@@ -48,7 +48,8 @@ fn together(outcomes: Vec<Outcome>) -> Verdicts {
     let retried = outcomes.iter().any(|own| own.was_retried);
     let worst = outcomes.into_iter().map(|own| own.verdict).max().expect("a visit has a panel");
     let mut verdicts = Verdicts::from((latency, worst));
-    (verdicts.unchecked, verdicts.retried) = (unchecked.into(), retried.into());
+    verdicts.unchecked = unchecked.into();
+    verdicts.retried = retried.into();
     verdicts
 }
 
@@ -64,7 +65,8 @@ impl Checkers {
 
     async fn ask(&self, panel: Panel, pool: &Pool, clock: Clock, due_ns: i64) -> Outcome {
         let Panel { mut question, check } = panel;
-        (question.allows_result_cache, question.timeout) = (true, CLIENT_TIMEOUT);
+        question.allows_result_cache = true;
+        question.timeout = CLIENT_TIMEOUT;
         let mut reply = question.fetch(pool).await;
         let was_retried = reply.body.is_err();
         if was_retried {
@@ -97,7 +99,8 @@ impl Bench {
         senders: &[Arc<Sender>],
         meeting: &Meeting,
     ) -> anyhow::Result<()> {
-        let (args, company) = (&self.args, &self.company);
+        let args = &self.args;
+        let company = &self.company;
         let sent = args.signals.iter().map(|&signal| (signal, args.protocols[signal as usize]));
         let mix = Mix::new(args.product, &Vec::from_iter(sent), args.query_rates());
         if mix.per_second(false) == 0.0 || args.flat_out {
@@ -120,8 +123,10 @@ impl Bench {
                 .into_iter()
                 .try_for_each(|(unix_s, second)| record.add(Entry::Second(unix_s, second)))
         };
-        let (mut random, mut asking) = (Random::new(now_ns() as u64), JoinSet::new());
-        let (mut due_ns, mut recorded_s) = (self.clock.now_ns(), 0);
+        let mut random = Random::new(now_ns() as u64);
+        let mut asking = JoinSet::new();
+        let mut due_ns = self.clock.now_ns();
+        let mut recorded_s = 0;
         while senders.iter().any(|sender| sender.answered_ns() < self.end_ns) {
             let per_second = mix.per_second(company.largest().is_incident(due_ns));
             due_ns += (-(1.0 - random.unit()).ln() / per_second * 1e9) as i64;
@@ -137,12 +142,14 @@ impl Bench {
                 if window_ns.is_empty() {
                     return None;
                 }
-                let (world, random) = (world.clone(), Random::new(random.bits()));
+                let world = world.clone();
+                let random = Random::new(random.bits());
                 let scope =
                     Scope { world: world.clone(), window_ns, random, ..self.scope(kind.signal) };
                 let focus = Focus { scope, service, now_ns: due_ns, view };
-                let (checkers, pool, clock) =
-                    (checkers.clone(), self.pool(kind.signal).clone(), self.clock);
+                let checkers = checkers.clone();
+                let pool = self.pool(kind.signal).clone();
+                let clock = self.clock;
                 Some(async move {
                     let Panel { question, check } = (kind.make)(focus);
                     let panel = Panel { question: question.about(&world), check };

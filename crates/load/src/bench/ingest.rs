@@ -28,10 +28,15 @@ struct Meters {
 
 impl Bench {
     fn sender(&self, signal: Signal) -> anyhow::Result<Arc<Sender>> {
-        let (args, protocol) = (&self.args, self.args.protocols[signal as usize]);
-        let (pool, end_ns) = (self.write_pool(signal).clone(), self.end_ns);
+        let args = &self.args;
+        let protocol = self.args.protocols[signal as usize];
+        let pool = self.write_pool(signal).clone();
+        let end_ns = self.end_ns;
         let request_records = args.request_size[signal as usize] as usize;
-        let (product, pace, part, give_up) = (args.product, args.pace(), args.part, args.give_up);
+        let product = args.product;
+        let pace = args.pace();
+        let part = args.part;
+        let give_up = args.give_up;
         let small_senders = args.small_senders();
         let plan = Plan {
             signal,
@@ -54,7 +59,8 @@ impl Bench {
     }
 
     async fn start_meters(&self) -> anyhow::Result<Meters> {
-        let (args, client) = (&self.args, || self.client.clone());
+        let args = &self.args;
+        let client = || self.client.clone();
         let urls = args.signals.iter().flat_map(|&signal| args.urls(signal)).cloned();
         let no_urls = std::iter::empty;
         let (mut nodes, store_urls) = match self.measures_cluster() {
@@ -74,7 +80,8 @@ impl Bench {
         let meeting = Meeting::new(self.record.lock().run.clone(), args.part, senders.clone());
         let bytes_before = stored_bytes(args, &self.client).await?;
         let meters = self.start_meters().await?;
-        let (part, of) = (args.part.number, args.part.of);
+        let part = args.part.number;
+        let of = args.part.of;
         let began_ns =
             self.clock.now_ns().max(if args.flat_out { 0 } else { self.company.spec.start_ns });
         self.record.lock().add(Entry::Sending { part, of, began_ns })?;
@@ -83,7 +90,8 @@ impl Bench {
             sender.clone().run().await;
             // A file that says "sent" must hold every answer.
             self.record_tally(sender)?;
-            let (signal, ended_ns) = (sender.plan.signal, self.clock.now_ns());
+            let signal = sender.plan.signal;
+            let ended_ns = self.clock.now_ns();
             self.record.lock().add(Entry::Sent { part, signal, ended_ns })
         };
         let work = async {
@@ -146,8 +154,9 @@ impl Bench {
     }
 
     fn record_tally(&self, sender: &Sender) -> anyhow::Result<()> {
-        let (tally, signal, mut record) =
-            (sender.take_tally(), sender.plan.signal, self.record.lock());
+        let tally = sender.take_tally();
+        let signal = sender.plan.signal;
+        let mut record = self.record.lock();
         for (unix_s, flow) in tally.seconds {
             let generator = Generator { sent_bytes: flow.sent_bytes, ..Generator::default() };
             let second = Second {
@@ -219,7 +228,8 @@ impl Bench {
             return Ok(());
         }
         loop {
-            let (url, unix_s) = (&self.pool(args.signals[0]).next().url, self.clock.second());
+            let url = &self.pool(args.signals[0]).next().url;
+            let unix_s = self.clock.second();
             let writing_nodes = read_writing_nodes(url, &self.client).await;
             self.record
                 .lock()
@@ -235,7 +245,8 @@ impl Bench {
             Signal::ALL.map(|signal| second.flows.get(&signal).map_or(0, |flow| flow.acknowledged));
         // The newest second's slow requests are still on their way.
         let latencies = record.sum(unix_s - 3..unix_s + 1).flow().latencies;
-        let (p99, late) = (latencies.percentile_ms(99), latencies.percent_above(LATE_WRITE));
+        let p99 = latencies.percentile_ms(99);
+        let late = latencies.percent_above(LATE_WRITE);
         let retrying = second.flows.iter().find(|(_, flow)| flow.retries > 0);
         let retrying = retrying.and_then(|(signal, _)| record.last_retries.get(signal));
         let retrying = retrying.map(|problem| format!("; retrying: {:.200}", problem.trim()));

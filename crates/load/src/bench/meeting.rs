@@ -91,11 +91,13 @@ impl Meeting {
 
     /// Waits until every part has finished sending, or none has moved for `patience`.
     pub async fn finish(&self, patience: Duration) -> anyhow::Result<()> {
-        let (mut known, mut moved) = (self.known(), Instant::now());
+        let mut known = self.known();
+        let mut moved = Instant::now();
         while let Some(part) = self.unfinished() {
             let now_known = self.known();
             if now_known != known {
-                (known, moved) = (now_known, Instant::now());
+                known = now_known;
+                moved = Instant::now();
             }
             ensure!(moved.elapsed() < patience, "part {part} was not heard to finish");
             sleep(NEWS_INTERVAL).await;
@@ -105,8 +107,8 @@ impl Meeting {
             own => self.heard.lock().left[own - 1],
         };
         // Part 1 is the others' only source. They wait only a moment, because it may have left on hearing them.
-        let (began, longest) =
-            (Instant::now(), if self.part.number == 1 { patience } else { NEWS_TIMEOUT });
+        let began = Instant::now();
+        let longest = if self.part.number == 1 { patience } else { NEWS_TIMEOUT };
         while !all_know() && began.elapsed() < longest {
             sleep(NEWS_INTERVAL).await;
         }
@@ -142,7 +144,8 @@ impl Meeting {
     async fn visit(&self, address: &str) -> anyhow::Result<()> {
         let client = crate::target::client().timeout(NEWS_TIMEOUT).build()?;
         loop {
-            let (part, leaving) = (self.part.number, self.unfinished().is_none());
+            let part = self.part.number;
+            let leaving = self.unfinished().is_none();
             let news = News { run: self.run.clone(), part, progress: self.own_progress(), leaving };
             // Part 1 may not have started yet.
             if let Ok(reply) =

@@ -106,7 +106,8 @@ impl ProcessMeter {
         self.system.refresh_processes_specifics(ProcessesToUpdate::Some(&self.pids), true, wanted);
         let local = self.pids.iter().filter_map(|pid| {
             let process = self.system.process(*pid)?;
-            let (cpu_ms, memory_bytes) = (process.accumulated_cpu_time(), process.memory());
+            let cpu_ms = process.accumulated_cpu_time();
+            let memory_bytes = process.memory();
             let total = ProcessUse { cpu_ms, memory_bytes, ..ProcessUse::default() };
             Some((
                 pid.to_string(),
@@ -236,7 +237,8 @@ impl StoreUse {
         self.counts = self.counts.plus(1.0, other.counts);
         self.add_kinds(1.0, other);
         self.process.add(&other.process);
-        (self.cores_available, self.latency_ms) = (other.cores_available, other.latency_ms);
+        self.cores_available = other.cores_available;
+        self.latency_ms = other.latency_ms;
         self.is_like_s3 = other.is_like_s3;
         self.own_delays.add(&other.own_delays);
         self.uploads.add(&other.uploads);

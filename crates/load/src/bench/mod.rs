@@ -99,12 +99,15 @@ impl Bench {
         }
         let company = Arc::new(args.company()?);
         let record = Record::create(args.run(&company), args.record.as_deref())?;
-        let (end_ns, clock) = (record.run.data_ns.end, Clock::start());
+        let end_ns = record.run.data_ns.end;
+        let clock = Clock::start();
         Ok(Self { args, company, end_ns, clock, client, pools, record: Mutex::new(record) })
     }
 
     async fn take_steps(&self, report: &mut Report) -> anyhow::Result<()> {
-        let (args, spec, mut health_checks) = (&self.args, &self.company.spec, JoinSet::new());
+        let args = &self.args;
+        let spec = &self.company.spec;
+        let mut health_checks = JoinSet::new();
         self.pools.values().for_each(|pool| pool.watch_health(&mut health_checks));
         for pool in args.signals.iter().map(|&signal| self.pool(signal)) {
             let probes = pool.urls().map(|url| {
@@ -117,7 +120,8 @@ impl Bench {
             futures::future::select_ok(probes).await.context("none of the addresses answers")?;
         }
         let start = jiff::Timestamp::from_second(spec.start_ns / SECOND_NS)?.to_string();
-        let (tenants, services) = (self.company.tenants.len(), self.company.service_count());
+        let tenants = self.company.tenants.len();
+        let services = self.company.service_count();
         let series = self.record.lock().run.series;
         report.add(
             "data",

@@ -61,8 +61,8 @@ impl From<(Duration, Verdict)> for Verdicts {
         match verdict {
             Verdict::Right { moved_on } => verdicts.moved_on = moved_on.into(),
             Verdict::Failed(problem) => {
-                (verdicts.failed, verdicts.first_failed) =
-                    (verdicts.latencies.clone(), Some(problem));
+                verdicts.failed = verdicts.latencies.clone();
+                verdicts.first_failed = Some(problem);
             }
             Verdict::Wrong(problem) => {
                 verdicts.wrong = 1;
@@ -128,14 +128,16 @@ async fn ask_patiently(
     pauses_s: &[u64],
 ) -> ((Duration, Verdict), u64) {
     let began = Instant::now();
-    let (mut answer, mut repeats) = (question.ask(pool).await, 0);
+    let mut answer = question.ask(pool).await;
+    let mut repeats = 0;
     for &pause_s in pauses_s {
         let is_busy = matches!(&answer.1, Verdict::Failed(problem) if problem.starts_with("503"));
         if !is_busy || began.elapsed() > PATIENCE {
             break;
         }
         tokio::time::sleep(Duration::from_secs(pause_s)).await;
-        (answer, repeats) = (question.ask(pool).await, repeats + 1);
+        answer = question.ask(pool).await;
+        repeats = repeats + 1;
     }
     (answer, repeats)
 }
@@ -157,7 +159,8 @@ impl Bench {
         let part = self.args.part;
         // Working out one signal's answers overlaps with asking about another.
         let prepared = self.args.signals.iter().map(|&signal| {
-            let (company, scope) = (self.company.clone(), self.scope(signal));
+            let company = self.company.clone();
+            let scope = self.scope(signal);
             (signal, spawn_blocking(move || check::audit(&company, scope, signal, part)))
         });
         for (signal, questions) in Vec::from_iter(prepared) {
@@ -172,13 +175,16 @@ impl Bench {
     }
 
     async fn ask_audit(&self, questions: Vec<Question>, signal: Signal) -> anyhow::Result<Audit> {
-        let (pool, parts) = (self.pool(signal), self.args.part.of);
+        let pool = self.pool(signal);
+        let parts = self.args.part.of;
         pool.check_all().await;
         let usual = FEWEST_AUDIT_QUERIES.max(AUDIT_QUERIES_PER_ADDRESS * pool.healthy_count());
         let in_flight = self.args.audit_in_flight.map_or(usual, |count| count as usize);
         let expected = questions.iter().map(|question| question.counts).sum();
-        let (mut audit, mut left) = (Audit { expected, ..Audit::default() }, questions);
-        let (began, mut to_ask) = (Instant::now(), left.len());
+        let mut audit = Audit { expected, ..Audit::default() };
+        let mut left = questions;
+        let began = Instant::now();
+        let mut to_ask = left.len();
         let say = |audit: &Audit, to_ask| {
             eprintln!(
                 "audit of {}: {} of {to_ask} queries done, {} of {expected} found, {} asked again, {:.0} s",
@@ -263,7 +269,8 @@ impl Bench {
         let counting = !self.args.store_url.is_empty();
         let read_counts = || read_stores(&self.args.store_url, "", &self.client);
         for (name, signal, ask) in Vec::from_iter(wanted) {
-            let (mut verdicts, mut costs) = (Verdicts::default(), Vec::new());
+            let mut verdicts = Verdicts::default();
+            let mut costs = Vec::new();
             for _ in 0..self.args.repeats {
                 let mut question = prepare(self.scope(signal), ask).await;
                 self.set_up_caches(&mut question, signal).await?;
@@ -282,8 +289,8 @@ impl Bench {
                 let (requests, bytes) = costs
                     .iter()
                     .fold((0.0, 0.0), |most, cost| (cost.1.max(most.0), cost.2.max(most.1)));
-                (figures["most_requests"], figures["most_mb_read"]) =
-                    (requests.into(), (bytes / 1e6).into());
+                figures["most_requests"] = requests.into();
+                figures["most_mb_read"] = (bytes / 1e6).into();
             }
             verdicts.report(name, figures, report);
         }

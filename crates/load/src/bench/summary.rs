@@ -77,7 +77,8 @@ impl Record {
     }
 
     fn whole(&self) -> Stretch<'_> {
-        let (began_ns, sent_ns) = (self.began_ns.unwrap_or_default(), self.sent_ns(None));
+        let began_ns = self.began_ns.unwrap_or_default();
+        let sent_ns = self.sent_ns(None);
         // A generator that starts late has requests that were due before it began.
         let first_s = self.seconds.iter().find(|(_, second)| !second.flows.is_empty());
         let first_s = first_s.map_or(i64::MAX, |(unix_s, _)| *unix_s).min(began_ns / SECOND_NS);
@@ -155,7 +156,8 @@ impl Record {
         need(whole.all.flow().dropped == 0, "records were dropped".into());
         need(whole.all.dashboards().wrong == 0, "dashboards were wrong".into());
         for signal in &self.run.signals {
-            let (records, audit) = (signal.records(), self.audits.get(signal));
+            let records = signal.records();
+            let audit = self.audits.get(signal);
             let Some((_, audit)) = audit.filter(|(parts, _)| parts.are_all()) else {
                 need(false, format!("{records} were not all audited"));
                 continue;
@@ -245,7 +247,8 @@ impl Stretch<'_> {
     }
 
     fn report_late_writes(&self, report: &mut Report) {
-        let (record, all) = (self.record, self.all.flow().latencies);
+        let record = self.record;
+        let all = self.all.flow().latencies;
         if !record.run.on_schedule {
             return;
         }
@@ -266,7 +269,8 @@ impl Stretch<'_> {
     }
 
     fn report_flow(&self, signal: Signal, report: &mut Report) {
-        let (record, name) = (self.record, signal.records());
+        let record = self.record;
+        let name = signal.records();
         let flow = self.all.flows.get(&signal).cloned().unwrap_or_default();
         let ended_early_ns =
             if self.is_whole() { record.sent_ns(None) - record.sent_ns(Some(signal)) } else { 0 };
@@ -286,8 +290,8 @@ impl Stretch<'_> {
     }
 
     fn report_generators(&self, report: &mut Report) {
-        let (generators, delays) =
-            (self.sending.generators.values(), self.sending.flow().own_delays);
+        let generators = self.sending.generators.values();
+        let delays = self.sending.flow().own_delays;
         let cores = generators.clone().map(|own| own.process.cpu_s() / self.sending_s);
         let busy_share =
             busiest_share(cores.clone(), generators.clone().map(|own| own.cores_available));
@@ -306,7 +310,8 @@ impl Stretch<'_> {
     }
 
     fn report_stores(&self, report: &mut Report) {
-        let (stores, all) = (self.sending.stores.values(), self.sending.stores_use());
+        let stores = self.sending.stores.values();
+        let all = self.sending.stores_use();
         // A store that does not report its own effort leaves these empty.
         if all.own_delays.count() == 0 {
             return;
@@ -348,12 +353,14 @@ impl Stretch<'_> {
     }
 
     fn report_cost(&self, report: &mut Report) {
-        let (record, run) = (self.record, &self.record.run);
+        let record = self.record;
+        let run = &self.record.run;
         let seconds = || record.within(self.unix_s.clone());
         let processes = seconds().map(|second| second.nodes.len()).max().unwrap_or(0);
         let peak_memory_bytes =
             most(seconds().map(|second| second.nodes_use().memory_bytes as f64));
-        let (cpu_s, store) = (self.all.nodes_use().cpu_s(), self.sending.stores_use().counts);
+        let cpu_s = self.all.nodes_use().cpu_s();
+        let store = self.sending.stores_use().counts;
         // CPU and bytes cannot be told apart by signal, so figures per record need a run of one signal.
         let alone =
             run.signals.iter().exactly_one().ok().map(|_| self.all.flow().acknowledged as f64);
@@ -388,8 +395,8 @@ impl Stretch<'_> {
         let stored_bytes = settled.map(|stored| stored.bytes * share).or(once_flushed.sum());
         let per_second =
             |count: f64| (!self.all.stores.is_empty()).then_some(count / self.sending_s);
-        let (of_run, unsettled) =
-            (record.stored.filter(|_| self.is_whole()), stored_bytes.is_none());
+        let of_run = record.stored.filter(|_| self.is_whole());
+        let unsettled = stored_bytes.is_none();
         let figures = json!({
             "bytes": of_run.map(|stored| stored.bytes),
             "log_bytes": of_run.filter(|_| unsettled).map(|stored| stored.log_bytes),

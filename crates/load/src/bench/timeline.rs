@@ -8,10 +8,13 @@ use crate::data::{SECOND_NS, Signal};
 
 /// Those that need no other second.
 fn columns(second: &Second) -> [(&'static str, f64); 29] {
-    let (flow, nodes, stores) = (second.flow(), second.nodes_use(), second.stores_use());
+    let flow = second.flow();
+    let nodes = second.nodes_use();
+    let stores = second.stores_use();
     let acknowledged =
         |signal| second.flows.get(&signal).map_or(0, |flow| flow.acknowledged) as f64;
-    let (dashboards, generators) = (second.dashboards(), second.generators.values());
+    let dashboards = second.dashboards();
+    let generators = second.generators.values();
     let most = |values: Vec<f64>| values.into_iter().fold(0.0, f64::max);
     [
         ("samples", acknowledged(Signal::Metrics)),

@@ -90,7 +90,8 @@ impl Expected {
     pub fn beside(&self, answer: &Answer) -> String {
         let names: BTreeSet<_> = self.required.0.keys().chain(answer.0.keys()).collect();
         let rows = names.iter().map(|&name| {
-            let (wanted, got) = (self.required.0.get(name), answer.0.get(name));
+            let wanted = self.required.0.get(name);
+            let got = answer.0.get(name);
             let agrees = got.is_some_and(|&got| self.allows(name, got));
             let [wanted, got] =
                 [wanted, got].map(|number| number.map_or("none".into(), f64::to_string));
@@ -210,7 +211,8 @@ impl Format {
             .try_collect()
             .context("the reply is not JSON")?;
         let reply = rows.first().unwrap_or(&Value::Null);
-        let (data, results) = (&reply["data"], items(&reply["data"]["result"]));
+        let data = &reply["data"];
+        let results = items(&reply["data"]["result"]);
         let names = |list: &Value, field: &str| {
             items(list).map(|item| text(&item[field]).to_owned()).collect()
         };
@@ -310,8 +312,8 @@ pub fn tempo_trace(body: &[u8]) -> anyhow::Result<Answer> {
                     .events
                     .iter()
                     .map(|event| (&event.name, event.time_unix_nano, sorted(&event.attributes)));
-                let (events, status) =
-                    (events.collect_vec(), span.status.as_ref().map_or(0, |status| status.code));
+                let events = events.collect_vec();
+                let status = span.status.as_ref().map_or(0, |status| status.code);
                 let outline = (
                     &span.name,
                     span.kind,

@@ -26,7 +26,8 @@ fn service_label(scope: &Scope) -> &'static str {
 }
 
 pub(super) fn selector(scope: &Scope, services: &Range<usize>) -> String {
-    let (label, all) = (service_label(scope), &scope.world.services);
+    let label = service_label(scope);
+    let all = &scope.world.services;
     match services.len() {
         1 => format!("{{{label}=\"{}\"}}", all[services.start].name),
         count if count == all.len() => format!("{{{label}=~\".+\"}}"),
@@ -121,7 +122,8 @@ pub fn search(scope: &mut Scope) -> Question {
 
 /// Looks over the whole window for an id that one line has.
 pub fn rare_token(scope: &mut Scope, in_all_streams: bool) -> Question {
-    let (world, mut line) = (scope.world.clone(), Line::default());
+    let world = scope.world.clone();
+    let mut line = Line::default();
     let mut draw = || {
         let service = scope.ordinary_service();
         let slot = scope.random.pick(&world.services[service].slots);
@@ -148,8 +150,9 @@ pub fn rare_token(scope: &mut Scope, in_all_streams: bool) -> Question {
 }
 
 fn count(scope: &Scope, services: &Range<usize>, window_ns: &Range<i64>) -> Question {
-    let (selector, label, covered_ns) =
-        (selector(scope, services), service_label(scope), left_open(window_ns));
+    let selector = selector(scope, services);
+    let label = service_label(scope);
+    let covered_ns = left_open(window_ns);
     let counts = scope.world.services[services.clone()]
         .iter()
         .map(|service| (&service.name, line_count(scope, service, &covered_ns) as f64));
@@ -192,8 +195,8 @@ pub fn label_values(scope: &mut Scope) -> Question {
         .services
         .iter()
         .filter(|service| line_count(scope, service, &scope.window_ns) > 0);
-    let (expected, label) =
-        (services.map(|service| service.name.clone()).collect(), service_label(scope));
+    let expected = services.map(|service| service.name.clone()).collect();
+    let label = service_label(scope);
     let mut parameters =
         vec![("start", rfc3339(scope.window_ns.start)), ("end", rfc3339(scope.window_ns.end))];
     if scope.product == Product::Victoria {

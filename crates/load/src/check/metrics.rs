@@ -65,8 +65,8 @@ impl Grid {
         labels: &'static [&'static str],
         expected: Expected,
     ) -> Question {
-        let (start, end) =
-            (seconds(self.times_ns[0]), seconds(self.times_ns[self.times_ns.len() - 1]));
+        let start = seconds(self.times_ns[0]);
+        let end = seconds(self.times_ns[self.times_ns.len() - 1]);
         let parameters =
             vec![("query", query), ("start", start), ("end", end), ("step", seconds(self.step_ns))];
         api(scope, "query_range", parameters, Format::Points(labels), expected)
@@ -222,9 +222,11 @@ pub(super) fn rate(scope: &Scope) -> OverTime {
 
 /// The services, from a random one towards the busiest, that have about this many series of a metric.
 fn services_with(scope: &mut Scope, name: &str, series: usize) -> Range<usize> {
-    let (services, pods) = (&scope.world.services, series.div_ceil(indexes_of(scope, name).len()));
+    let services = &scope.world.services;
+    let pods = series.div_ceil(indexes_of(scope, name).len());
     let candidates = (0..services.len()).map(|first| {
-        let (mut end, mut total) = (first, 0);
+        let mut end = first;
+        let mut total = 0;
         while end < services.len().min(first + 100) && total < pods {
             (end, total) = (end + 1, total + services[end].slots.len());
         }
@@ -251,7 +253,8 @@ fn rates(scope: &Scope, services: Range<usize>, name: &str, grid: &Grid) -> Ques
 }
 
 pub fn sum_of_rates(scope: &mut Scope, series: usize) -> Question {
-    let (services, grid) = (services_with(scope, BUCKETS, series), Grid::recent(scope));
+    let services = services_with(scope, BUCKETS, series);
+    let grid = Grid::recent(scope);
     rates(scope, services, BUCKETS, &grid)
 }
 
@@ -284,8 +287,10 @@ pub(super) fn quantile_of(scope: &Scope, slots: &[usize], quantile: f64, grid: &
 }
 
 pub fn wide_quantile(scope: &mut Scope) -> Question {
-    let (services, grid) = (services_with(scope, BUCKETS, 10_000), Grid::recent(scope));
-    let (jobs, range) = (jobs(scope, &services), seconds(grid.range_ns));
+    let services = services_with(scope, BUCKETS, 10_000);
+    let grid = Grid::recent(scope);
+    let jobs = jobs(scope, &services);
+    let range = seconds(grid.range_ns);
     let query = format!(
         "histogram_quantile({QUANTILE}, sum by (le) (rate({BUCKETS}{{{jobs}}}[{range}s])))"
     );
@@ -296,8 +301,8 @@ pub fn wide_quantile(scope: &mut Scope) -> Question {
 /// Covers the whole window, and depends on every sample in it.
 pub fn one_metric(scope: &mut Scope) -> Question {
     const NAME: &str = "go_goroutines";
-    let (service, grid) =
-        (scope.ordinary_service(), Grid::new(scope, scope.window_ns.clone(), 200));
+    let service = scope.ordinary_service();
+    let grid = Grid::new(scope, scope.window_ns.clone(), 200);
     let services = service..service + 1;
     let query = format!(
         "sum(sum_over_time({NAME}{{{}}}[{}s]))",
@@ -353,8 +358,8 @@ pub fn one_pod(scope: &mut Scope) -> Question {
     let samples = samples_of_pod(scope, &pod, window_ns, |pod| &pod.instance);
     // VictoriaMetrics keeps about 12 digits of a value.
     let expected = Expected { exact: scope.product != Product::Victoria, ..samples };
-    let (jobs, range) =
-        (jobs(scope, &(pod.service..pod.service + 1)), seconds(window_ns.end - window_ns.start));
+    let jobs = jobs(scope, &(pod.service..pod.service + 1));
+    let range = seconds(window_ns.end - window_ns.start);
     let query =
         format!("{{{jobs},instance=\"{}\",__name__!=\"target_info\"}}[{range}s]", pod.instance);
     api(
@@ -441,7 +446,8 @@ fn smaller(scope: &Scope, Counted { services, indexes, slice_ns, .. }: &Counted)
 
 /// Cuts one metric by services, bucket and time, to fit every product's default limits.
 fn in_pieces(scope: &Scope, indexes: &[usize]) -> Vec<Counted> {
-    let (world, mut counts) = (&scope.world, Vec::new());
+    let world = &scope.world;
+    let mut counts = Vec::new();
     let everyone = 0..world.services.len();
     let has_one_name =
         everyone.clone().map(|service| world.series(service, indexes[0]).name).all_equal();
@@ -476,7 +482,8 @@ fn count_each(scope: &Scope, counts: Vec<Counted>) -> Vec<Question> {
 }
 
 fn count(scope: &Scope, Counted { services, indexes, le, slice_ns }: Counted) -> Question {
-    let (world, covered_ns) = (&scope.world, scope.sent(left_open(&slice_ns)));
+    let world = &scope.world;
+    let covered_ns = scope.sent(left_open(&slice_ns));
     let counts = world.services[services.clone()].iter().map(|service| {
         let scrapes =
             service.slots.iter().flat_map(|&slot| world.scrapes(slot, &covered_ns).try_len());
@@ -498,8 +505,8 @@ fn count(scope: &Scope, Counted { services, indexes, le, slice_ns }: Counted) ->
         (services.len() < world.services.len()).then(|| jobs(scope, &services)),
         le.map(|bound| format!("le=\"{bound}\"")),
     ];
-    let (matchers, range) =
-        (matchers.iter().flatten().join(","), seconds(slice_ns.end - slice_ns.start));
+    let matchers = matchers.iter().flatten().join(",");
+    let range = seconds(slice_ns.end - slice_ns.start);
     let query = format!("sum by (job) (count_over_time({{{matchers}}}[{range}s]))");
     let parameters = vec![("query", query), ("time", seconds(slice_ns.end))];
     api(scope, "query", parameters, Format::Points(&["job"]), expected).counting()
@@ -537,7 +544,8 @@ mod tests {
             (1..=2).flat_map(|number| count_all(&scope, Part { number, of: 2 })).collect_vec()
         };
         let total = |questions: &[Question]| questions.iter().map(|one| one.counts).sum::<u64>();
-        let (wholes, peers) = (of(Product::Treering), of(Product::Grafana));
+        let wholes = of(Product::Treering);
+        let peers = of(Product::Grafana);
         assert_eq!((total(&wholes), total(&peers)), (samples, samples));
         // There are 71 metrics, and the request buckets need two slices.
         assert_eq!(wholes.len(), 72);

@@ -101,8 +101,8 @@ impl Scope {
 
     /// Pieces of the window that are no longer than `longest_ns`, for range selectors, which are open on the left.
     fn slices(&self, longest_ns: i64) -> impl Iterator<Item = Range<i64>> + use<> {
-        let (step_ns, end_ns) =
-            ((longest_ns / SECOND_NS).clamp(1, 86_400) * SECOND_NS, self.window_ns.end);
+        let step_ns = (longest_ns / SECOND_NS).clamp(1, 86_400) * SECOND_NS;
+        let end_ns = self.window_ns.end;
         (self.window_ns.start - SECOND_NS..end_ns)
             .step_by(step_ns as usize)
             .map(move |start| start..end_ns.min(start + step_ns))
@@ -110,11 +110,14 @@ impl Scope {
 
     /// Runs of services that one counting query can name, with at most so many pods unless one service has more.
     fn service_groups(&self, most_pods: usize) -> Vec<Range<usize>> {
-        let (mut groups, mut first, mut pods) = (Vec::new(), 0, 0);
+        let mut groups = Vec::new();
+        let mut first = 0;
+        let mut pods = 0;
         for (index, Service { slots, .. }) in self.world.services.iter().enumerate() {
             if index > first && (pods + slots.len() > most_pods || index - first >= 100) {
                 groups.push(first..index);
-                (first, pods) = (index, 0);
+                first = index;
+                pods = 0;
             }
             pods += slots.len();
         }
@@ -230,7 +233,8 @@ impl Question {
     }
 
     pub async fn fetch(&self, pool: &Pool) -> Reply {
-        let (asked_at, mut moved_on) = (jiff::Timestamp::now(), false);
+        let asked_at = jiff::Timestamp::now();
+        let mut moved_on = false;
         let (url, body) = self.fetch_anywhere(pool, &mut moved_on).await;
         Reply { url: url.to_owned(), asked_at, moved_on, body }
     }

@@ -29,7 +29,8 @@ fn fold_traces<T: Send>(
     add: impl Fn(&mut T, &[Span]) + Sync,
 ) -> Vec<T> {
     let of_lane = |lane| {
-        let (mut value, mut spans) = (start(), Vec::new());
+        let mut value = start();
+        let mut spans = Vec::new();
         for number in scope.world.traces(lane).within(&scope.sent(window_ns.clone())) {
             spans.clear();
             scope.world.trace(lane, number, &mut spans);
@@ -86,8 +87,8 @@ pub fn present(scope: &mut Scope) -> Question {
     };
     // A surge's lanes have no traces at first.
     let Some((lane, numbers)) = (0..100).find_map(|_| draw()) else { return absent(scope) };
-    let (number, mut spans) =
-        (numbers.start + scope.random.below(numbers.end - numbers.start), Vec::new());
+    let number = numbers.start + scope.random.below(numbers.end - numbers.start);
+    let mut spans = Vec::new();
     scope.world.trace(lane, number, &mut spans);
     by_id(scope, spans[0].trace_id, &spans)
 }
@@ -103,9 +104,10 @@ fn searched_window(scope: &Scope) -> Range<i64> {
 
 /// Finds the slow spans of one service. Products differ on a trace that is partly in the window, so it may be found or not.
 pub fn search(scope: &mut Scope) -> Question {
-    let (service, window_ns) = (scope.ordinary_service(), searched_window(scope));
-    let (world, around_ns) =
-        (&scope.world, window_ns.start - LONGEST_TRACE_NS..window_ns.end + LONGEST_TRACE_NS);
+    let service = scope.ordinary_service();
+    let window_ns = searched_window(scope);
+    let world = &scope.world;
+    let around_ns = window_ns.start - LONGEST_TRACE_NS..window_ns.end + LONGEST_TRACE_NS;
     let service = &world.services[service];
     let found = fold_traces(scope, around_ns, Vec::new, |found, spans| {
         let slow = |span: &&Span| span.end_ns - span.start_ns >= SLOW_MS * MILLISECOND_NS;
@@ -116,14 +118,12 @@ pub fn search(scope: &mut Scope) -> Question {
     });
     let required = found.iter().flatten().filter(|(_, inside)| *inside).map(|(id, _)| id.clone());
     let mut expected: Expected = required.collect();
-    (expected.optional, expected.limit) =
-        (found.into_iter().flatten().map(|(id, _)| id).collect(), Some(SEARCH_LIMIT));
+    expected.optional = found.into_iter().flatten().map(|(id, _)| id).collect();
+    expected.limit = Some(SEARCH_LIMIT);
     let limit = ("limit", SEARCH_LIMIT.to_string());
     if scope.product == Product::Victoria {
-        let (start, end) = (
-            ("start", (window_ns.start / 1000).to_string()),
-            ("end", (window_ns.end / 1000).to_string()),
-        );
+        let start = ("start", (window_ns.start / 1000).to_string());
+        let end = ("end", (window_ns.end / 1000).to_string());
         let parameters = vec![
             ("service", service.name.clone()),
             ("minDuration", format!("{SLOW_MS}ms")),

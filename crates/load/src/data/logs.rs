@@ -78,7 +78,8 @@ impl World {
     }
 
     pub fn line(&self, slot: usize, number: u64, line: &mut Line) {
-        let (service, cadence) = (self.service_of(slot), self.lines(slot));
+        let service = self.service_of(slot);
+        let cadence = self.lines(slot);
         let mut random = cadence.random.at(number).at(1);
         let mut request = cadence.random.at(number / LINES_PER_REQUEST).at(2);
         let mut statement = service.random.at(3).at(random.skewed(STATEMENTS_PER_SERVICE));
@@ -178,8 +179,10 @@ impl Event<'_> {
     }
 
     fn fields(&mut self, &Punctuation(open, is, quote): &Punctuation, line: &mut Line) {
-        let (text, random) = (&mut line.text, &mut self.random);
-        let (present, noun) = (self.statement.bits(), self.noun);
+        let text = &mut line.text;
+        let random = &mut self.random;
+        let present = self.statement.bits();
+        let noun = self.noun;
         let has = |field: u32| present >> field & 1 == 1;
         if let Some(trace_id) = line.trace_id {
             put!(text, "{open}trace_id{is}{quote}{trace_id:032x}{quote}{open}span_id{is}{quote}");
@@ -233,7 +236,8 @@ impl Event<'_> {
     }
 
     fn access(mut self, line: &mut Line) {
-        let (text, random) = (&mut line.text, &mut self.random);
+        let text = &mut line.text;
+        let random = &mut self.random;
         let mut client = Random::new(user_id(self.request.at(3)));
         let (method, route) = &self.service.routes[random.skewed(6) as usize];
         put!(
@@ -244,8 +248,8 @@ impl Event<'_> {
         );
         put_path(text, route, random);
         let status = random.pick(if line.level == "error" { BAD_STATUSES } else { GOOD_STATUSES });
-        let (bytes, millis) =
-            ((random.spread(1.2) * 1800.0) as u64, (random.spread(0.9) * 25.0) as u64);
+        let bytes = (random.spread(1.2) * 1800.0) as u64;
+        let millis = (random.spread(0.9) * 25.0) as u64;
         put!(text, " HTTP/1.1\" {status} {bytes} \"https://www.larkspur.example/{}\" ", self.noun);
         put!(
             text,
@@ -263,7 +267,9 @@ impl Event<'_> {
 
     fn java(mut self, line: &mut Line) {
         let Self { time, verb, noun, outcome, .. } = self;
-        let (text, random, package) = (&mut line.text, &mut self.random, self.service.noun);
+        let text = &mut line.text;
+        let random = &mut self.random;
+        let package = self.service.noun;
         put!(text, "{} {:.3} ", time.date(), time.time());
         text.extend(line.level.chars().map(|letter| letter.to_ascii_uppercase()));
         put!(text, " 1 --- [http-nio-8080-exec-{}] ", 1 + self.request.at(1).below(32));
@@ -314,7 +320,8 @@ pub(super) fn put_stack_trace(
 ) {
     text.push_str(random.pick_skewed(FAILURES));
     for _ in 0..6 + site.below(14) {
-        let (class, method) = (Capital(site.pick(NOUNS)), site.pick(VERBS));
+        let class = Capital(site.pick(NOUNS));
+        let method = site.pick(VERBS);
         put!(
             text,
             "\n\tat com.larkspur.{package}.{class}Handler.{method}({class}Handler.java:{})",

@@ -154,7 +154,8 @@ impl Default for Scrape {
 impl World {
     /// Targets are spread evenly over the interval, in the order of their slots.
     fn first_scrape_ns(&self, slot: usize) -> i64 {
-        let (interval_ns, pods) = (self.spec.scrape_interval_ns, self.spec.pods);
+        let interval_ns = self.spec.scrape_interval_ns;
+        let pods = self.spec.pods;
         let phase_ns = self.spec.phase_ns + interval_ns / pods as i64 * (slot % pods) as i64;
         let start_ns = self.slots[slot].life_ns.start;
         start_ns + (self.spec.start_ns + phase_ns - start_ns).rem_euclid(interval_ns)
@@ -187,7 +188,8 @@ impl World {
         self.pod(slot, due_ns, &mut scrape.pod);
         let age = ((due_ns - scrape.pod.life_ns.start) / interval_ns) as u64 + 1;
         let interval_s = interval_ns as f64 / 1e9;
-        let (service, pod) = (self.service_of(slot).random.at(2), Random::new(scrape.pod.seed));
+        let service = self.service_of(slot).random.at(2);
+        let pod = Random::new(scrape.pod.seed);
         let traffic = 4.0 * service.at(0).spread(1.3) * interval_s;
         // Each histogram's route is a third as busy as the one before, but the database is busy again.
         let requests = |index: usize| traffic / 3f64.powi((index % ROUTES_PER_SERVICE) as i32);
@@ -238,7 +240,8 @@ impl World {
         };
         match index {
             ..REQUESTS_START => {
-                let (histogram, position) = (index / HISTOGRAM_SERIES, index % HISTOGRAM_SERIES);
+                let histogram = index / HISTOGRAM_SERIES;
+                let position = index % HISTOGRAM_SERIES;
                 let (names, series) = match histogram.checked_sub(ROUTES_PER_SERVICE) {
                     None => (HTTP, on_route(histogram)),
                     Some(operation) => {
@@ -280,7 +283,8 @@ impl World {
         pod: &'a Pod,
         index: usize,
     ) -> impl Iterator<Item = (&'static str, &'a str)> {
-        let (service, series) = (&self.services[pod.service], self.series(pod.service, index));
+        let service = &self.services[pod.service];
+        let series = self.series(pod.service, index);
         let labels = [
             ("__name__", series.name),
             ("cluster", &pod.cluster),
@@ -327,7 +331,8 @@ impl Shape {
 fn wander(random: Random, step: u64) -> f64 {
     const DRIFT_STEPS: u64 = 32;
     let level = |knot: u64| random.at(knot).at(1).unit();
-    let (knot, along) = (step / DRIFT_STEPS, (step % DRIFT_STEPS) as f64 / DRIFT_STEPS as f64);
+    let knot = step / DRIFT_STEPS;
+    let along = (step % DRIFT_STEPS) as f64 / DRIFT_STEPS as f64;
     0.7 + 0.5 * (level(knot) * (1.0 - along) + level(knot + 1) * along)
         + 0.1 * random.at(step).unit()
 }
@@ -361,7 +366,8 @@ fn events(random: Random, per_scrape: f64, age: u64) -> u64 {
 
 fn histogram(random: Random, per_scrape: f64, usual_bucket: usize, age: u64, values: &mut [f64]) {
     const SHARE_BY_DISTANCE: [f64; 6] = [0.45, 0.2, 0.06, 0.012, 0.002, 0.0002];
-    let (mut count, mut sum) = (0, 0.0);
+    let mut count = 0;
+    let mut sum = 0.0;
     for (bucket, mean) in BUCKET_MEANS.iter().enumerate() {
         if let Some(share) = SHARE_BY_DISTANCE.get(bucket.abs_diff(usual_bucket)) {
             let random = random.at(bucket as u64);

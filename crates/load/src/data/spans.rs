@@ -97,7 +97,8 @@ impl World {
         scratch: &mut String,
         mut add: impl FnMut(&'static str, Value),
     ) {
-        let (own, (verb, noun)) = (self.service_of(span.slot), span.subject());
+        let own = self.service_of(span.slot);
+        let (verb, noun) = span.subject();
         let mut random = Random::new(span.span_id);
         let user = || user_id(Random::new(span.trace_id as u64));
         match span.operation {

@@ -78,7 +78,8 @@ impl World {
     /// Appends a trace's spans, parents before children.
     pub fn trace(&self, lane: usize, number: u64, spans: &mut Vec<Span>) {
         let cadence = self.traces(lane);
-        let (start_ns, mut random) = (cadence.time_ns(number), cadence.random.at(number).at(2));
+        let start_ns = cadence.time_ns(number);
+        let mut random = cadence.random.at(number).at(2);
         let minute = (start_ns - cadence.start_ns) / 60_000_000_000;
         let route = random.skewed(ROUTES_PER_SERVICE as u64) as usize;
         let outside = Span {
@@ -172,13 +173,14 @@ impl Walk<'_> {
         self.spans.push(span);
         if let Operation::Call { service, route } = operation {
             let served = self.serve(&span, service, route, depth + 1);
-            (span.end_ns, span.failed) = (served.end_ns + self.pause_ns(300e3), served.failed);
+            span.end_ns = served.end_ns + self.pause_ns(300e3);
+            span.failed = served.failed;
         } else {
             let typical_ns =
                 if operation == Operation::Cache { 400e3 } else { 3e6 } * site.at(1).spread(0.8);
             let stall_ns = if self.random.chance(0.002) { self.pause_ns(400e6) } else { 0 };
-            (span.end_ns, span.failed) =
-                (start_ns + self.pause_ns(typical_ns) + stall_ns, self.random.chance(0.004));
+            span.end_ns = start_ns + self.pause_ns(typical_ns) + stall_ns;
+            span.failed = self.random.chance(0.004);
         }
         self.spans[position] = span;
         span

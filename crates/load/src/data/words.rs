@@ -67,8 +67,11 @@ pub struct Uuid(pub u64, pub u64);
 impl std::fmt::Display for Uuid {
     fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
         let Self(high, low) = *self;
-        let (first, second, third) = (high >> 32, (high >> 16) & 0xffff, high & 0xfff);
-        let (fourth, fifth) = (0x8000 | (low >> 50), low & 0xffff_ffff_ffff);
+        let first = high >> 32;
+        let second = (high >> 16) & 0xffff;
+        let third = high & 0xfff;
+        let fourth = 0x8000 | (low >> 50);
+        let fifth = low & 0xffff_ffff_ffff;
         write!(formatter, "{first:08x}-{second:04x}-4{third:03x}-{fourth:04x}-{fifth:012x}")
     }
 }

@@ -127,8 +127,8 @@ impl Service {
         };
         let name = if round / ROLES.len() < NOUNS.len() { name } else { format!("{name}-{index}") };
         let namespace = format!("team-{noun}");
-        let (version, first_noun) =
-            (1 + random.below(3), random.below(NOUNS.len() as u64) as usize);
+        let version = 1 + random.below(3);
+        let first_noun = random.below(NOUNS.len() as u64) as usize;
         let routes = std::array::from_fn(|route| {
             let other = NOUNS[(first_noun + route) % NOUNS.len()];
             let path = match route % 3 {
@@ -218,7 +218,8 @@ impl World {
     }
 
     fn add_slots(&mut self) {
-        let (usual, service_count) = (self.spec.pods, self.services.len());
+        let usual = self.spec.pods;
+        let service_count = self.services.len();
         // Every service gets one pod, and the rest go mostly to a few. A surge repeats the pattern.
         let service_of = |slot: usize| match slot % usual {
             slot if slot < service_count => slot,
@@ -278,7 +279,8 @@ impl World {
             }
         }
         // Call trees differ in size, so the rate of traces that gives the wanted spans comes from a sample.
-        let (sample, mut spans) = (self.usual_lanes * (4000 / self.usual_lanes).max(4), Vec::new());
+        let sample = self.usual_lanes * (4000 / self.usual_lanes).max(4);
+        let mut spans = Vec::new();
         for index in 0..sample {
             self.trace(index % self.usual_lanes, (index / self.usual_lanes) as u64, &mut spans);
         }
@@ -335,8 +337,10 @@ impl World {
 
     /// The life of the pod that fills a slot at some time. First pods were started before the data begins.
     pub fn pod_life_ns(&self, slot: usize, time_ns: i64) -> Range<i64> {
-        let (service, spec) = (self.service_of(slot), &self.spec);
-        let (lifetime_ns, mut random) = (service.lifetime_ns, self.random.at(8).at(slot as u64));
+        let service = self.service_of(slot);
+        let spec = &self.spec;
+        let lifetime_ns = service.lifetime_ns;
+        let mut random = self.random.at(8).at(slot as u64);
         let head_start_ns = match spec.rollout_ns {
             None => random.below(lifetime_ns as u64) as i64,
             Some(rollout_ns) => {
@@ -359,7 +363,8 @@ impl World {
         window_ns: &Range<i64>,
         label: fn(&Pod) -> &String,
     ) -> Vec<(usize, Range<i64>)> {
-        let (mut found, mut other) = (Vec::new(), Pod::default());
+        let mut found = Vec::new();
+        let mut other = Pod::default();
         for &slot in &self.services[pod.service].slots {
             let mut time_ns = window_ns.start;
             while time_ns < window_ns.end {
@@ -392,7 +397,8 @@ impl World {
         pod.name.extend((0..5).map(|_| char::from(random.pick(NAME_LETTERS))));
         put!(&mut pod.instance, "{}:8080", address(10 << 24 | random.below(1 << 24)));
 
-        let (clusters, cluster) = (self.cluster_count(), self.cluster_of(slot));
+        let clusters = self.cluster_count();
+        let cluster = self.cluster_of(slot);
         pod.region = REGIONS[cluster as usize % REGIONS.len()];
         put!(&mut pod.cluster, "prod-{}-{cluster:02}", pod.region);
         let node = random.below((self.spec.pods / PODS_PER_NODE) as u64 / clusters + 1);

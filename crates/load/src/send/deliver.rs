@@ -41,8 +41,10 @@ impl Sender {
         records: u64,
         due_ns: i64,
     ) -> bool {
-        let (mut backoff, pool) = (FIRST_BACKOFF, &self.plan.pool);
-        let (began_ns, mut is_healthy) = (self.clock.now_ns(), true);
+        let mut backoff = FIRST_BACKOFF;
+        let pool = &self.plan.pool;
+        let began_ns = self.clock.now_ns();
+        let mut is_healthy = true;
         let (lost, problem) = loop {
             let member = pool.next();
             self.count(self.clock.now_ns(), |flow| flow.sent_bytes += body.len() as u64);
@@ -97,7 +99,8 @@ impl Sender {
         body: Bytes,
         records: u64,
     ) -> reqwest::Result<Outcome> {
-        let (protocol, plan) = (self.plan.protocol, &self.plan);
+        let protocol = self.plan.protocol;
+        let plan = &self.plan;
         let request =
             plan.pool.client.post(format!("{url}{}", protocol.path(plan.signal, plan.product)));
         let request = protocol

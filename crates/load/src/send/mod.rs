@@ -90,7 +90,8 @@ impl Sender {
 
     /// Every record before this time has been answered.
     pub fn answered_ns(&self) -> i64 {
-        let (now_ns, mut found) = (self.clock.now_ns(), self.all_answered_ns.lock());
+        let now_ns = self.clock.now_ns();
+        let mut found = self.all_answered_ns.lock();
         if now_ns - found.1 >= PROGRESS_EVERY_NS {
             let least_ns = self.answered_ns.iter().map(|time| time.load(Acquire)).min();
             *found = (least_ns.unwrap_or(self.plan.end_ns), now_ns);
@@ -125,7 +126,8 @@ impl Sender {
     }
 
     async fn run_agent(self: Arc<Self>, agent: usize) {
-        let (own, end_ns) = (&self.schedule.agents[agent], self.plan.end_ns);
+        let own = &self.schedule.agents[agent];
+        let end_ns = self.plan.end_ns;
         let batches = || own.batches(end_ns);
         let rounds =
             futures::stream::iter(batches()).map(|batch| self.send_batch(&own.world, batch));
@@ -141,7 +143,8 @@ impl Sender {
     /// On schedule, a batch is due when its window ends. A generator that starts late is behind, and that is latency too.
     async fn send_batch(&self, world: &Arc<World>, batch: Batch) {
         let scheduled_ns = (self.plan.pace == Pace::OnSchedule).then_some(batch.window_ns.end);
-        let (free_ns, start_ns) = (self.clock.now_ns(), batch.window_ns.start);
+        let free_ns = self.clock.now_ns();
+        let start_ns = batch.window_ns.start;
         if let Some(due_ns) = scheduled_ns {
             self.clock.sleep_until(due_ns - ENCODE_AHEAD_NS).await;
         }
@@ -163,7 +166,8 @@ impl Sender {
     }
 
     async fn encode(&self, world: Arc<World>, batch: Batch) -> Vec<(Bytes, u64)> {
-        let (protocol, signal) = (self.plan.protocol, self.plan.signal);
+        let protocol = self.plan.protocol;
+        let signal = self.plan.signal;
         let (done, result) = tokio::sync::oneshot::channel();
         rayon::spawn_fifo(move || {
             let mut requests = Vec::new();

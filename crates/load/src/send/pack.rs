@@ -55,10 +55,12 @@ mod tests {
 
     #[test]
     fn one_packer_packs_bodies_of_any_size_even_if_they_do_not_compress() {
-        let (mut packer, mut random) = (Packer::default(), Random::new(1));
+        let mut packer = Packer::default();
+        let mut random = Random::new(1);
         for (size, alphabet) in [(0, 1), (1, 256), (300_000, 256), (5000, 4), (900_000, 16)] {
             let body: Vec<u8> = (0..size).map(|_| random.below(alphabet) as u8).collect();
-            let (gzip, mut unpacked) = (packer.pack(Protocol::OtlpHttp, &body), Vec::new());
+            let gzip = packer.pack(Protocol::OtlpHttp, &body);
+            let mut unpacked = Vec::new();
             flate2::read::GzDecoder::new(&*gzip).read_to_end(&mut unpacked).unwrap();
             assert!(unpacked == body);
             let frame = [&[1][..], &(gzip.len() as u32).to_be_bytes(), &gzip].concat();

@@ -146,7 +146,8 @@ impl Agent {
         let shared = |sources: Range<usize>| {
             let last_ns = window_ns / usual as i64 * ((sources.end - 1) % usual) as i64;
             let phase_ns = (spec.phase_ns + last_ns) % window_ns + AFTER_SCRAPE_NS;
-            let (world, request_records) = (world.clone(), plan.request_records);
+            let world = world.clone();
+            let request_records = plan.request_records;
             Self { world, sources, phase_ns, window_ns, request_records }
         };
         let alone = |source: usize| {
@@ -178,7 +179,8 @@ impl Agent {
 
     /// Its batches, whose windows tile the run.
     pub fn batches(&self, end_ns: i64) -> impl Iterator<Item = Batch> {
-        let (start_ns, request_records) = (self.world.spec.start_ns, self.request_records);
+        let start_ns = self.world.spec.start_ns;
+        let request_records = self.request_records;
         let first = start_ns..end_ns.min(start_ns + self.phase_ns);
         let windows = std::iter::successors(Some(first), move |last| {
             (last.end < end_ns).then(|| last.end..end_ns.min(last.end + self.window_ns))

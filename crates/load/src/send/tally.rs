@@ -46,7 +46,8 @@ impl Latencies {
 
     /// Zero if nothing was recorded.
     pub fn percentile_ms(&self, percent: u64) -> f64 {
-        let (rank, mut seen) = ((self.count() * percent).div_ceil(100), 0);
+        let rank = (self.count() * percent).div_ceil(100);
+        let mut seen = 0;
         let reached = self.0.iter().find(|&(_, count)| {
             seen += count;
             seen >= rank
@@ -105,7 +106,8 @@ mod tests {
 
     #[test]
     fn merged_percentiles_are_those_of_all_the_durations_and_never_below_them() {
-        let (mut random, mut all) = (crate::data::Random::new(1), Vec::new());
+        let mut random = crate::data::Random::new(1);
+        let mut all = Vec::new();
         let mut merged = Latencies::default();
         for typical_micros in [300.0, 4e5, 4e5, 2e7] {
             let mut part = Latencies::default();

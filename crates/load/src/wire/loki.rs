@@ -5,7 +5,8 @@ use super::{Batch, Requests};
 use crate::data::{Line, SECOND_NS, World};
 
 pub fn encode(world: &World, batch: &Batch, requests: &mut Requests) {
-    let (mut line, mut selector) = (Line::default(), String::new());
+    let mut line = Line::default();
+    let mut selector = String::new();
     batch.encode_streams(world, requests, |body, pod, slot, numbers| {
         selector.clear();
         for (name, value) in world.stream_labels(pod) {

@@ -156,7 +156,8 @@ pub fn traces(world: &World, batch: &Batch, requests: &mut Requests, spans: &mut
 }
 
 pub fn encode_spans(world: &World, spans: &[Span], request_records: usize) -> Vec<Request> {
-    let (mut filled, mut body) = (Vec::new(), Vec::new());
+    let mut filled = Vec::new();
+    let mut body = Vec::new();
     let mut keep = |body: &[u8], records| filled.push(Request { body: body.to_vec(), records });
     let mut requests = Requests::new(request_records, &mut body, &mut keep);
     write_spans(world, spans, &mut requests);
@@ -174,7 +175,8 @@ fn write_spans(world: &World, spans: &[Span], requests: &mut Requests) {
         spans.iter().map(|span| (exporter(span), span.scope(), span.end_ns, span)).collect();
     order.sort_unstable_by_key(|&(exporter, scope, end_ns, _)| (exporter, scope, end_ns));
 
-    let (mut pod, mut scratch) = (Pod::default(), (String::new(), Vec::new()));
+    let mut pod = Pod::default();
+    let mut scratch = (String::new(), Vec::new());
     for mut left in order.chunk_by(|left, right| left.0 == right.0) {
         world.pod(left[0].3.slot, left[0].3.start_ns, &mut pod);
         while !left.is_empty() {

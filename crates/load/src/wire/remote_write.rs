@@ -95,7 +95,8 @@ impl Version for Version1 {
         scrape: &Scrape,
         indexes: impl Iterator<Item = usize>,
     ) {
-        let (pod, service) = (&scrape.pod, &world.services[scrape.pod.service]);
+        let pod = &scrape.pod;
+        let service = &world.services[scrape.pod.service];
         self.0.iter_mut().for_each(Vec::clear);
         let [cluster, instance_job, namespace_node, pod_name, service_name] = &mut self.0;
         label(cluster, "cluster", &pod.cluster);

@@ -26,7 +26,8 @@ pub struct Buckets {
 
 impl Buckets {
     pub fn new(request: &Request, op: RangeOp, logs: LogQuery, grouping: Grouping) -> Result<Self> {
-        let (starts, end) = (request.grid()?, request.time()?.end.0);
+        let starts = request.grid()?;
+        let end = request.time()?.end.0;
         let whole = Grid { start: starts.time(1), len: starts.len - 1, ..starts };
         let rest =
             Grid { start: end, step: end - starts.end(), len: usize::from(starts.end() < end) };

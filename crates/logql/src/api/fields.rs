@@ -56,7 +56,8 @@ async fn reply(
     items: impl Iterator<Item = Value>,
     limit: usize,
 ) -> Result<String> {
-    let (mut out, mut held) = (format!(r#"{{"{name}":["#), Charge::new(&request.query));
+    let mut out = format!(r#"{{"{name}":["#);
+    let mut held = Charge::new(&request.query);
     for (at, item) in items.enumerate() {
         out.extend([if at == 0 { "" } else { "," }, &item.to_string()]);
         held.raise_to(out.capacity())?;
@@ -72,7 +73,8 @@ fn limit(request: &Request) -> Result<usize> {
 
 /// Reads the newest `line_limit` lines as JSON, or as logfmt where that fails.
 async fn sample(request: &Request) -> Result<BTreeMap<String, Field>> {
-    let (logs, time) = (request.selector()?, request.time_with_step()?);
+    let logs = request.selector()?;
+    let time = request.time_with_step()?;
     let task = Entries {
         logs,
         time,
@@ -83,7 +85,8 @@ async fn sample(request: &Request) -> Result<BTreeMap<String, Field>> {
     let logfmt = Stage::Logfmt { strict: false, keep_empty: false, fields: Vec::new() };
     let json = Pipeline::new(&[Stage::Json(Vec::new())], Wanted::All)?;
     let logfmt = Pipeline::new(&[logfmt], Wanted::All)?;
-    let (mut fields, mut arena) = (BTreeMap::<String, Field>::new(), Bump::new());
+    let mut fields = BTreeMap::<String, Field>::new();
+    let mut arena = Bump::new();
     let charge = |text: &str| request.query.charge(TEXT_BYTES + text.len());
     for entry in &entries {
         give_way().await;

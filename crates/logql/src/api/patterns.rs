@@ -61,10 +61,14 @@ pub async fn mined(request: Request) -> Result<String> {
 /// A shard keeps a column of steps for each outline, and most are empty. So this asks for fewer steps
 /// at a time until they fit.
 async fn count(request: &Request, buckets: &Buckets) -> Result<Vec<Outline>> {
-    let (ends, mut all) = (buckets.ends, Groups::<Vec<Count>>::default());
-    let (mut done, mut length, mut pacer) = (0, ends.len, Pacer::default());
+    let ends = buckets.ends;
+    let mut all = Groups::<Vec<Count>>::default();
+    let mut done = 0;
+    let mut length = ends.len;
+    let mut pacer = Pacer::default();
     while done < ends.len {
-        let (steps, query) = (done..ends.len.min(done + length), request.query.for_task());
+        let steps = done..ends.len.min(done + length);
+        let query = request.query.for_task();
         let source = Source { query: &query, ..request.source() };
         let found = match buckets.measure(source, steps.clone()).await {
             Err(error) if Query::is_over_memory(&error) && length > 1 => {

@@ -53,8 +53,9 @@ pub async fn range(request: Request) -> Result<String> {
             return matrix(&request, &answer(request.source(), &metric, grid).await?, grid);
         }
     };
-    let (time, order, limit) =
-        (request.time_with_step()?, request.order()?, request.entry_limit("limit")?);
+    let time = request.time_with_step()?;
+    let order = request.order()?;
+    let limit = request.entry_limit("limit")?;
     let task = Entries { logs, time, order, limit };
     let entries = match interval {
         0 if request.is_from_logcli => logcli::page(task, request.source()).await?,
@@ -99,7 +100,8 @@ fn reply(
     }
     out.push_str(r#""result":"#);
     result(&mut out);
-    let (stats, seconds) = (request.query.stats(), request.started.elapsed().as_secs_f64());
+    let stats = request.query.stats();
+    let seconds = request.started.elapsed().as_secs_f64();
     let per_second = |count: u64| (count as f64 / seconds.max(1e-6)) as u64;
     let summary = json!({"summary": {
         "execTime": seconds,

@@ -171,7 +171,8 @@ impl Tail {
         let parse = |text: &str| text.parse::<u8>().ok().filter(|&seconds| seconds <= 5);
         request.params.read_as("delay_for", Grammar { expected: "0 to 5 seconds", parse })?;
         let history = Some(request.entry_limit("limit")?);
-        let (floor, distant_end) = (start.max(Timestamp(0)), now().0 / SECOND - PAST_COUNTS);
+        let floor = start.max(Timestamp(0));
+        let distant_end = now().0 / SECOND - PAST_COUNTS;
         Ok(Self {
             request,
             overrides,
@@ -275,8 +276,10 @@ impl Tail {
 
     /// What is new since the last poll. A failed poll changes nothing.
     async fn poll(&mut self) -> Result<News> {
-        let (present, oldest) = (now().0.div_euclid(SECOND), self.second_of(self.floor));
-        let (first, started) = (oldest.max(self.distant_end), Instant::now());
+        let present = now().0.div_euclid(SECOND);
+        let oldest = self.second_of(self.floor);
+        let first = oldest.max(self.distant_end);
+        let started = Instant::now();
         let distant = if started < self.distant_due { 0..0 } else { oldest..self.distant_end };
         let reach = (present - REACH_SECONDS).max(first);
         let is_opening = self.history.is_some();
@@ -288,13 +291,15 @@ impl Tail {
             self.changed_seconds(reach..present + REACH_SECONDS)
         )?
         .into();
-        let (changed, took) = (changed.concat(), started.elapsed());
+        let changed = changed.concat();
+        let took = started.elapsed();
 
         // The first poll only counts what is out of reach.
         let mut read_from =
             if is_opening { self.floor.max(Timestamp::from_secs(reach)) } else { self.floor };
         // Owners send all lines of a span while a deletion is under way, so the counts bound it.
-        let (mut counted, mut known) = (0, BTreeMap::<_, Vec<_>>::new());
+        let mut counted = 0;
+        let mut known = BTreeMap::<_, Vec<_>>::new();
         for &(second, count) in &changed {
             let from = self.known_from(second).unwrap_or(Timestamp::from_secs(second));
             let time = TimeRange::new(from.max(read_from), self.end_of(second));
@@ -305,7 +310,9 @@ impl Tail {
         let remembered: usize = self.seconds.values().map(|second| second.seen.len()).sum();
         let bytes = remembered * REMEMBERED_LINE_BYTES + self.seconds.len() * SECOND_BYTES;
         self.request.query.charge(bytes)?;
-        let (mut entries, mut ids, mut reach_nanos) = (Vec::new(), Vec::new(), i64::MAX);
+        let mut entries = Vec::new();
+        let mut ids = Vec::new();
+        let mut reach_nanos = i64::MAX;
         for mut time in known.into_iter().rev() {
             while !time.is_empty() {
                 let page = self.page(&mut time, &mut reach_nanos).await?;
@@ -347,7 +354,8 @@ impl Tail {
         }
         for (number, stored) in changed {
             let second = self.seconds.entry(number).or_default();
-            (second.stored, second.removal) = (stored, self.removal);
+            second.stored = stored;
+            second.removal = self.removal;
             if self.floor.max(Timestamp::from_secs(number)) < read_from {
                 second.known_from = Some(read_from);
             }
@@ -421,7 +429,8 @@ impl Tail {
 
     /// Those of these sorted entries that are known to be new. Adds the ids to remember to `ids`.
     fn unseen(&self, mut entries: Vec<Entry>, ids: &mut Vec<LineId>) -> Result<Vec<Entry>> {
-        let (mut instant, mut copies) = (None, BTreeMap::new());
+        let mut instant = None;
+        let mut copies = BTreeMap::new();
         entries.retain(|&Entry { time, origin, .. }| {
             if time < self.floor {
                 // It is history, and is never read again.
@@ -458,7 +467,8 @@ impl Tail {
         if seconds.is_empty() {
             return Ok(Vec::new());
         }
-        let (first, width) = (seconds.start, self.width(seconds.start));
+        let first = seconds.start;
+        let width = self.width(seconds.start);
         let len = ((seconds.end - first) / width) as usize;
         let grid = Grid { start: self.end_of(first).0, step: width * SECOND, len };
         let logs =

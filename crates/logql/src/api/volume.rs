@@ -29,7 +29,8 @@ pub async fn stats(request: Request) -> Result<String> {
 }
 
 pub async fn instant(request: Request) -> Result<String> {
-    let (breakdown, time) = (Breakdown::new(&request)?, request.time()?);
+    let breakdown = Breakdown::new(&request)?;
+    let time = request.time()?;
     let streams =
         Volumes { matchers: breakdown.matchers.clone(), time }.fetch(request.source()).await?;
     let streams =
@@ -41,7 +42,8 @@ pub async fn instant(request: Request) -> Result<String> {
 
 /// Each point holds the step that ends at it.
 pub async fn range(request: Request) -> Result<String> {
-    let (breakdown, time) = (Breakdown::new(&request)?, request.time_with_step()?);
+    let breakdown = Breakdown::new(&request)?;
+    let time = request.time_with_step()?;
     let matchers = breakdown.matchers.clone();
     let names = match &breakdown.names {
         Some(names) => names.clone(),
@@ -73,7 +75,8 @@ struct Breakdown {
 
 impl Breakdown {
     fn new(request: &Request) -> Result<Self> {
-        let (params, mut matchers) = (&request.params, request.matchers()?);
+        let params = &request.params;
+        let mut matchers = request.matchers()?;
         let by_name = match params.get("aggregateBy") {
             None | Some("series") => false,
             Some("labels") => true,

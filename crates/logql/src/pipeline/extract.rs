@@ -76,14 +76,17 @@ pub fn store<'a>(
     if name.is_empty() || !wanted.includes_field(name) {
         return Ok(());
     }
-    let (mut name, value, mut clashes) = (record.parsed_name(name), value(), 0);
+    let mut name = record.parsed_name(name);
+    let value = value();
+    let mut clashes = 0;
     while let Some(other) = record.parsed(name) {
         if other.value == value || !key.is_empty() && other.key == key {
             return Ok(());
         } else if clashes == MAX_CLASHES {
             return Err(Stop::Malformed("over 64 of the line's keys come to one label name"));
         }
-        (name, clashes) = (record.parsed_name(record.clashing(name)), clashes + 1);
+        name = record.parsed_name(record.clashing(name));
+        clashes = clashes + 1;
     }
     if record.added_count() >= MAX_LABELS {
         return Err(Stop::Malformed("the line has more than 4096 fields"));

@@ -44,7 +44,8 @@ fn flatten<'a>(
         }
         let name = label_name(arena, prefix, key);
         if is_object {
-            let (mut opening, count) = (*scanner, record.added_count());
+            let mut opening = *scanner;
+            let count = record.added_count();
             return flatten(scanner, record, wanted, name, depth + 1).map_err(|stop| {
                 // As in Loki, an object that is cut short gives none of its fields.
                 let Err(fault) = opening.value() else { return stop };
@@ -157,7 +158,8 @@ pub fn unpack<'a>(record: &mut Record<'a>) {
         return;
     }
     let arena = record.arena;
-    let (mut line, mut fields) = (None, ArenaVec::new_in(arena));
+    let mut line = None;
+    let mut fields = ArenaVec::new_in(arena);
     let outcome = Scanner::new(record.line).object(arena, |scanner, key| {
         match scanner.value()? {
             value @ Value::String(_) if key == PACKED_LINE => line = Some(text(value, arena)),

@@ -58,7 +58,8 @@ struct Fault {
 
 impl Fault {
     fn describe(self, arena: &Bump) -> &str {
-        let (position, cause) = (self.position + 1, self.cause);
+        let position = self.position + 1;
+        let cause = self.cause;
         bumpalo::format!(in arena, "logfmt syntax error at pos {} : {}", position, cause)
             .into_bump_str()
     }
@@ -94,7 +95,8 @@ impl<'a> Pairs<'a> {
 
     #[inline]
     fn pair(&mut self) -> Result<(&'a str, &'a str), Fault> {
-        let (key, mut value) = (self.word(), "");
+        let key = self.word();
+        let mut value = "";
         if !key.is_empty() && self.peek() == Some(b'=') {
             self.at += 1;
             if self.peek() == Some(b'"') {

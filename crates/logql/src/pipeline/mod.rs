@@ -49,8 +49,11 @@ pub struct Pipeline {
 impl Pipeline {
     /// `output` names the labels that the caller will read of each line that passes.
     pub fn new(stages: &[Stage], output: Wanted) -> Result<Self> {
-        let (mut prefilters, mut line_tests, mut steps) = (Vec::new(), Vec::new(), Vec::new());
-        let (mut line_is_stored, mut room) = (true, MAX_STORAGE_SEARCHES);
+        let mut prefilters = Vec::new();
+        let mut line_tests = Vec::new();
+        let mut steps = Vec::new();
+        let mut line_is_stored = true;
+        let mut room = MAX_STORAGE_SEARCHES;
         let mut give_to_storage = |test: Prefilter| {
             let left = room.checked_sub(prefilter::searches(&test));
             prefilters.extend(left.map(|_| test));

@@ -135,7 +135,8 @@ fn any_case(part: &Hir) -> Option<(String, String)> {
 /// What the `label="value"` filters demand: the label is stored with that value, or a parser
 /// before the filter finds the value in the line.
 pub fn for_labels(steps: &[Step]) -> Prefilter {
-    let (mut parsed, mut unescaped) = (false, false);
+    let mut parsed = false;
+    let mut unescaped = false;
     let mut tests = Vec::new();
     for step in steps {
         let matchers = match step {
@@ -149,7 +150,8 @@ pub fn for_labels(steps: &[Step]) -> Prefilter {
             _ => break,
         };
         for matcher in matchers.into_iter().filter(|matcher| matcher.op() == MatchOp::Equal) {
-            let (name, value) = (matcher.name(), matcher.value());
+            let name = matcher.name();
+            let value = matcher.value();
             if value.is_empty() || name.ends_with(TENANT_LABEL) || name.ends_with(CLASH_SUFFIX) {
                 continue;
             }

@@ -140,8 +140,8 @@ impl Step {
                 }
             }
             Self::Keep(choices) => {
-                let (work, failure) =
-                    (std::mem::take(&mut record.work), std::cell::OnceCell::new());
+                let work = std::mem::take(&mut record.work);
+                let failure = std::cell::OnceCell::new();
                 record.retain(|name, value| {
                     choices.iter().filter(|choice| choice.name == name).any(|choice| {
                         let accepts = choice.accepts(value, || work.check_time());

@@ -19,7 +19,8 @@ impl<'s> Parser<'s> {
         let mut left = self.operand()?;
         while let Some(op) = self.look_up(OPERATORS).filter(|op| op.precedence() >= least) {
             let symbol = self.advance();
-            let (return_bool, matching) = (self.take("bool"), self.matching()?);
+            let return_bool = self.take("bool");
+            let matching = self.matching()?;
             let tighter = op.precedence() + u8::from(op != Operator::Value(BinaryOp::Pow));
             let right = self.deeper(|parser| parser.binary(tighter))?;
             left = match (op, left, right) {

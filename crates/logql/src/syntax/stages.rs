@@ -198,7 +198,8 @@ impl Parser<'_> {
             return self.enclosed(Self::label_filter);
         }
         let label = self.name()?;
-        let (symbol, operand) = (self.peek().text, self.ahead(1));
+        let symbol = self.peek().text;
+        let operand = self.ahead(1);
         if matches!(symbol, "=" | "!=") && operand.is("ip") {
             self.advance();
             self.advance();

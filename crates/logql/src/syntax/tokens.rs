@@ -55,12 +55,14 @@ pub struct Parser<'s> {
 impl<'s> Parser<'s> {
     pub fn new(source: &'s str, limits: &QueryLimits) -> Result<Self> {
         if source.len() > limits.length_bytes {
-            let (length, most) = (source.len(), limits.length_bytes);
+            let length = source.len();
+            let most = limits.length_bytes;
             return Err(Error::Invalid(format!(
                 "the query has {length} bytes, over the limit of {most}"
             )));
         }
-        let (tokens, max_depth) = (Vec::new(), limits.nesting);
+        let tokens = Vec::new();
+        let max_depth = limits.nesting;
         let mut parser = Self {
             source,
             tokens,

@@ -40,7 +40,8 @@ impl Counter {
         let recent = (String::with_capacity(GROUP_OVERHEAD_BYTES), None);
         let (numbers, sums, uncharged_bytes, charged_bytes) = Default::default();
         let open = Box::new([(NO_KEY, 0); OPEN_SUMS]);
-        let (query, slots) = (query.clone(), slots.collect());
+        let query = query.clone();
+        let slots = slots.collect();
         Self { query, slots, numbers, recent, sums, open, uncharged_bytes, charged_bytes }
     }
 
@@ -89,7 +90,8 @@ impl Counter {
 
     /// Adds an amount for each of some cells, given their last minutes, which rise. No slot's edge parts a cell's lines.
     pub fn add_minutes(&mut self, group: u32, mut minutes: &[i64], mut amounts: &[i64]) {
-        let (mut slot, end) = (0, self.slots[self.slots.len() - 1].1);
+        let mut slot = 0;
+        let end = self.slots[self.slots.len() - 1].1;
         while let Some(&first) = minutes.first() {
             let time = |minute| Timestamp::from_minutes(minute).min(end);
             slot = self.slot_of(time(first), slot);
@@ -98,7 +100,8 @@ impl Counter {
             if pane.is_some() {
                 self.add(group, slot, amounts[..count].iter().sum::<i64>() as u64);
             }
-            (minutes, amounts) = (&minutes[count..], &amounts[count..]);
+            minutes = &minutes[count..];
+            amounts = &amounts[count..];
         }
     }
 
@@ -128,7 +131,8 @@ impl Counter {
                 }
             });
         }
-        (self.recent.1, self.uncharged_bytes) = (None, 0);
+        self.recent.1 = None;
+        self.uncharged_bytes = 0;
         self.query.release(std::mem::take(&mut self.charged_bytes));
     }
 }

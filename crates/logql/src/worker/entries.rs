@@ -82,7 +82,9 @@ impl Entries {
     /// The entries, in the task's order. A long range is read in widening windows from its near
     /// end, which often has enough, and then the indexes of the other days are never read.
     pub async fn fetch(self, source: Source<'_>) -> Result<Vec<Entry>> {
-        let (mut rest, mut window_nanos, mut entries) = (self.time, FIRST_WINDOW_NANOS, Vec::new());
+        let mut rest = self.time;
+        let mut window_nanos = FIRST_WINDOW_NANOS;
+        let mut entries = Vec::new();
         while entries.len() < self.limit && !rest.is_empty() {
             let mut time = rest;
             match self.order {
@@ -109,7 +111,9 @@ impl Entries {
     }
 
     async fn fetch_at_once(self, source: Source<'_>) -> Result<Vec<Entry>> {
-        let (time, order, limit) = (self.time, self.order, self.limit);
+        let time = self.time;
+        let order = self.order;
+        let limit = self.limit;
         let keys = selector_keys(source.query.tenant(), &self.logs.matchers);
         let replies: Vec<Vec<Entry>> = source.scatter(keys, time, Task::Entries(self)).await?;
         let mut entries: Vec<_> = replies.into_iter().flatten().collect();
@@ -225,7 +229,8 @@ impl Search {
                 Order::NewestFirst => run.rows.end - count,
                 Order::OldestFirst => run.rows.start + count - 1,
             };
-            let (time, line) = (block.times()[row], block.line(row));
+            let time = block.times()[row];
+            let line = block.line(row);
             if !self.open_time().contains(time) {
                 break;
             }

@@ -46,7 +46,8 @@ impl Streams {
     }
 
     pub(super) async fn run(self, shard: &Shard) -> Result<Vec<Labels>> {
-        let (mut found, mut charge) = (foldhash::HashSet::default(), Charge::new(&shard.query));
+        let mut found = foldhash::HashSet::default();
+        let mut charge = Charge::new(&shard.query);
         let mut packed = String::new();
         let mut add = |packed: &str| match found.contains(packed) {
             true => Ok(()),

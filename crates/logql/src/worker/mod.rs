@@ -77,7 +77,8 @@ async fn each_unit<T: Send + 'static, F: Future<Output = Result<T>> + Send + 'st
     mut start: impl FnMut(Unit) -> Option<F>,
     mut finish: impl FnMut(T) -> Result<()>,
 ) -> Result<()> {
-    let (mut units, mut tasks) = (units.into_iter(), FuturesUnordered::new());
+    let mut units = units.into_iter();
+    let mut tasks = FuturesUnordered::new();
     let mut width = *widths.start();
     loop {
         while tasks.len() < width

@@ -36,7 +36,8 @@ impl Partials {
 
     #[inline]
     pub fn update_at(&mut self, position: usize, change: impl FnOnce(&mut Panes)) {
-        let (held, panes) = (&mut self.bytes[0], self.groups.at(position));
+        let held = &mut self.bytes[0];
+        let panes = self.groups.at(position);
         let before = panes.heap_bytes();
         change(panes);
         *held = *held + panes.heap_bytes() - before;

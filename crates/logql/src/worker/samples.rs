@@ -73,7 +73,8 @@ impl Samples {
         let windows = Windows::new(&range, grid);
         let uses_line = pipeline.steps_use_line();
         let lines = uses_line || pipeline.tests_line() || measure == Measure::Bytes;
-        let (matchers, prefilter) = (range.logs.matchers, pipeline.prefilter());
+        let matchers = range.logs.matchers;
+        let prefilter = pipeline.prefilter();
         let is_required = |name: &str| matchers.iter().any(|m| m.name() == name && !m.matches(""));
         let metadata = pipeline.wanted().metadata(is_required);
         let select = Select { prefilter, lines, metadata, ..Select::all(matchers, windows.time()) };
@@ -92,7 +93,8 @@ impl Samples {
             focus,
             unit_room_bytes,
         });
-        let (pipeline, mut total) = (&plan.pipeline, Partials::default());
+        let pipeline = &plan.pipeline;
+        let mut total = Partials::default();
         let mut scans = if by_labels && !pipeline.tests_line() {
             plan.take_totals(shard, select, &mut total).await?
         } else {
@@ -100,7 +102,8 @@ impl Samples {
         };
         let fields = pipeline.fields_read().filter(|_| uses_line && measure != Measure::Bytes);
         let measured = pipeline.unwrapped();
-        let (progress, mut share) = (Progress::new(&shard.query), 0.0);
+        let progress = Progress::new(&shard.query);
+        let mut share = 0.0;
         while let Some(Scan { streams, mut units }) = scans.next(TimeRange::ALL).await? {
             let in_all = |name: &str| streams.iter().all(|labels| labels.get(name).is_some());
             let metadata = pipeline.wanted().metadata(in_all);
@@ -214,7 +217,8 @@ impl Plan {
         select: Select,
         total: &mut Partials,
     ) -> Result<Scans> {
-        let (mut counter, Scratch { mut arena, mut group, .. }) = (None, Scratch::default());
+        let mut counter = None;
+        let Scratch { mut arena, mut group, .. } = Scratch::default();
         let take = |labels: &Labels, totals: &[Totals<'_>]| {
             let metadata = self.pipeline.wanted().metadata(|name| labels.get(name).is_some());
             if !metadata.is_some_and(|names| names.iter().all(|name| is_level(name))) {
@@ -223,7 +227,8 @@ impl Plan {
             let counter = counter.get_or_insert_with(|| {
                 Counter::new(&self.query, self.windows, self.windows.time())
             });
-            let (stream, mut groups) = (Vec::from_iter(labels.iter()), Vec::new());
+            let stream = Vec::from_iter(labels.iter());
+            let mut groups = Vec::new();
             for own in totals {
                 arena.reset();
                 let mut record = Record::new(&arena, &stream, Timestamp(0), "");
@@ -249,12 +254,13 @@ impl Plan {
     }
 
     async fn settle(&self, all: Arc<[Labels]>) -> Streams {
-        let (Scratch { mut arena, mut group, .. }, mut groups) =
-            (Scratch::default(), String::with_capacity(1024));
+        let Scratch { mut arena, mut group, .. } = Scratch::default();
+        let mut groups = String::with_capacity(1024);
         let wanted = self.pipeline.wanted();
         let can_settle = self.by_labels && wanted.metadata(|_| true).is_some_and(|n| n.is_empty());
         let read = wanted.metadata(|_| false);
-        let (mut stream, mut first_alike) = (Vec::new(), foldhash::HashMap::default());
+        let mut stream = Vec::new();
+        let mut first_alike = foldhash::HashMap::default();
         let mut settle = |number: usize| {
             let labels = &all[number];
             let Some(read) = &read else { return Settled::Open(number) };
@@ -348,8 +354,12 @@ impl Plan {
             Settled::Group(labels) => (Some(counter.group(&streams.groups[labels.clone()])), 0),
             &Settled::Open(number) => (None, number),
         };
-        let (mut stream, mut slot, mut rest) = (Vec::new(), 0, run.rows.clone());
-        let (times, kinds, tests_line) = (block.times(), block.kinds(), self.pipeline.tests_line());
+        let mut stream = Vec::new();
+        let mut slot = 0;
+        let mut rest = run.rows.clone();
+        let times = block.times();
+        let kinds = block.kinds();
+        let tests_line = self.pipeline.tests_line();
         while !rest.is_empty() {
             slot = counter.slot_of(times[rest.start], slot);
             let (pane, last) = counter.slot(slot);
@@ -401,7 +411,8 @@ impl Plan {
         counter: &mut Counter,
         scratch: &mut Scratch,
     ) -> Result<()> {
-        let (stream, mut slot) = (streams.labels[run.stream].iter().collect::<Vec<_>>(), 0);
+        let stream = streams.labels[run.stream].iter().collect::<Vec<_>>();
+        let mut slot = 0;
         for row in run.rows.clone() {
             let time = block.times()[row];
             slot = counter.slot_of(time, slot);

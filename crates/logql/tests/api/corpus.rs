@@ -20,11 +20,13 @@ fn files(folder: &str, extension: &str) -> Vec<PathBuf> {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn every_script_passes_in_every_layout() {
-    let (mut evaluations, mut failures) = (0, Vec::new());
+    let mut evaluations = 0;
+    let mut failures = Vec::new();
     for path in files("logqltest", "logqltest") {
         let commands = commands(&fs::read_to_string(&path).unwrap());
         for layout in Layout::ALL {
-            let (mut lines, mut store) = (Vec::new(), None);
+            let mut lines = Vec::new();
+            let mut store = None;
             for (command, body) in &commands {
                 match command.as_str() {
                     "clear" => (lines, store) = (Vec::new(), None),
@@ -104,7 +106,8 @@ fn load(entry: &str) -> Vec<Line> {
     let step = parts.get(4).map_or(0, |step| parse_duration(step.as_str()).unwrap());
     let count = parts.get(5).map_or(1, |count| count.as_str().parse().unwrap());
     // An empty value is no label in a stream's name, but it is one in metadata.
-    let (stream, metadata) = (Labels::from_pairs(labels(&parts[1]).iter()), labels(&parts[6]));
+    let stream = Labels::from_pairs(labels(&parts[1]).iter());
+    let metadata = labels(&parts[6]);
     let line = |index: i64| Line {
         stream: stream.clone(),
         time: time(&parts[3]) + index * step,

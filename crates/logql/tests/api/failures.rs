@@ -36,9 +36,11 @@ async fn equal_lines_count_once_each_through_a_resend_a_flush_and_a_compaction()
 async fn counts_and_lists_are_exact_during_writes_resends_flushes_and_cutovers() {
     const BATCH: i64 = 40;
     const BATCHES: i64 = 90;
-    let (store, acknowledged) = (Store::new(Layout::Head, &[]).await, Arc::new(AtomicI64::new(0)));
+    let store = Store::new(Layout::Head, &[]).await;
+    let acknowledged = Arc::new(AtomicI64::new(0));
     let reader = |query: &'static str| {
-        let (store, acknowledged) = (store.clone(), acknowledged.clone());
+        let store = store.clone();
+        let acknowledged = acknowledged.clone();
         tokio::spawn(async move {
             let mut expected = 0;
             while expected < BATCHES * BATCH {
@@ -124,7 +126,8 @@ async fn a_rare_token_in_a_month_is_found_by_scanning_few_lines() {
 #[tokio::test]
 async fn times_and_durations_are_read_as_loki_reads_them() {
     let store = Store::new(Layout::Head, &[Line::new(r#"app="a""#, START, "x", "")]).await;
-    let (logs, metric) = ("{app=`a`}", "rate({app=`a`}[1m])");
+    let logs = "{app=`a`}";
+    let metric = "rate({app=`a`}[1m])";
     let ranged = [
         ("query_range", logs),
         ("query_range", metric),

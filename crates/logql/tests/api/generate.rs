@@ -22,12 +22,14 @@ impl Generator {
 
     fn line(&mut self, start: i64, index: usize, faults: bool) -> Line {
         let format = self.pick(&["json", "logfmt", "text"]);
-        let (service, pod) = (self.pick(&["api", "web", "db"]), self.pick(&["a", "b"]));
+        let service = self.pick(&["api", "web", "db"]);
+        let pod = self.pick(&["a", "b"]);
         let level = self.pick(&["info", "info", "warn", "error"]);
-        let (status, took) =
-            (self.pick(&["200", "200", "404", "500"]), self.0.random_range(1..2000));
+        let status = self.pick(&["200", "200", "404", "500"]);
+        let took = self.0.random_range(1..2000);
         let message = self.pick(&["served", "connection refused", "Timeout", "café open"]);
-        let (size, host) = (self.0.random_range(1..5000), self.0.random_range(1..20));
+        let size = self.0.random_range(1..5000);
+        let host = self.0.random_range(1..20);
         let mut text = match format {
             "json" => format!(
                 r#"{{"level":"{level}","status":{status},"duration":"{took}ms","msg":"{message}","req":{{"ip":"10.0.0.{host}","tags":["x","y"]}},"size":{size},"pod":"p{host}"}}"#
@@ -85,7 +87,8 @@ impl Generator {
         match self.0.random_range(0..if depth == 0 { 2 } else { 5 }) {
             0 => {
                 let op = self.pick(&["count_over_time", "rate", "bytes_over_time", "bytes_rate"]);
-                let (logs, range) = (self.logs(), self.range());
+                let logs = self.logs();
+                let range = self.range();
                 let guard =
                     self.pick(&["", r#" | __error__="""#, " | drop __error__, __error_details__"]);
                 let fold = self.pick(&["sum", "sum", "sum", "count"]);
@@ -101,7 +104,8 @@ impl Generator {
                     "first_over_time(",
                     "last_over_time(",
                 ]);
-                let (logs, range) = (self.logs(), self.range());
+                let logs = self.logs();
+                let range = self.range();
                 let parser = self.pick(&["json", "logfmt"]);
                 let value = self.pick(&["size", "status", "duration(duration)", "bytes(size)"]);
                 let grouping = if grouping.is_empty() { " by ()" } else { grouping };

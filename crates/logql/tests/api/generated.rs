@@ -67,7 +67,8 @@ async fn kept_results_change_no_answer() {
     }
     let store = Store::new(Layout::Spread, &rounds[0]).await;
     let reusing = Store { local: store.local.reusing_results().helped(), ..store.clone() };
-    let (texts, mut with_data) = (Vec::from_iter((0..100).map(|_| generator.metric(2))), 0);
+    let texts = Vec::from_iter((0..100).map(|_| generator.metric(2)));
+    let mut with_data = 0;
     for (lines, minute) in rounds[1..].iter().zip(52..) {
         store.write(lines).await;
         if minute % 3 == 0 {
@@ -78,8 +79,8 @@ async fn kept_results_change_no_answer() {
             let [start, end] = [minute - [10, 45][generator.0.random_range(0..2)], minute]
                 .map(|minute| (START + minute * 60 * SECOND).to_string());
             let params = [("start", &*start), ("end", &*end), ("step", "60")];
-            let (expected, actual) =
-                (store.range(text, &params).await, reusing.range(text, &params).await);
+            let expected = store.range(text, &params).await;
+            let actual = reusing.range(text, &params).await;
             assert!(agree(&expected, &actual), "{text} {params:?}\n{expected:?}\n{actual:?}");
             with_data += usize::from(expected.is_ok_and(|result| !items(&result).is_empty()));
         }
@@ -96,8 +97,8 @@ async fn answers_are_the_same_without_prefilters_or_index_counts() {
     for _ in 0..400 {
         let (text, params) = query(&mut generator);
         let plain = selector.replace_all(&text, r#"$0 | line_format "{{__line__}}""#);
-        let (planned, unplanned) =
-            (store.range(&text, &params).await, store.range(&plain, &params).await);
+        let planned = store.range(&text, &params).await;
+        let unplanned = store.range(&plain, &params).await;
         assert!(agree(&planned, &unplanned), "{text} {params:?}\n{planned:?}\n{unplanned:?}");
     }
 }
@@ -117,9 +118,11 @@ async fn a_count_is_of_the_lines_that_its_log_query_returns() {
     ];
     let mut generator = Generator::new(8);
     let store = Store::new(Layout::Compacted, &generator.lines(START + 1, 800, true)).await;
-    let (end, mut with_data) = ((START + 7200 * SECOND).to_string(), 0);
+    let end = (START + 7200 * SECOND).to_string();
+    let mut with_data = 0;
     for _ in 0..400 {
-        let (selector, stages) = (generator.selector(), generator.stages());
+        let selector = generator.selector();
+        let stages = generator.stages();
         let [first, second] = [(); 2].map(|()| generator.pick(PARSERS));
         let label = generator.pick(&["level", "status", "req_ip", "pod_extracted"]);
         let logs = format!("{selector} {first}{stages} {second} | drop __error__");
@@ -262,8 +265,8 @@ async fn functions_take_any_arguments_without_a_panic() {
     let store =
         Store::new(Layout::Head, &[Line::new(r#"app="é""#, START, r#"{"é":[1,null,"x"]}"#, "")])
             .await;
-    let (mut generator, functions) =
-        (Generator::new(6), FUNCTIONS.split_whitespace().collect::<Vec<_>>());
+    let mut generator = Generator::new(6);
+    let functions = FUNCTIONS.split_whitespace().collect::<Vec<_>>();
     for _ in 0..10_000 {
         let count = generator.0.random_range(1..5);
         let arguments: Vec<_> = (0..count).map(|_| generator.pick(ARGUMENTS)).collect();
@@ -356,11 +359,13 @@ async fn counts_by_field_are_the_same_when_alike_lines_are_parsed_once() {
     ];
     let seeds = std::env::var("SEEDS").map_or(8, |count| count.parse().unwrap());
     for seed in 0..seeds {
-        let (mut generator, mut lines) = (Generator::new(seed), Vec::new());
+        let mut generator = Generator::new(seed);
+        let mut lines = Vec::new();
         for _ in 0..12 {
             let is_json = generator.0.random_bool(0.6);
             let fields = (0..generator.0.random_range(1..5)).map(|_| {
-                let (key, value) = (generator.pick(KEYS), generator.pick(VALUES));
+                let key = generator.pick(KEYS);
+                let value = generator.pick(VALUES);
                 if is_json { format!("\"{key}\":{value}") } else { format!("{key}={value}") }
             });
             let fields: Vec<_> = fields.collect();

@@ -11,7 +11,8 @@ const ISO: [(&str, &str); 2] =
 const FIRST: &str = r#"{"user":{"id":7},"took":"5ms"}"#;
 
 async fn store() -> Store {
-    let (api, web) = (r#"service_name="api" pod="1" shard="7""#, r#"service_name="web" zone="eu""#);
+    let api = r#"service_name="api" pod="1" shard="7""#;
+    let web = r#"service_name="web" zone="eu""#;
     let line = |stream, second: i64, text, level| {
         Line::new(stream, START + second * SECOND, text, &format!(r#"detected_level="{level}""#))
     };

@@ -108,7 +108,8 @@ async fn work_past_a_limit_is_refused_by_name() {
 async fn the_work_for_one_line_is_bounded_over_all_its_stages() {
     let store = Store::new(Layout::Head, &[Line::new(r#"app="a""#, START, "x", "")]).await;
     let format = |template: &str| format!(" | line_format `{template}`");
-    let (wide, long) = (r"[ab]*a[ab]{1000}c", r#"repeat 4000000 "xy""#);
+    let wide = r"[ab]*a[ab]{1000}c";
+    let long = r#"repeat 4000000 "xy""#;
     let mut faults = Vec::new();
     for (stages, message) in [
         (format("{{range 40000}}{{end}}").repeat(3), "steps"),
@@ -298,8 +299,8 @@ async fn no_worker_builds_a_reply_of_labels_past_the_querys_memory() {
     let backend = Measured(Store::new(Layout::Head, &lines).await);
     let read = async |limit| {
         let limits = QueryLimits { memory_bytes: 8 << 20, ..QueryLimits::default() };
-        let (query, matchers) =
-            (Query::new(Default::default(), limits), [Matcher::equal("app", "a")]);
+        let query = Query::new(Default::default(), limits);
+        let matchers = [Matcher::equal("app", "a")];
         treering_logql::lines(&backend, &query, matchers.into(), TimeRange::ALL, limit).await
     };
     assert_eq!(read(50).await.unwrap().len(), 50);
@@ -330,8 +331,10 @@ async fn slow_matchers_of_streams_stop_with_their_query() {
     let matchers: String =
         (0..32).map(|n| format!(", long!~`.*a{}x{n}`", ".".repeat(18))).collect();
     for (layout, first) in [(Layout::Head, "app=`a`"), (Layout::Flushed, "app=~`.+`")] {
-        let (store, query) = (Store::new(layout, &lines).await, format!("{{{first}{matchers}}}"));
-        let (mut request, mut polls) = (std::pin::pin!(store.range(&query, &[])), 0);
+        let store = Store::new(layout, &lines).await;
+        let query = format!("{{{first}{matchers}}}");
+        let mut request = std::pin::pin!(store.range(&query, &[]));
+        let mut polls = 0;
         // A query is stopped only where it yields. Each of these 128 tests takes milliseconds.
         let found = loop {
             match futures::poll!(&mut request) {

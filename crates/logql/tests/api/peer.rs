@@ -88,7 +88,8 @@ async fn answers_equal_lokis() {
     queries.extend((0..1000).map(|_| {
         if generator.0.random_bool(0.4) { generator.logs() } else { generator.metric(1) }
     }));
-    let (first, last) = (start.to_string(), (start + 3600 * SECOND).to_string());
+    let first = start.to_string();
+    let last = (start + 3600 * SECOND).to_string();
     let params = [("start", &*first), ("end", &*last), ("step", "300"), ("limit", "200")];
     let mut differences = 0;
     let mut replies = stream::iter(&queries).map(|query| peer.range(query, &params)).buffered(16);

@@ -380,7 +380,8 @@ async fn a_missing_or_null_field_has_no_order() {
 
 #[tokio::test]
 async fn a_fault_in_an_object_that_nobody_reads_counts_as_it_lists() {
-    let (whole, faulty) = (r#"{"stats":{"loss":1},"b":2}"#, r#"{"stats":{"loss":NaN},"b":2}"#);
+    let whole = r#"{"stats":{"loss":1},"b":2}"#;
+    let faulty = r#"{"stats":{"loss":NaN},"b":2}"#;
     for filter in ["__error__=``", "b=`2`"] {
         counts_only_whole_lines(whole, faulty, filter).await;
     }
@@ -391,7 +392,8 @@ async fn lists_and_counts(texts: &[&str], stages: &str, expected: usize) {
     let line = |(text, n)| Line::new(r#"app="a" zone="outer""#, START + 1 + n, text, "");
     let lines = Vec::from_iter(texts.iter().copied().zip(0_i64..).map(line));
     for layout in Layout::ALL {
-        let (store, logs) = (Store::new(layout, &lines).await, format!("{{app=`a`}} {stages}"));
+        let store = Store::new(layout, &lines).await;
+        let logs = format!("{{app=`a`}} {stages}");
         let listed = store.range(&logs, &[]).await.unwrap();
         let listed: usize = items(&listed).iter().map(|own| items(&own["values"]).len()).sum();
         let counted = values_by(&store, "", &format!("sum(count_over_time({logs} [1m]))")).await;

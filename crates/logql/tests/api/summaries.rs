@@ -93,15 +93,11 @@ async fn random_queries_are_answered_as_they_are_from_unflushed_lines() {
             ]);
             let by =
                 pick(&["", "service_name", "detected_level, level", "team", "level_extracted"]);
-            let (function, width) = (
-                pick(&["count_over_time", "bytes_rate"]),
-                pick(&["1m", "7m", "90s", "20m", "5h", "5h"]),
-            );
+            let function = pick(&["count_over_time", "bytes_rate"]);
+            let width = pick(&["1m", "7m", "90s", "20m", "5h", "5h"]);
             let metric = format!("sum by ({by}) ({function}({selector} {stage} [{width}]))");
-            let (step, sought) = (
-                pick(&["60", "600", "100"]),
-                id(rng.random_range(0..MINUTES * per_minute * 9 / 8)),
-            );
+            let step = pick(&["60", "600", "100"]);
+            let sought = id(rng.random_range(0..MINUTES * per_minute * 9 / 8));
             let filters = [
                 format!(r#"|= "{sought}""#),
                 format!(r#"|~ "(?i){}""#, sought.to_lowercase()),
@@ -129,8 +125,8 @@ async fn random_queries_are_answered_as_they_are_from_unflushed_lines() {
                 ("time", &end),
                 ("step", &step),
             ];
-            let (expected, found) =
-                (ask(&plain, path, &params).await.0, ask(&stored, path, &params).await.0);
+            let expected = ask(&plain, path, &params).await.0;
+            let found = ask(&stored, path, &params).await.0;
             assert!(
                 expected != 422 && expected == found,
                 "seed {seed}: {path} {params:?}\n{expected}\n{found}"
@@ -142,7 +138,8 @@ async fn random_queries_are_answered_as_they_are_from_unflushed_lines() {
 #[tokio::test]
 async fn counts_and_searches_for_ids_read_no_block_of_a_compaction() {
     let [_, stored] = stores(&mut StdRng::seed_from_u64(1), 600, 4000, 0.0).await;
-    let (start, end) = ((START + 12 * MINUTE).to_string(), (START + 14 * MINUTE).to_string());
+    let start = (START + 12 * MINUTE).to_string();
+    let end = (START + 14 * MINUTE).to_string();
     let read = async |query: &str| {
         let params = [("query", query), ("start", &start), ("end", &end), ("step", "60")];
         let (reply, stats) = ask(&stored, "query_range", &params).await;
@@ -234,7 +231,8 @@ async fn patterns_and_parts_of_ids_are_found_in_columns_as_they_are_in_text() {
         (text.clone(), Line::new(r#"app="a""#, START + at * SECOND / 2, &text, r#"took="12345""#))
     });
     let (texts, lines): (Vec<_>, Vec<_>) = lines.unzip();
-    let (store, mut found) = (Store::new(Layout::Compacted, &lines).await, 0);
+    let store = Store::new(Layout::Compacted, &lines).await;
+    let mut found = 0;
     let parts = [
         "",
         r"\d{3}",
@@ -258,8 +256,8 @@ async fn patterns_and_parts_of_ids_are_found_in_columns_as_they_are_in_text() {
             1 => format!("{a}{b}ook{c}{d}"),
             _ => format!("{a}{b}took{c}{d}"),
         };
-        let (regex, time) =
-            (treering_core::re2::compile(&pattern).unwrap(), (START + 59 * MINUTE).to_string());
+        let regex = treering_core::re2::compile(&pattern).unwrap();
+        let time = (START + 59 * MINUTE).to_string();
         let expected = texts.iter().filter(|text| regex.is_match(text)).count();
         let query = format!(r#"sum(count_over_time({{app="a"}} |~ `{pattern}` [1h]))"#);
         let reply = store.call("query", &[("query", &query), ("time", &time)]).await.unwrap();
@@ -272,7 +270,8 @@ async fn patterns_and_parts_of_ids_are_found_in_columns_as_they_are_in_text() {
 
 #[tokio::test]
 async fn quiet_streams_keep_their_totals_by_the_hour_although_finer_ones_have_no_room() {
-    let (rng, hour) = (&mut StdRng::seed_from_u64(1), 60 * MINUTE);
+    let rng = &mut StdRng::seed_from_u64(1);
+    let hour = 60 * MINUTE;
     let lines = Vec::from_iter((0..120_000).map(|at| line(rng, 200, at / 100, at)));
     let [plain, stored] =
         [Store::new(Layout::Head, &lines).await, Store::new(Layout::Head, &lines).await];

@@ -138,7 +138,8 @@ impl Store {
 
     /// The `result` of a range query over the hour from [`START`], unless `extra` says otherwise.
     pub async fn range(&self, query: &str, extra: &[(&str, &str)]) -> Result<Value, (u16, String)> {
-        let (start, end) = (START.to_string(), (START + 3600 * SECOND).to_string());
+        let start = START.to_string();
+        let end = (START + 3600 * SECOND).to_string();
         let params = [extra, &[("query", query), ("start", &start), ("end", &end)]].concat();
         self.call("query_range", &params).await.map(|mut reply| reply["data"]["result"].take())
     }

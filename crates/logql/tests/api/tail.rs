@@ -123,7 +123,8 @@ async fn a_line_that_lands_between_any_two_reads_is_sent_once() {
     let race = async |before_read, age| {
         let store = Store::new(Layout::Head, &[line(400, "old"), line(20, "recent")]).await;
         let query = Extension(Query::new(store.tenant.clone(), store.limits));
-        let (line_that_races, reads) = (line(age, "racing"), AtomicUsize::new(0));
+        let line_that_races = line(age, "racing");
+        let reads = AtomicUsize::new(0);
         let racing = Racing { store: store.clone(), line: line_that_races, before_read, reads };
         let router = treering_logql::router(Arc::new(racing)).layer(query);
         let mut socket = open(router, &[("query", "{app=`a`}"), ("since", "500s")]).await;
@@ -176,7 +177,8 @@ async fn a_tail_waits_for_room_in_its_nodes_memory_for_queries() {
 #[tokio::test(flavor = "multi_thread")]
 #[should_panic = "the tail opens"]
 async fn known_issue_a_tail_reads_smaller_pages_while_other_queries_hold_most_of_that_memory() {
-    let (first, text) = (now().0 - 100 * SECOND, "x".repeat(8000));
+    let first = now().0 - 100 * SECOND;
+    let text = "x".repeat(8000);
     let line = |n| Line::new(r#"app="a""#, first + n * SECOND / 30, &text, "");
     let store = Store::new(Layout::Head, &Vec::from_iter((0..3000).map(line))).await;
     let config = budget::Config { query_bytes: 64 << 20, ..Default::default() };

@@ -58,8 +58,8 @@ impl SearchMemory {
 impl Share {
     /// The last to find room may pass the pool's limit, so a large search never waits for all small ones.
     pub async fn take(&self, bytes: usize) -> Held<'_> {
-        let (_front, Pool { limit_bytes, held_bytes, freed }) =
-            (self.queue.lock().await, &*self.pool);
+        let _front = self.queue.lock().await;
+        let Pool { limit_bytes, held_bytes, freed } = &*self.pool;
         let grow = |all| (all + self.held_bytes.load(SeqCst) < *limit_bytes).then_some(all + bytes);
         loop {
             let is_freed = freed.notified();

@@ -218,7 +218,8 @@ impl RecentStream {
     fn note(&mut self, section: &Section<'_>, body: Body<'_>) -> usize {
         self.is_active = true;
         let lines = &mut self.lines;
-        let (known, mut unsorted) = (lines.len(), lines.len());
+        let known = lines.len();
+        let mut unsorted = lines.len();
         let overlaps = lines.last().is_some_and(|own| own.time >= section.first.0);
         mark(section, body, lines);
         if overlaps {

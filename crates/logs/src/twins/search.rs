@@ -122,9 +122,11 @@ impl Search<'_> {
         let outline = self.files.decoded(file, partition.index, decode).await?;
         let source =
             Source::of_partition(self.files, Arc::new(file.clone()), outline.index.clone());
-        let (index, suspects) = (&source.index, self.suspects);
+        let index = &source.index;
+        let suspects = self.suspects;
         let by_stream = Vec::from_iter(outline.streams.iter().map(|own| self.by_stream.get(own)));
-        let (mut by_block, mut found) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
+        let mut by_block = BTreeMap::<_, Vec<_>>::new();
+        let mut found = Vec::new();
         for block in 0..index.blocks.len() {
             for run in index.runs_of(block) {
                 for &at in by_stream[run.stream as usize].into_iter().flatten() {
@@ -170,8 +172,11 @@ impl Search<'_> {
         let rows = source.open(&[block], Columns::DEFERRED_TEXT).await?.remove(0);
         let texts = rows.texts(&Vec::from_iter(tied.keys().copied()))?;
         for ((&row, tied), text) in tied.iter().zip(texts.iter()) {
-            let (times, row) = (&rows.times, row as usize);
-            let (time, ordinal, edge) = (times.nanos[row], times.ordinal(row), times.edge(row));
+            let times = &rows.times;
+            let row = row as usize;
+            let time = times.nanos[row];
+            let ordinal = times.ordinal(row);
+            let edge = times.edge(row);
             let stored = Entry { time, ordinal, text, edge };
             let mark = Mark::of(&stored);
             for &at in tied {

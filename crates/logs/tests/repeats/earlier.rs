@@ -17,7 +17,8 @@ fn builder(request: &[Line]) -> LogBatchBuilder {
 fn builder_with(request: &[Line], set_gaps: fn(&mut LogBatchBuilder, u64)) -> LogBatchBuilder {
     let mut builder = LogBatchBuilder::new(&Tenant::default());
     for &(stream, millis, kind) in request {
-        let (time, (line, metadata)) = (Timestamp::from_millis(START_MS + millis), content(kind));
+        let time = Timestamp::from_millis(START_MS + millis);
+        let (line, metadata) = content(kind);
         builder.stream(labels(stream).iter());
         builder.push(time, &line, Labels::from_pairs(metadata).iter());
         if kind >= GAP {
@@ -66,7 +67,8 @@ pub fn format_2(request: &[Line]) -> Arc<dyn Batch> {
             if is_coarse && line.1 <= own[0].1 + disorder { first } else { is_coarse.into() };
         (*line, origin << 24 | request[..at].iter().filter(|own| *own == line).count() as u64)
     };
-    let (rows, places) = (request.iter().enumerate().map(row), request.iter().map(place));
+    let rows = request.iter().enumerate().map(row);
+    let places = request.iter().map(place);
     Arc::new(Format2 { tenant: Tenant::default(), rows: rows.collect(), places: places.collect() })
 }
 
@@ -101,8 +103,8 @@ impl Batch for Format2 {
         let mut part = vec![1];
         put_bytes(&mut part, self.tenant.as_str().as_bytes());
         for &row in rows {
-            let ((line, ordinal), (key, time)) =
-                (self.rows[row as usize], self.places[row as usize]);
+            let (line, ordinal) = self.rows[row as usize];
+            let (key, time) = self.places[row as usize];
             let mut body = Vec::new();
             put_bytes(&mut body, labels(line.0).iter().packed().as_bytes());
             put_signed(&mut body, time.0);

@@ -87,14 +87,16 @@ fn generated_requests(rng: &mut StdRng) -> Vec<Vec<Line>> {
     let mut requests = Vec::new();
     for _ in 0..rng.random_range(1..=3) {
         let [streams, kinds, per_second] = [4, 6, 40].map(|most| rng.random_range(1..=most));
-        let (late, sorts) = (rng.random_range(0.0..0.1), rng.random());
+        let late = rng.random_range(0.0..0.1);
+        let sorts = rng.random();
         let line = |n: u32| {
             let behind = if rng.random_bool(late) { rng.random_range(1..4) } else { 0 };
             let millis = (i64::from(n / per_second) - behind) * 1000;
             (rng.random_range(0..streams), millis, rng.random_range(0..kinds))
         };
         let log: Vec<Line> = (0..200).map(line).collect();
-        let (mut rest, most) = (&log[..], 1 << rng.random_range(0..7));
+        let mut rest = &log[..];
+        let most = 1 << rng.random_range(0..7);
         while let Some(batch @ [_, ..]) =
             rest.split_off(..rng.random_range(1..=most).min(rest.len()))
         {
@@ -161,7 +163,8 @@ async fn an_unchanged_resend_counts_once_across_an_upgrade_in_either_order() {
         let releases = [earlier::format_1, earlier::format_2, earlier::without_gaps];
         for (request, earlier) in requests.iter().flat_map(|own| releases.map(|of| (own, of(own))))
         {
-            let (old, new) = (earlier, earlier::before_switch(request));
+            let old = earlier;
+            let new = earlier::before_switch(request);
             let sent = if rng.random() { [old, new.clone(), new] } else { [new, old.clone(), old] };
             let counted = count_batches(sent, rng.random_range(1..4)).await;
             assert_eq!(counted, request.len() as u64, "seed {seed}: {request:?}");
@@ -172,7 +175,8 @@ async fn an_unchanged_resend_counts_once_across_an_upgrade_in_either_order() {
 #[tokio::test]
 async fn a_resend_counts_once_although_another_level_is_detected_in_it() {
     for seed in 0..10 {
-        let (rng, gateway) = (&mut StdRng::seed_from_u64(seed), FineClocks::default());
+        let rng = &mut StdRng::seed_from_u64(seed);
+        let gateway = FineClocks::default();
         let mut requests = generated_requests(rng);
         requests.extend([Vec::from_iter((1..30).map(|n| (7, 1 + n / 5, 0))), vec![(8, 1, 1)]]);
         let with =
@@ -188,7 +192,8 @@ async fn a_log_that_goes_on_across_the_upgrade_from_format_2_counts_exactly() {
     let log = access_log();
     for (size, per_flush) in [(37, 3), (37, 100), (250, 1), (1000, 2)] {
         let requests = || log[..3000].chunks(size);
-        let (before, half) = (requests().map(earlier::format_2), requests().count() / 2);
+        let before = requests().map(earlier::format_2);
+        let half = requests().count() / 2;
         let sent = before.take(half + 1).chain(requests().skip(half).map(earlier::before_switch));
         assert_eq!(count_batches(sent, per_flush).await, 3000);
     }
@@ -281,7 +286,8 @@ async fn a_twin_that_looks_like_part_of_a_resend_counts_once_and_is_not_named() 
 #[tokio::test]
 async fn a_line_that_ends_one_request_and_begins_the_next_counts_once_and_is_named() {
     let local = Local::new(Arc::new(LogEngine::default())).await.unwrap();
-    let (first, second) = ([(0, 1, 0), (0, 2, 1), (1, 2, 0)], [(1, 3, 0), (0, 2, 2), (0, 2, 1)]);
+    let first = [(0, 1, 0), (0, 2, 1), (1, 2, 0)];
+    let second = [(1, 3, 0), (0, 2, 2), (0, 2, 1)];
     assert!(local.write(today(&first)).await.unwrap().is_empty());
     local.flush().await.unwrap();
     let named = local.write(today(&second)).await.unwrap();
@@ -318,8 +324,10 @@ async fn named(requests: &[&[Line]], flushes: usize, moves: bool) -> Vec<u64> {
 #[tokio::test]
 async fn a_twin_is_soon_found_among_very_many_flushed_lines_of_one_instant() {
     let request = |kinds: std::ops::Range<u32>| Vec::from_iter(kinds.map(|kind| (0, 1, kind)));
-    let (first, second) = (request(0..1000).repeat(300), request(1000..2000).repeat(300));
-    let (second, started) = ([second, request(0..1)].concat(), std::time::Instant::now());
+    let first = request(0..1000).repeat(300);
+    let second = request(1000..2000).repeat(300);
+    let second = [second, request(0..1)].concat();
+    let started = std::time::Instant::now();
     assert_eq!(named(&[&first, &second], 1, false).await, [0, 1]);
     assert!(started.elapsed().as_secs() < 60, "{:?}", started.elapsed());
 }
@@ -349,7 +357,11 @@ async fn a_twin_at_an_edge_is_named_in_any_order_of_requests_and_by_any_owner() 
 
 #[tokio::test]
 async fn a_request_of_nothing_but_twins_is_named_by_any_owner_and_so_is_its_retry() {
-    let (a, x, y, z, b) = ((0, 1, 0), (0, 2, 1), (0, 2, 2), (0, 2, 3), (0, 3, 0));
+    let a = (0, 1, 0);
+    let x = (0, 2, 1);
+    let y = (0, 2, 2);
+    let z = (0, 2, 3);
+    let b = (0, 3, 0);
     let cases: [(&[&[Line]], u64); 10] = [
         (&[&[x], &[y], &[x, y]], 2),
         (&[&[x], &[b], &[x, b]], 2),
@@ -441,13 +453,15 @@ async fn lines_that_differ_only_in_their_gaps_all_count_with_any_clock() {
 async fn lines_with_gaps_count_once_however_they_are_split() {
     let log: Vec<Line> = (0..30).map(|n| (0, 1 + i64::from(n / 3), (1 + n % 3) * GAP)).collect();
     assert_eq!(count([30, 1, 2].iter().flat_map(|&size| log.chunks(size))).await, 30);
-    let (alone, beside) = ([(0, 1000, GAP)], [(0, 1000, GAP), (0, 1001, GAP)]);
+    let alone = [(0, 1000, GAP)];
+    let beside = [(0, 1000, GAP), (0, 1001, GAP)];
     assert_eq!(count([&alone[..], &beside]).await, 2);
 }
 
 #[tokio::test]
 async fn a_line_with_gaps_counts_once_across_the_upgrade_whichever_gateway_knows_its_clock() {
-    let (alone, beside) = ([(0, 1000, GAP)], [(0, 1000, GAP), (0, 1001, 1)]);
+    let alone = [(0, 1000, GAP)];
+    let beside = [(0, 1000, GAP), (0, 1001, 1)];
     let requests = [&alone[..], &beside];
     for (old, new) in requests.into_iter().flat_map(|old| requests.map(|new| (old, new))) {
         let sent = [earlier::without_gaps(old), earlier::before_switch(new)];
@@ -474,7 +488,8 @@ async fn a_file_of_milliseconds_counts_once_when_it_is_read_again_from_any_offse
 
 #[tokio::test]
 async fn a_lone_line_of_a_known_fine_clock_counts_once_though_one_gateway_is_new() {
-    let (first, again) = ([(0, 1000, 1), (1, 1, 1)], [(0, 1000, 1), (1, 2, 1)]);
+    let first = [(0, 1000, 1), (1, 1, 1)];
+    let again = [(0, 1000, 1), (1, 2, 1)];
     for new_one in 0..2 {
         let gateways = [(); 2].map(|()| FineClocks::default());
         let earlier = through(&gateways[1 - new_one], &[(0, 5, 0)]);

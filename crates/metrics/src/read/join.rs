@@ -61,14 +61,16 @@ impl Pass {
 
     /// The start of a pass that filled its room with a `share` of the labels, unless it has one hash.
     fn narrowed(&self, share: f64) -> Option<Self> {
-        let (first, width) = (*self.0.start(), self.0.end() - self.0.start());
+        let first = *self.0.start();
+        let width = self.0.end() - self.0.start();
         (width > 0).then(|| Self(first..=first + (f64::from(width) * share * 0.75) as u32))
     }
 
     /// Hashes are even, so the next pass is as wide as this one had to be. But one series of many
     /// hits narrows a pass to its own hash, so after one that `had_room` the next is twice as wide.
     fn next(&self, had_room: bool) -> Option<Self> {
-        let (first, width) = (self.0.end().checked_add(1)?, self.0.end() - self.0.start());
+        let first = self.0.end().checked_add(1)?;
+        let width = self.0.end() - self.0.start();
         let width = if had_room { width.saturating_mul(2).saturating_add(1) } else { width };
         Some(Self(first..=first.saturating_add(width)))
     }
@@ -124,9 +126,12 @@ impl Joined {
         let all_rows: usize = places.iter().map(|place| place.series).sum();
         let mut pacer = MatchPacer::default();
         'pass: loop {
-            let (mut joiner, mut rows, mut paused_rows) = (Joiner::new(plan, pass), 0, 0);
+            let mut joiner = Joiner::new(plan, pass);
+            let mut rows = 0;
+            let mut paused_rows = 0;
             for wave in waves(places, plan.share_bytes(WAVE_SHARES)) {
-                let (pages, mut held) = (plan.pages(wave).await?, Charge::new(&plan.query));
+                let pages = plan.pages(wave).await?;
+                let mut held = Charge::new(&plan.query);
                 held.add(pages.iter().map(Page::weight_bytes).sum())?;
                 for (place, page) in wave.iter().zip(pages) {
                     let known = joiner.joined.hits.len();
@@ -146,7 +151,8 @@ impl Joined {
                         joiner.orphaned.extend(hits.map(|hit| (hit.source, hit.id)));
                     }
                     rows += place.series;
-                    let (bytes, found) = (joiner.held_bytes(), joiner.hashes.len());
+                    let bytes = joiner.held_bytes();
+                    let found = joiner.hashes.len();
                     if found * 2 > joiner.numbers.capacity() && rows < all_rows {
                         // The rest are taken to match as often, up to what a pass has room for.
                         let most = plan.share_bytes(SHARES) / BYTES_PER_HIT;
@@ -258,7 +264,8 @@ impl<'a> Joiner<'a> {
             }
             return self.scratch[0] = stored;
         }
-        let (hashes, mut texts) = (block.hashes(), mem::take(&mut self.texts));
+        let hashes = block.hashes();
+        let mut texts = mem::take(&mut self.texts);
         let names = self.plan.needs.labels.as_ref();
         let is_shown = names.map(|names| {
             let mut is_shown = vec![false; block.pair_count()];
@@ -291,7 +298,8 @@ impl<'a> Joiner<'a> {
     }
 
     fn add_new(&mut self, number: u32, page: usize, prefixes: &KeySet) -> Result<()> {
-        let (plan, source) = (self.plan, &self.plan.sources[number as usize]);
+        let plan = self.plan;
+        let source = &self.plan.sources[number as usize];
         let series = &source.new_series[page];
         let is_plain = source.erased.is_empty() && !plan.query.is_member();
         if let Some(names) = plan.needs.labels.as_deref().filter(|_| is_plain) {
@@ -299,7 +307,8 @@ impl<'a> Joiner<'a> {
             let labels = (names, &SPECIAL_LABELS[..]);
             let is_done =
                 source.unflushed.visit_picked(series, labels, |(id, hash), generation, picker| {
-                    let (prefix, texts) = (Key(id.prefix()), &mut texts[generation]);
+                    let prefix = Key(id.prefix());
+                    let texts = &mut texts[generation];
                     let is_own =
                         !source.shared_families.contains(prefix) || plan.has_key_of(id, hash);
                     if is_own && prefixes.contains(prefix) {
@@ -323,7 +332,8 @@ impl<'a> Joiner<'a> {
     }
 
     fn add_stored(&mut self, source: u32, id: Id, stored: &str) {
-        let ((tenant, packed), mut buffer) = (unpack_stored(stored), mem::take(&mut self.recorded));
+        let (tenant, packed) = unpack_stored(stored);
+        let mut buffer = mem::take(&mut self.recorded);
         let (recorder, packed) = self.plan.split_recorder(packed, &mut buffer);
         let known = self.joined.hits.len();
         self.add_labelled(source, id, tenant, packed);
@@ -341,8 +351,10 @@ impl<'a> Joiner<'a> {
     }
 
     fn add_labelled(&mut self, source: u32, id: Id, tenant: &str, packed: &str) {
-        let (plan, mut packed) = (self.plan, packed);
-        let ([_, shown, name], mut replica) = (&mut self.scratch, 0);
+        let plan = self.plan;
+        let mut packed = packed;
+        let [_, shown, name] = &mut self.scratch;
+        let mut replica = 0;
         let is_replica = plan.split_replica(packed, shown, name);
         let hash = series_hash(tenant, if is_replica { shown } else { packed });
         // Names that only other passes need would fill this one however narrow it became.
@@ -395,8 +407,8 @@ impl<'a> Joiner<'a> {
         if !joined.pass.takes(hash) {
             return;
         }
-        let (hash, hash_of) =
-            ([hash as u64, (hash >> 64) as u64], |&own: &u32| hashes[own as usize].0);
+        let hash = [hash as u64, (hash >> 64) as u64];
+        let hash_of = |&own: &u32| hashes[own as usize].0;
         let entry =
             numbers.entry(spread(hash), |own| hash_of(own) == hash, |own| spread(hash_of(own)));
         let hit = match entry {
@@ -422,7 +434,8 @@ impl<'a> Joiner<'a> {
     }
 
     fn finish(self) -> Joined {
-        let (mut joined, mut names) = (self.joined, Vec::from_iter(self.replicas));
+        let mut joined = self.joined;
+        let mut names = Vec::from_iter(self.replicas);
         let has_replicas = !names.is_empty();
         if has_replicas {
             // Replicas were numbered as they were met.

@@ -77,14 +77,16 @@ async fn take_shown(
     let mut shown = take_present(plan, hits, Hit::series, round).await?;
     let recorders = Vec::from_iter(blocks.iter().map(|block| block.column(RECORDED_BY)));
     let is_recorded = |hit: &mut Hit| {
-        let (block, pairs) = (&blocks[hit.block as usize], &recorders[hit.block as usize]);
+        let block = &blocks[hit.block as usize];
+        let pairs = &recorders[hit.block as usize];
         !plan.is_raw
             && !pairs.is_empty()
             && block.labels(hit.row).iter().any(|own| pairs.contains(own))
     };
-    let (mut doubted, mut charge) = (HashMap::default(), Charge::new(&plan.query));
-    let (mut buffers, mut hasher) =
-        (<[String; 4]>::default(), Hasher::new(plan.query.tenant().as_str()));
+    let mut doubted = HashMap::default();
+    let mut charge = Charge::new(&plan.query);
+    let mut buffers = <[String; 4]>::default();
+    let mut hasher = Hasher::new(plan.query.tenant().as_str());
     let mut stored = String::new();
     let mut has_holes = |hit: &Hit| {
         let source = &plan.sources[hit.source as usize];
@@ -141,8 +143,11 @@ impl Wave {
         is_useful: impl Fn(&Dictionary) -> bool,
         mut narrow: impl FnMut(&Unflushed, &NewSeries) -> Option<NewSeries>,
     ) -> Result<Self> {
-        let (mut blocks, mut hits, mut charge) = (Vec::new(), Vec::new(), Charge::new(&plan.query));
-        let (prefixes, mut pacer) = (plan.prefixes(), MatchPacer::default());
+        let mut blocks = Vec::new();
+        let mut hits = Vec::new();
+        let mut charge = Charge::new(&plan.query);
+        let prefixes = plan.prefixes();
+        let mut pacer = MatchPacer::default();
         for (&Place { source, has_orphans, .. }, page) in
             places.iter().zip(plan.pages(places).await?)
         {
@@ -191,7 +196,8 @@ fn dictionary_of(unflushed: &Unflushed, series: &NewSeries) -> Result<Dictionary
 /// The matching series that have a sample in the range, sorted.
 pub async fn series(shard: &Shard, matchers: &[Matcher], time: TimeRange) -> Result<Vec<Labels>> {
     let plan = Plan::new(shard, matchers, time, Detail::OneEach, Needs::default()).await?;
-    let (mut found, places) = (HashSet::default(), plan.places(&plan.prefixes()));
+    let mut found = HashSet::default();
+    let places = plan.places(&plan.prefixes());
     let mut buffers = Default::default();
     for places in waves(&places, plan.share_bytes(SHARES)) {
         let mut wave = Wave::find(&plan, places, |_| true, |_, _| None).await?;
@@ -248,13 +254,15 @@ async fn texts(
     matchers: &[Matcher],
     time: TimeRange,
 ) -> Result<Vec<String>> {
-    let (mut texts, mut shard) = (Texts { label, ..Texts::default() }, shard.clone());
+    let mut texts = Texts { label, ..Texts::default() };
+    let mut shard = shard.clone();
     // One series settles a text. So a wide look-up tries without a remote owner's samples first,
     // rather than have it send some of every series.
     let is_wide = matchers.iter().all(|own| own.literals().is_none_or(|values| values == [""]));
     for &detail in &[Detail::None, Detail::OneEach][usize::from(!is_wide)..] {
         let plan = Plan::new(&shard, matchers, time, detail, Needs::default()).await?;
-        let (mut places, mut unsettled) = (plan.places(&plan.prefixes()), KeySet::default());
+        let mut places = plan.places(&plan.prefixes());
+        let mut unsettled = KeySet::default();
         places.reverse();
         if texts.try_new_series(&plan, &places).await? {
             places.retain(|own| !own.is_new());
@@ -309,10 +317,8 @@ impl Texts<'_> {
     /// Returns whether the others can add nothing.
     async fn try_new_series(&mut self, plan: &Plan, places: &[Place]) -> Result<bool> {
         let Some(label) = self.label else { return Ok(false) };
-        let (places, mut met) = (
-            Vec::from_iter(places.iter().filter(|own| own.is_new()).cloned()),
-            HashSet::<String>::default(),
-        );
+        let places = Vec::from_iter(places.iter().filter(|own| own.is_new()).cloned());
+        let mut met = HashSet::<String>::default();
         let mut are_settled = true;
         for places in waves(&places, plan.share_bytes(SHARES)) {
             let narrow = |all: &Unflushed, some: &NewSeries| {
@@ -346,8 +352,8 @@ impl Texts<'_> {
         let numbers = blocks.iter().map(|block| self.number(block, plan));
         let numbers = numbers.collect::<Result<Vec<_>>>()?;
         let texts_of = |hit: Hit| {
-            let (numbers, pairs) =
-                (&numbers[hit.block as usize], blocks[hit.block as usize].labels(hit.row));
+            let numbers = &numbers[hit.block as usize];
+            let pairs = blocks[hit.block as usize].labels(hit.row);
             pairs.iter().filter_map(|&pair| numbers[pair as usize].map(|text| text as usize))
         };
         // One series of each text is probably present, which settles all the others.

@@ -58,10 +58,12 @@ pub struct Load {
 impl Load {
     /// Cuts the series of a pass into loads.
     pub fn plan_all(plan: Arc<Plan>, segments: Vec<Segments>, joined: Joined) -> Vec<Self> {
-        let (most_bytes, windows) = (plan.share_bytes(SHARES), plan.needs.windows);
+        let most_bytes = plan.share_bytes(SHARES);
+        let windows = plan.needs.windows;
         // A replica is chosen by the times of all its samples, which a summary lacks.
         let windows = if joined.has_pairs { windows.map(Windows::in_full) } else { windows };
-        let (mut pending, mut loads) = (Vec::from([0..joined.hits.len(); 1]), Vec::new());
+        let mut pending = Vec::from([0..joined.hits.len(); 1]);
+        let mut loads = Vec::new();
         let selected = Arc::new(Selected { plan, segments, joined });
         while let Some(hits) = pending.pop() {
             let load = Self::plan(&selected, &selected.joined.hits[hits.clone()], windows);
@@ -78,7 +80,8 @@ impl Load {
 
     /// Lists the blocks that some hits need.
     pub fn plan(selected: &Arc<Selected>, hits: &[Hit], windows: Option<Windows>) -> Self {
-        let (plan, mut ids) = (&selected.plan, vec![Vec::new(); selected.segments.len()]);
+        let plan = &selected.plan;
+        let mut ids = vec![Vec::new(); selected.segments.len()];
         hits.iter().for_each(|hit| ids[hit.source as usize].push(hit.id));
         let mut this = Self {
             selected: selected.clone(),
@@ -95,8 +98,8 @@ impl Load {
                     .filter_map(|own| this.choose(own, &ids, source.window, windows))
                     .collect()
             };
-            let (floats, histograms) =
-                (choose(&segments.floats, windows), choose(&segments.histograms, None));
+            let floats = choose(&segments.floats, windows);
+            let histograms = choose(&segments.histograms, None);
             this.sources.push(Blocks { floats, histograms });
         }
         this
@@ -109,7 +112,8 @@ impl Load {
         window: Millis,
         windows: Option<Windows>,
     ) -> Option<Fetched> {
-        let (mut blocks, mut largest) = (Vec::new(), 0);
+        let mut blocks = Vec::new();
+        let mut largest = 0;
         segment.visit_blocks(ids, |&block, own| {
             let Block { time, summary, hourly, series, .. } = block;
             if !time.overlaps(window) || windows.is_some_and(|windows| !windows.touch(time)) {
@@ -167,8 +171,9 @@ impl Load {
 impl Selected {
     /// Cuts some hits into about so many even pieces of whole series.
     fn cut(&self, hits: Range<usize>, count: usize) -> Vec<Range<usize>> {
-        let (mut pieces, mut start, count) =
-            (Vec::new(), hits.start, count.clamp(1, hits.len().max(1)));
+        let mut pieces = Vec::new();
+        let mut start = hits.start;
+        let count = count.clamp(1, hits.len().max(1));
         for piece in 1..=count {
             let end = self.joined.series_start(hits.start + hits.len() * piece / count);
             if end > start {

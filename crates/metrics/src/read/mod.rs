@@ -174,7 +174,8 @@ impl Slice {
     /// Makes one pass. Returns its loads, not yet fetched, and what it left.
     async fn join(mut self) -> Result<(Vec<Load>, Option<Self>)> {
         loop {
-            let (plan, places) = (&self.plan, self.plan.places(&self.prefixes));
+            let plan = &self.plan;
+            let places = self.plan.places(&self.prefixes);
             // The indexes of the samples are fetched beside the labels, to save a round trip.
             let opens = (0..).zip(&plan.sources).map(|(number, source)| {
                 let own = places.iter().filter(|place| place.source == number);
@@ -192,8 +193,8 @@ impl Slice {
                 self.plan = plan.with_revisions().await?;
                 continue;
             }
-            let (next, loads) =
-                (joined.next_pass.clone(), Load::plan_all(plan.clone(), segments, joined));
+            let next = joined.next_pass.clone();
+            let loads = Load::plan_all(plan.clone(), segments, joined);
             return Ok((loads, next.map(|pass| Self { pass, ..self })));
         }
     }

@@ -248,9 +248,11 @@ impl<'a> StoredReader<'a> {
         let Some(hits) = self.hits.chunk_by(|a, b| a.series == b.series).next() else {
             return Ok(None);
         };
-        (self.hits, self.longest.weight) = (&self.hits[hits.len()..], 0);
+        self.hits = &self.hits[hits.len()..];
+        self.longest.weight = 0;
         self.read_stored(hits)?;
-        let (Buffers { floats, histograms }, joined) = (&mut self.series, &self.selected.joined);
+        let Buffers { floats, histograms } = &mut self.series;
+        let joined = &self.selected.joined;
         floats.sort();
         Ok(Some(InFiles {
             hits,
@@ -384,8 +386,10 @@ impl<'a> StoredReader<'a> {
         self.series.floats.clear();
         self.series.histograms.clear();
         for hit in hits {
-            let (number, Buffers { floats, histograms }) = (hit.source as usize, &mut self.series);
-            let (readers, blocks) = (&mut self.readers[number], &self.load.sources[number]);
+            let number = hit.source as usize;
+            let Buffers { floats, histograms } = &mut self.series;
+            let readers = &mut self.readers[number];
+            let blocks = &self.load.sources[number];
             stored(&mut readers.floats, &blocks.floats, hit, floats, &mut self.longest)?;
             stored(
                 &mut readers.histograms,

@@ -233,7 +233,10 @@ impl Plan {
         }
         places.sort_unstable_by_key(|place| place.prefixes.last);
         let is_grouped = !self.sources.iter().any(|source| source.has_ungrouped);
-        let (mut slices, mut first, mut series, mut bytes) = (Vec::new(), 0, 0, 0);
+        let mut slices = Vec::new();
+        let mut first = 0;
+        let mut series = 0;
+        let mut bytes = 0;
         for place in places {
             let label_bytes = match &self.needs.labels {
                 Some(names) => place.series * names.len() * TYPICAL_LABEL_BYTES,
@@ -248,7 +251,9 @@ impl Plan {
             let is_full = bytes >= self.share_bytes(join::SHARES) * 3 / 4;
             if (is_full || series >= MAX_SLICE_SERIES) && cut > first {
                 slices.push(prefixes.clip(KeyRange::new(Key(first), Key(cut - 1))));
-                (first, series, bytes) = (cut, 0, 0);
+                first = cut;
+                series = 0;
+                bytes = 0;
             }
         }
         slices.push(prefixes.clip(KeyRange::new(Key(first), Key(u64::MAX))));
@@ -289,7 +294,8 @@ impl Plan {
             At::File(segment, extent) => Some((place.source as usize, segment, extent)),
             At::New(_) => None,
         });
-        let (blocks, mut loads) = (blocks.collect::<Vec<_>>(), Vec::new());
+        let blocks = blocks.collect::<Vec<_>>();
+        let mut loads = Vec::new();
         for run in blocks.chunk_by(|a, b| (a.0, a.1) == (b.0, b.1)) {
             let (segment, _) = &self.sources[run[0].0].labels[run[0].1];
             let extents: Vec<_> = run.iter().map(|block| block.2).collect();
@@ -316,7 +322,8 @@ impl Plan {
             .matching(self.query.tenant(), (&self.matchers, pacer), prefixes, source.lives)
             .await;
         if !rows.is_empty() && !source.shared_families.is_empty() {
-            let (is_hashed, mut stored) = (takes_hashes(block, rows.len()), String::new());
+            let is_hashed = takes_hashes(block, rows.len());
+            let mut stored = String::new();
             rows.retain(|&row| {
                 let id = block.ids[row as usize];
                 if is_hashed && source.shared_families.contains(Key(id.prefix())) {

@@ -52,8 +52,8 @@ pub async fn take_present<T>(
 async fn look(source: &Source, ids: Vec<Id>, round: Round) -> Result<Vec<bool>> {
     let Round::Files(ranks) = round else { return Ok(unflushed(source, &ids).await) };
     let prefixes: KeySet = ids.iter().map(|&id| id.up_to(id)).collect();
-    let (segments, mut present) =
-        (source.open_samples(prefixes, ranks).await?, vec![false; ids.len()]);
+    let segments = source.open_samples(prefixes, ranks).await?;
+    let mut present = vec![false; ids.len()];
     stored::<f64>(&segments.floats, &ids, source.window, &mut present).await?;
     stored::<Flat>(&segments.histograms, &ids, source.window, &mut present).await?;
     Ok(present)
@@ -62,8 +62,10 @@ async fn look(source: &Source, ids: Vec<Id>, round: Round) -> Result<Vec<bool>> 
 async fn unflushed(Source { unflushed, window, .. }: &Source, ids: &[Id]) -> Vec<bool> {
     const TURN_SERIES: usize = 4 << 10;
     const WARM_AT_ONCE: usize = 64;
-    let (mut present, mut reader) = (vec![false; ids.len()], unflushed.reader());
-    let (mut times, mut floats) = (Vec::new(), Vec::new());
+    let mut present = vec![false; ids.len()];
+    let mut reader = unflushed.reader();
+    let mut times = Vec::new();
+    let mut floats = Vec::new();
     for (rank, (&id, present)) in (1..).zip(ids.iter().zip(&mut present)) {
         if rank % WARM_AT_ONCE == 1 {
             reader.warm(ids[rank - 1..].iter().copied().take(WARM_AT_ONCE));
@@ -102,9 +104,11 @@ async fn scan<V: Value>(
     present: &mut [bool],
     takes_summaries: bool,
 ) -> Result<Vec<bool>> {
-    let (mut fetches, mut doubted) = (Vec::new(), vec![false; ids.len()]);
+    let mut fetches = Vec::new();
+    let mut doubted = vec![false; ids.len()];
     for segment in segments {
-        let (mut chunks, mut bytes) = (Vec::<Vec<Block>>::new(), FETCH_BYTES);
+        let mut chunks = Vec::<Vec<Block>>::new();
+        let mut bytes = FETCH_BYTES;
         segment.visit_blocks(ids, |&block, _| {
             let is_named = block.summary.length > 0 && takes_summaries;
             let block = if is_named { Block { extent: block.summary, ..block } } else { block };
@@ -122,8 +126,8 @@ async fn scan<V: Value>(
             fetches.push(async move { fetched.fetch().await.map(|()| fetched) }.boxed());
         }
     }
-    let (mut replies, mut pieces) =
-        (stream::iter(fetches).buffer_unordered(PARALLEL_FETCHES), Pieces::<V>::default());
+    let mut replies = stream::iter(fetches).buffer_unordered(PARALLEL_FETCHES);
+    let mut pieces = Pieces::<V>::default();
     while let Some(fetched) = replies.try_next().await? {
         for (position, block) in fetched.blocks.iter().enumerate() {
             let start = ids.partition_point(|&id| id < block.first_id);
@@ -131,7 +135,8 @@ async fn scan<V: Value>(
             if present[start..end].iter().all(|&is_present| is_present) {
                 continue;
             }
-            let (mut opened, mut next) = (fetched.open::<V>(position)?, 0);
+            let mut opened = fetched.open::<V>(position)?;
+            let mut next = 0;
             let blame = |error| fetched.blame(error);
             for at in start..end {
                 if !present[at]

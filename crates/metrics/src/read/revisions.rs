@@ -45,7 +45,8 @@ fn shown(value: f64) -> Option<f64> {
 pub fn keep_newest(recorder: Recorder, floats: &mut Pieces<f64>) {
     floats.sort();
     let Pieces { times, values, .. } = floats;
-    let (mut kept, mut time_ms) = (0, times.first().map_or(0, |&first| recorder.time_at(first)));
+    let mut kept = 0;
+    let mut time_ms = times.first().map_or(0, |&first| recorder.time_at(first));
     for at in 0..times.len() {
         let next_ms = time_ms + recorder.interval_ms;
         let following = times.get(at + 1).copied().unwrap_or(next_ms);

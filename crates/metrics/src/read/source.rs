@@ -122,7 +122,8 @@ impl Source {
             !selector_keys(query.tenant(), &own.subject.matchers).intersect(&keys).is_empty()
         });
         files.check_kinds(&list, KINDS)?;
-        let (time, prefixes) = (time.intersect(bounds.time), ids_of(&keys));
+        let time = time.intersect(bounds.time);
+        let prefixes = ids_of(&keys);
         let window = Millis::within(time);
         let lives = lives_for(&list, window);
         let label_time = if lives == window { time } else { lives.range() };

@@ -29,7 +29,8 @@ impl Windows {
 
     /// Whether some window has a part of `time`, but not all of it.
     pub(super) fn cut(&self, time: Millis) -> bool {
-        let (first, last) = (i128::from(time.first), i128::from(time.last));
+        let first = i128::from(time.first);
+        let last = i128::from(time.last);
         [0, self.width_ms.into()].iter().any(|shift| self.any_ends(first + shift, last + shift))
     }
 
@@ -42,7 +43,8 @@ impl Windows {
 
     /// Whether a window ends at or after `from`, and before `until`.
     fn any_ends(&self, from: i128, until: i128) -> bool {
-        let (first, step) = (i128::from(self.first_end_ms), i128::from(self.step_ms.max(1)));
+        let first = i128::from(self.first_end_ms);
+        let step = i128::from(self.step_ms.max(1));
         let count = if self.step_ms > 0 { self.count } else { self.count.min(1) };
         let number = ((from - first).max(0) + step - 1) / step;
         number < count as i128 && first + number * step < until
@@ -63,7 +65,8 @@ mod tests {
                 let held = [7, 7 + step_ms, 7 + 2 * step_ms].map(|end| {
                     (first..=last).filter(|&ms| end - width_ms < ms && ms <= end).count()
                 });
-                let (time, all) = (Millis { first, last }, (last - first + 1) as usize);
+                let time = Millis { first, last };
+                let all = (last - first + 1) as usize;
                 assert_eq!(windows.touch(time), held != [0; 3]);
                 assert_eq!(windows.cut(time), held.iter().any(|&own| 0 < own && own < all));
             }

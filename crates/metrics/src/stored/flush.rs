@@ -68,7 +68,8 @@ impl<'a> Flush<'a> {
         values: impl Iterator<Item = Result<Flat>>,
     ) -> Result<()> {
         self.last_histograms.push(id, times);
-        let (mut piece, mut weight) = (Vec::new(), 0);
+        let mut piece = Vec::new();
+        let mut weight = 0;
         for (end, value) in (1..).zip(values) {
             piece.push(value?);
             weight += Flat::weight(&piece[piece.len() - 1..]);
@@ -76,7 +77,8 @@ impl<'a> Flush<'a> {
                 self.histograms.push(id, times, &piece);
             } else if weight >= PIECE_WEIGHT || end == times.len() {
                 self.histograms.push_piece(id, &times[end - piece.len()..end], &piece);
-                (piece, weight) = (Vec::new(), 0);
+                piece = Vec::new();
+                weight = 0;
                 self.histograms.pause().await?;
             }
         }

@@ -66,7 +66,8 @@ impl Living {
 
     /// See [`ShortHash::shown_for`].
     pub fn shown(&self, position: usize, scratch: &mut String) -> Option<ShortHash> {
-        let (block, row) = (&self.dictionary, self.rows[position].0);
+        let block = &self.dictionary;
+        let row = self.rows[position].0;
         let mut names = block.row(row)[1..].iter().map(|&own| block.label(own).0);
         names.find(|&name| name >= RECORDED_BY).filter(|&name| name == RECORDED_BY)?;
         block.stored(row, scratch);
@@ -87,29 +88,36 @@ pub async fn living(
     files: &Files,
     list: &[FileMeta],
 ) -> Result<(Arc<Marks>, usize, BoxStream<'static, Result<Living>>)> {
-    let (all, living) = (KeySet::all(), Vec::from_iter(list.iter().filter(|f| holds_living(f))));
+    let all = KeySet::all();
+    let living = Vec::from_iter(list.iter().filter(|f| holds_living(f)));
     let (labels, marks) = futures::try_join!(
         Segment::open_all::<Labels>(files, living, &all),
         Marks::read(files, list),
     )?;
     let blocks = labels.iter().flat_map(Segment::blocks);
     let series: usize = blocks.map(|block| block.series.min(MAX_BLOCK_SERIES) as usize).sum();
-    let (series, marks) = (series.saturating_sub(marks.ended_ms.len()), Arc::new(marks));
+    let series = series.saturating_sub(marks.ended_ms.len());
+    let marks = Arc::new(marks);
 
-    let (mut loads, load_bytes) = (Vec::new(), files.workspace().scaled(LOAD_BYTES));
+    let mut loads = Vec::new();
+    let load_bytes = files.workspace().scaled(LOAD_BYTES);
     for segment in labels {
         let extents: Vec<_> = segment.blocks().map(|block| block.extent).collect();
-        let (mut count, mut bytes) = (0, 0);
+        let mut count = 0;
+        let mut bytes = 0;
         let ends_load = |extent: &Extent| {
-            (count, bytes) = (count + 1, bytes + extent.length as usize);
+            count = count + 1;
+            bytes = bytes + extent.length as usize;
             let is_full = count == BLOCKS_AT_ONCE || bytes >= load_bytes;
             if is_full {
-                (count, bytes) = (0, 0);
+                count = 0;
+                bytes = 0;
             }
             is_full
         };
         for extents in extents.split_inclusive(ends_load) {
-            let (segment, extents) = (segment.clone(), extents.to_vec());
+            let segment = segment.clone();
+            let extents = extents.to_vec();
             let load = async move {
                 let blocks = segment.fetch(&extents).await?.into_iter();
                 Result::<_>::Ok(stream::iter(blocks.map(move |block| Ok((segment.clone(), block)))))

@@ -83,15 +83,16 @@ pub async fn matching(
     matchers: &[Matcher],
     window: Millis,
 ) -> Result<Vec<Id>> {
-    let (prefixes, wanted) = (ids_of(keys), Wanted::new(query.tenant(), matchers));
+    let prefixes = ids_of(keys);
+    let wanted = Wanted::new(query.tenant(), matchers);
     let segments =
         Segment::open_labels(files, in_window(list, window), (&prefixes, window), &wanted).await?;
     let mut matches = Vec::new();
     for (segment, blocks) in &segments {
         let prefixes = &prefixes;
         matches.push(async move {
-            let (extents, mut ids) =
-                (Vec::from_iter(blocks.iter().map(|own| own.extent)), Vec::new());
+            let extents = Vec::from_iter(blocks.iter().map(|own| own.extent));
+            let mut ids = Vec::new();
             let mut pacer = MatchPacer::default();
             for extents in extents.chunks(WAVE_BLOCKS) {
                 for block in segment.decoded(extents, Dictionary::decode).await? {
@@ -137,7 +138,8 @@ pub async fn ids_by_hash(
     let prefixes = series.iter().map(|&(family, _)| Id { family, ..Id::MIN }.prefix());
     let prefixes: KeySet = prefixes.map(|prefix| whole_families(prefix, prefix)).collect();
     let search = async |file: &FileMeta| {
-        let (all, mut found) = (Wanted::default(), Vec::new());
+        let all = Wanted::default();
+        let mut found = Vec::new();
         for (segment, blocks) in
             Segment::open_labels(files, [file], (&prefixes, window), &all).await?
         {
@@ -156,7 +158,8 @@ pub async fn ids_by_hash(
     };
     let list = in_window(list, window);
     let outcomes = join_all(list.iter().map(|file| search(file)).collect::<Vec<_>>()).await;
-    let (mut ids, mut losses) = (vec![Vec::new(); series.len()], Vec::new());
+    let mut ids = vec![Vec::new(); series.len()];
+    let mut losses = Vec::new();
     for (file, outcome) in list.into_iter().zip(outcomes) {
         match outcome {
             Ok(found) => found.into_iter().for_each(|(at, id)| ids[at].push(id)),

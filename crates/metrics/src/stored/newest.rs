@@ -83,7 +83,8 @@ async fn last_times<V: Value>(
     float: fn(&V) -> Option<f64>,
 ) -> Result<Vec<Last>> {
     let read = |segment: &Segment| {
-        let (mut merge, mut found) = (Merge::<V>::of(vec![segment.clone()], 1, window), Vec::new());
+        let mut merge = Merge::<V>::of(vec![segment.clone()], 1, window);
+        let mut found = Vec::new();
         async move {
             loop {
                 let goal = found.len() + RUNS_PER_TASK;

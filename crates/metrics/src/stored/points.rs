@@ -50,7 +50,8 @@ pub async fn visit_points<V: Value>(
     let prefixes: KeySet = points.iter().map(|&(id, _)| id.up_to(id)).collect();
     let list = Segment::oldest_first::<V>(list, &prefixes);
     let opens = list.iter().map(|file| Segment::open(files, file, &prefixes));
-    let (mut fetches, mut losses) = (Vec::new(), Vec::new());
+    let mut fetches = Vec::new();
+    let mut losses = Vec::new();
     for (file, opened) in list.iter().zip(join_all(opens.collect::<Vec<_>>()).await) {
         let segment = match opened {
             Ok(segment) => segment,
@@ -103,19 +104,23 @@ async fn find<V: Value>(
     (points, reach): (&[(Id, i64)], Reach),
     budget: &FetchBudget,
 ) -> Result<Vec<(usize, V)>> {
-    let (first, last) = (fetched.blocks[0].extent, fetched.blocks[fetched.blocks.len() - 1].extent);
+    let first = fetched.blocks[0].extent;
+    let last = fetched.blocks[fetched.blocks.len() - 1].extent;
     let span = (last.offset - first.offset).saturating_add(last.length);
     let _held = budget.0.acquire_many(span.min(BUDGET_BYTES)).await;
     fetched.fetch().await?;
-    let (mut found, blame) = (Vec::new(), |error| fetched.blame(error));
+    let mut found = Vec::new();
+    let blame = |error| fetched.blame(error);
     for (position, block) in fetched.blocks.iter().enumerate() {
         // Nothing that is decoded is held while other look-ups run.
         treering_core::budget::give_way().await;
-        let (mut opened, mut pieces, mut next) =
-            (fetched.open::<V>(position)?, Pieces::default(), 0);
+        let mut opened = fetched.open::<V>(position)?;
+        let mut pieces = Pieces::default();
+        let mut next = 0;
         let wanted = Vec::from_iter(within(block, points, reach));
         for series in wanted.chunk_by(|&a, &b| points[a].0 == points[b].0) {
-            let (id, mut times) = (points[series[0]].0, series.to_vec());
+            let id = points[series[0]].0;
+            let mut times = series.to_vec();
             let rows = match reach {
                 Reach::Id => {
                     opened.find(id, &mut next).map_err(blame)?.map_or(0..0, |row| row..row + 1)

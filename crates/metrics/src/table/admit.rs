@@ -93,7 +93,8 @@ fn defer_unsure(refusals: &mut Refusals, row: u32, time_ms: i64, loss: &Error) {
 /// With no `room`, it is for want of ids.
 #[cold]
 fn refuse_series(part: &ParsedPart<'_>, row: u32, room: Option<Room>, refusals: &mut Refusals) {
-    let (tenant, reason) = (part.tenant, Reason::SeriesLimit);
+    let tenant = part.tenant;
+    let reason = Reason::SeriesLimit;
     let name = || match part.labels_of(part.rows[row as usize].series as usize) {
         Some(new) => Labels::from_packed(new.packed).to_string(),
         None => "a series from an earlier time".into(),
@@ -169,7 +170,8 @@ impl State {
         }
         let is_usual =
             findings.stored.is_empty() && findings.unsure.is_empty() && out.taken.is_empty();
-        let (mut repeats, mut late) = (survey.repeats.into_iter().peekable(), Vec::new());
+        let mut repeats = survey.repeats.into_iter().peekable();
+        let mut late = Vec::new();
         for (row, &Row { series, time_ms, ref sample }) in (0..).zip(&part.rows) {
             if (row as usize).is_multiple_of(WARM_AT_ONCE) {
                 self.warm(&part.rows[row as usize..], &out.slots);
@@ -303,7 +305,8 @@ impl State {
         all: &Generations,
         out: &mut Admission,
     ) {
-        let (Late { slot, time_ms, row }, set) = (late, &self.series);
+        let Late { slot, time_ms, row } = late;
+        let set = &self.series;
         let sent = &part.rows[row as usize];
         let sender = self.sender(part, sent.series, &out.slots);
         let verdict = self.other_forms(sender, time_ms).find_map(|other| {
@@ -336,7 +339,8 @@ impl State {
         sample: &Sample,
         out: &mut Admission,
     ) -> Result<(), Room> {
-        let (hot, tick) = (self.series.hot(slot), Tick::of(time_ms));
+        let hot = self.series.hot(slot);
+        let tick = Tick::of(time_ms);
         let mut moves = hot.has(Hot::AWAITED) || tick > Tick::of(hot.newest_ms());
         if moves {
             moves = self.claim_tick(tenant, slot, tick, &mut out.claims)?;
@@ -362,8 +366,8 @@ impl State {
         claims: &mut Claims,
     ) -> Result<bool, Room> {
         let holder = self.series.holder_for(slot);
-        let (Life { first, newest }, is_awaited) =
-            (self.series.life(holder), self.series.hot(holder).has(Hot::AWAITED));
+        let Life { first, newest } = self.series.life(holder);
+        let is_awaited = self.series.hot(holder).has(Hot::AWAITED);
         let claim = Claim::new(Some(newest), tick);
         if is_awaited && claim.goes_on {
             // A seeded series is not refused, but counts from its first sample.
@@ -418,8 +422,8 @@ impl State {
     /// Adds a part's seeds, whatever the tenant's limit, since they are established.
     fn plant(&mut self, part: &ParsedPart<'_>, start_ms: i64, out: &mut Admission) {
         for &(at, seed) in part.seeds.iter().take(self.tenants.room_for_seeds()) {
-            let (new, first_ms) =
-                (&part.labelled[at], seed.newest.first_ms().min(start_ms.saturating_sub(1)));
+            let new = &part.labelled[at];
+            let first_ms = seed.newest.first_ms().min(start_ms.saturating_sub(1));
             let flags = Hot::AWAITED | if seed.is_expected { Hot::EXPECTED } else { 0 };
             if self.series.find(new.hash).is_none()
                 && let Some(slot) = self.add(part, at, (first_ms, flags), out)
@@ -464,9 +468,11 @@ impl State {
         time_ms: i64,
         out: &mut Admission,
     ) -> Result<bool, Room> {
-        let (set, tick) = (&self.series, Tick::of(time_ms));
+        let set = &self.series;
+        let tick = Tick::of(time_ms);
         let relatives = set.relatives(new.hash, ShortHash::shown_for(tenant, new.packed));
-        let (holder, claim) = (set.holder(relatives.iter().copied()), Claim::new(None, tick));
+        let holder = set.holder(relatives.iter().copied());
+        let claim = Claim::new(None, tick);
         if holder.is_none_or(|own| !Life::continues(set.life(own).newest, tick)) {
             let names = Id { family: new.family, group: new.group, ordinal: 0 }.names();
             return out.claims.make(&mut self.tenants, tenant, claim, names).map(|()| true);
@@ -485,8 +491,9 @@ impl State {
         (first_ms, flags): (i64, u16),
         out: &mut Admission,
     ) -> Option<u32> {
-        let (tenant, new, next) =
-            (part.tenant, &part.labelled[at], self.next_ordinal.checked_add(1)?);
+        let tenant = part.tenant;
+        let new = &part.labelled[at];
+        let next = self.next_ordinal.checked_add(1)?;
         let ordinal = std::mem::replace(&mut self.next_ordinal, next);
         let id = Id { family: new.family, group: new.group, ordinal };
         let slot = self.series.push(new.hash, id, first_ms, self.tenants.number(tenant));
@@ -521,7 +528,8 @@ impl State {
         out: &mut Admission,
     ) {
         let slot = late[0].slot;
-        let (held, mut staged_ms) = (self.held(late, all), Vec::new());
+        let held = self.held(late, all);
+        let mut staged_ms = Vec::new();
         out.met_unflushed |= !held.is_empty();
         for rivals in late.chunk_by(|a, b| a.time_ms == b.time_ms) {
             let time_ms = rivals[0].time_ms;

@@ -114,7 +114,9 @@ impl Chunks {
 
     /// One series' samples, durable or not, at the times that are wanted.
     pub fn samples(&self, tail: Tail, is_wanted: impl Fn(i64) -> bool) -> Vec<(i64, Sample)> {
-        let (mut floats, mut histograms, mut codes) = (Vec::new(), Vec::new(), Vec::new());
+        let mut floats = Vec::new();
+        let mut histograms = Vec::new();
+        let mut codes = Vec::new();
         self.copy(tail, &mut codes);
         let float = |ms, value| floats.extend(is_wanted(ms).then_some((ms, Sample::Float(value))));
         let decoded = decode(&codes, self.base_ms(), float, |ms, mut cursor| {
@@ -148,7 +150,8 @@ impl Chunks {
         };
         while tail.is_started() {
             let words = self.line(number).each_ref().map(|word| word.load(Ordering::Relaxed));
-            let (bytes, before) = (words.map(u32::to_le_bytes), out.len());
+            let bytes = words.map(u32::to_le_bytes);
+            let before = out.len();
             match start {
                 0 => out.extend_from_slice(bytes.as_flattened()),
                 FIRST_OFFSET => {
@@ -162,7 +165,8 @@ impl Chunks {
             if is_last {
                 break;
             }
-            (number, start) = (words[LINK_WORD], 0);
+            number = words[LINK_WORD];
+            start = 0;
         }
         out.extend(PADDING);
     }
@@ -239,7 +243,8 @@ pub struct ChunkWriter {
 impl ChunkWriter {
     pub fn new(expected_series: usize) -> Self {
         let (segments, index, base_ms, has_histograms) = Default::default();
-        let (first_ms, last_ms) = (Millis::EMPTY.first.into(), Millis::EMPTY.last.into());
+        let first_ms = Millis::EMPTY.first.into();
+        let last_ms = Millis::EMPTY.last.into();
         let chunks = Chunks { segments, index, base_ms, first_ms, last_ms, has_histograms };
         Self { chunks: Arc::new(chunks), index: IndexWriter::new(expected_series), lines: 0 }
     }
@@ -272,7 +277,8 @@ impl ChunkWriter {
 
     /// Starts the chain of a series that has none.
     pub fn start(&mut self, id: Id) -> Tail {
-        let (first_line, chunks) = (self.new_line(), &*self.chunks);
+        let first_line = self.new_line();
+        let chunks = &*self.chunks;
         for (word, own) in chunks.line(first_line).iter().zip([id.family, id.group, id.ordinal]) {
             word.store(own, Ordering::Relaxed);
         }
@@ -294,7 +300,8 @@ impl ChunkWriter {
         if offset >= LINK_OFFSET - 4 || offset % 4 + code.length > 8 {
             return self.append_across(tail, code);
         }
-        let (line, word) = (self.chunks.line(tail.end / LINE_BYTES), offset as usize / 4);
+        let line = self.chunks.line(tail.end / LINE_BYTES);
+        let word = offset as usize / 4;
         let added = (code.bytes as u64) << (8 * (offset % 4));
         line[word].store(line[word].load(Ordering::Relaxed) | added as u32, Ordering::Relaxed);
         line[word + 1].store((added >> 32) as u32, Ordering::Relaxed);
@@ -304,13 +311,16 @@ impl ChunkWriter {
     /// For a code that takes more than two words, or may reach the next line.
     fn append_across(&mut self, tail: &mut Tail, Code { mut bytes, mut length }: Code) {
         loop {
-            let (line, mut offset) =
-                (self.chunks.line(tail.end / LINE_BYTES), tail.end % LINE_BYTES);
+            let line = self.chunks.line(tail.end / LINE_BYTES);
+            let mut offset = tail.end % LINE_BYTES;
             while length > 0 && offset < LINK_OFFSET {
-                let (word, taken) = (&line[offset as usize / 4], length.min(4 - offset % 4));
+                let word = &line[offset as usize / 4];
+                let taken = length.min(4 - offset % 4);
                 let added = (bytes as u32) << (8 * (offset % 4));
                 word.store(word.load(Ordering::Relaxed) | added, Ordering::Relaxed);
-                (bytes, length, offset) = (bytes >> (8 * taken), length - taken, offset + taken);
+                bytes = bytes >> (8 * taken);
+                length = length - taken;
+                offset = offset + taken;
                 tail.end += taken;
             }
             if length == 0 {
@@ -343,11 +353,16 @@ pub fn decode(
     mut float: impl FnMut(i64, f64),
     mut histogram: impl FnMut(i64, Cursor<'_>) -> Result<()>,
 ) -> Result<()> {
-    let (mut cursor, mut time_ms, mut step_ms, mut value) = (Cursor(codes), 0i64, 0i64, 0.0);
+    let mut cursor = Cursor(codes);
+    let mut time_ms = 0i64;
+    let mut step_ms = 0i64;
+    let mut value = 0.0;
     while cursor.0.len() > PADDING.len() {
         let code = Decoded::take(&mut cursor)?;
         if code.flag {
-            (time_ms, step_ms, value) = (base_ms.wrapping_add(code.step_ms), 0, 0.0);
+            time_ms = base_ms.wrapping_add(code.step_ms);
+            step_ms = 0;
+            value = 0.0;
         } else {
             step_ms = step_ms.wrapping_add(code.step_ms);
             time_ms = time_ms.wrapping_add(step_ms);

@@ -51,7 +51,8 @@ pub struct Ended {
 impl Ending {
     pub fn new(now_ms: i64, forgotten_ms: i64) -> Self {
         let (sweeps, flushes, marks, frozen) = Default::default();
-        let (swept_ms, swept_for_room_ms) = (i64::MIN, i64::MIN);
+        let swept_ms = i64::MIN;
+        let swept_for_room_ms = i64::MIN;
         Self { now_ms, forgotten_ms, sweeps, swept_ms, swept_for_room_ms, flushes, marks, frozen }
     }
 
@@ -80,7 +81,8 @@ impl State {
         if ending.now_ms.saturating_sub(ending.swept_ms) >= SWEEP_EVERY_MS
             || ending.flushes >= SWEEP_EVERY_FLUSHES
         {
-            (ending.swept_ms, ending.flushes) = (ending.now_ms, 0);
+            ending.swept_ms = ending.now_ms;
+            ending.flushes = 0;
             self.sweep(self.ending.now_ms, Hot::TOUCHED | Hot::WAS_FROZEN, staged);
         }
         self.ending.frozen = mem::take(&mut self.ending.marks).into();
@@ -135,7 +137,8 @@ impl State {
     /// Notes a sample that may be its series' earliest. If it is before the first time, that moves
     /// back twice as far as it must, so that a backfill that runs backwards does this seldom.
     pub fn note_late(&mut self, slot: u32, time_ms: i64) {
-        let (id, tick) = (self.series.id(slot), Tick::of(time_ms));
+        let id = self.series.id(slot);
+        let tick = Tick::of(time_ms);
         let first = self.series.cold(slot).first;
         if tick < first {
             let distance = first.0.saturating_sub(tick.0).max(Tick::of(ACTIVE_MS).0);

@@ -135,7 +135,8 @@ impl Findings {
                 self.unsure.insert(doubt.row, loss.error.clone());
             }
         };
-        let (points, float) = ((&points[..], reach), |at, value| note(at, Sample::Float(value)));
+        let points = (&points[..], reach);
+        let float = |at, value| note(at, Sample::Float(value));
         let mut losses = visit_points(files, &list, points, budget, float).await?;
         let histogram = |at, flat: Flat| note(at, Sample::Histogram(flat));
         losses.extend(visit_points(files, &list, points, budget, histogram).await?);

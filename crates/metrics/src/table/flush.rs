@@ -25,7 +25,8 @@ pub async fn write(
     sequence: u64,
     out: &FileWriter,
 ) -> Result<Vec<FileMeta>> {
-    let (mut flush, mut turn_bytes) = (Flush::new(out, sequence), 0);
+    let mut flush = Flush::new(out, sequence);
+    let mut turn_bytes = 0;
     let mut pause = async |flush: &mut Flush<'_>, bytes: usize| {
         turn_bytes += bytes;
         if turn_bytes >= TURN_BYTES {
@@ -51,9 +52,11 @@ pub async fn write(
         series.iter_mut().for_each(|(id, _)| *id = *adopted.get(id).unwrap_or(id));
     }
     sort(&mut series).await;
-    let (mut codes, mut floats) = (Vec::new(), Run::default());
+    let mut codes = Vec::new();
+    let mut floats = Run::default();
     // A histogram takes eight times the memory once it is decoded.
-    let (mut histograms, mut coded) = (Run::default(), Vec::new());
+    let mut histograms = Run::default();
+    let mut coded = Vec::new();
     for (at, &(id, line)) in series.iter().enumerate() {
         if at % WARM_AT_ONCE == 0 {
             chunks.warm(series[at..].iter().take(WARM_AT_ONCE).map(|own| own.1).collect());

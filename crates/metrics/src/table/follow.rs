@@ -66,16 +66,19 @@ impl State {
         if !self.losses.is_empty() {
             return Err(Error::Stale("this node has missed a file that the owner has not".into()));
         }
-        let (mut cursor, mut marks) = (Cursor(notes), Vec::new());
+        let mut cursor = Cursor(notes);
+        let mut marks = Vec::new();
         for _ in 0..cursor.count()? {
             self.replay(Record {
                 series: record::read(cursor.bytes()?)?.series,
                 rows: Vec::new(),
             })?;
         }
-        let (mut ended, mut began) = (HashSet::default(), HashMap::default());
+        let mut ended = HashSet::default();
+        let mut began = HashMap::default();
         while !cursor.0.is_empty() {
-            let (id, time_ms) = (take_id(&mut cursor)?, cursor.signed()?);
+            let id = take_id(&mut cursor)?;
+            let time_ms = cursor.signed()?;
             if cursor.byte()? == 0 {
                 began.insert(id, time_ms);
                 marks.push((id, time_ms, Mark::Began));

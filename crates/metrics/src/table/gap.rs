@@ -64,7 +64,8 @@ struct Resolved {
 
 impl GapTable {
     pub fn new(files: Files, list: FileList) -> Self {
-        let (series, samples) = (SeriesSet::with_room(0), GenerationWriter::new(0));
+        let series = SeriesSet::with_room(0);
+        let samples = GenerationWriter::new(0);
         let replayed =
             Replayed { series, samples, names: HashMap::default(), defined: BTreeMap::new() };
         Self { files: files.passing(), list, replayed: Mutex::new(replayed) }
@@ -112,7 +113,8 @@ impl Resolved {
         let mut is_named = false;
         for name in [Name::Whole(id), Name::Ordinal(id.ordinal)] {
             if let Some(best) = self.ids.get_mut(&name) {
-                (*best, is_named) = ((*best).max(Some((ended_ms, id))), true);
+                *best = (*best).max(Some((ended_ms, id)));
+                is_named = true;
             }
         }
         is_named
@@ -160,7 +162,8 @@ impl Table for GapTable {
         };
         let resolved =
             self.resolve(names.keys().copied(), &Vec::from_iter(defined.keys().copied())).await?;
-        let (mut adopted, mut lives) = (HashMap::default(), HashMap::<Id, Millis>::default());
+        let mut adopted = HashMap::default();
+        let mut lives = HashMap::<Id, Millis>::default();
         for (name, (slot, time)) in names {
             adopted.insert(placeholder(slot as usize), resolved.id(name));
             let life = lives.entry(resolved.id(name)).or_insert(time);
@@ -179,7 +182,8 @@ impl Table for GapTable {
             }
             writer.pause().await
         };
-        let (mut new, mut known) = (writer(), writer());
+        let mut new = writer();
+        let mut known = writer();
         for (&id, labels) in &defined {
             write(&mut new, id, labels).await?;
         }

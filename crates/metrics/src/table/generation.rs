@@ -127,7 +127,8 @@ impl GenerationWriter {
         let step_ms = time_ms - hot.newest_ms();
         let code = Code::float(false, step_ms - i64::from(hot.step_ms), hot.newest_float, value);
         self.chunks.append(&mut hot.tail, code);
-        (hot.step_ms, hot.newest_float) = (step_ms as i32, value);
+        hot.step_ms = step_ms as i32;
+        hot.newest_float = value;
         hot.set_newest_ms(time_ms);
     }
 

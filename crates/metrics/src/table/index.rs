@@ -39,7 +39,8 @@ impl Entries {
     }
 
     fn path(&self, probe: Probe) -> impl Iterator<Item = usize> {
-        let (start, step) = (probe.start as usize, probe.step as usize | 1);
+        let start = probe.start as usize;
+        let step = probe.step as usize | 1;
         (0..self.capacity).map(move |turn| (start + turn * step) & (self.capacity - 1))
     }
 
@@ -161,7 +162,8 @@ mod tests {
         let scattered = |n: u32| Probe { start: n.wrapping_mul(0x9e37_79b9) >> 7, step: n };
         let in_order = |n: u32| Probe { start: n, step: n };
         for (probe, expected) in [(scattered as fn(u32) -> Probe, 0), (in_order, 5000)] {
-            let (index, mut writer) = (Index::default(), IndexWriter::new(expected));
+            let index = Index::default();
+            let mut writer = IndexWriter::new(expected);
             for number in 0..100_000 {
                 let probes = Cell::new(0);
                 writer.insert(&index, number, |own| {

@@ -227,7 +227,8 @@ impl Census {
         let later = self.by_first.range(Tick(first.0 + 1)..);
         let mut active = self.series - later.map(|own| own.1).sum::<i64>();
         let starts = self.by_first.range(Tick(first.0 + 1)..).take_while(|own| *own.0 <= last);
-        let (mut ends, mut most) = (self.by_newest.iter().peekable(), 0);
+        let mut ends = self.by_newest.iter().peekable();
+        let mut most = 0;
         for (now, began) in [(&first, &0)].into_iter().chain(starts) {
             while let Some((_, ended)) = ends.next_if(|own| own.0.0 + IDLE_TICKS < now.0) {
                 active -= ended;
@@ -339,7 +340,8 @@ impl SeriesLimit {
         epoch: u32,
     ) -> Vec<(Quota, Use, Vec<&'a Census>)> {
         let pools = PLACED.map(|standing| counts.get(&Pool { epoch, standing }));
-        let (now, mut uses) = (self.present_claim(), Vec::new());
+        let now = self.present_claim();
+        let mut uses = Vec::new();
         let all = pools.into_iter().flatten().flat_map(|own| &own.by_tenant);
         for (tenant, censuses) in all.into_group_map() {
             let seed = seed_of(tenant);
@@ -362,7 +364,8 @@ impl SeriesLimit {
 
     /// The room on this writer, narrowed by the tenant's limit for the whole cluster.
     fn room(&self, epoch: u32, tenant: &str, claim: Option<Claim>) -> Room {
-        let (counts, quota) = (self.counts.lock(), (epoch, seed_of(tenant)));
+        let counts = self.counts.lock();
+        let quota = (epoch, seed_of(tenant));
         let mut room = self.room_on_writer(&counts, epoch, tenant, claim);
         let Some((claim, limit)) = claim.zip(self.overrides.of(quota.1).global_series) else {
             return room;
@@ -371,7 +374,8 @@ impl SeriesLimit {
         if now.is_some_and(|now| claim.last < now.first) {
             // Of a past time, this writer knows only its own series.
             if !claim.goes_on && limit.saturating_sub(room.series) < room.own {
-                (room.own, room.bound) = (limit.saturating_sub(room.series), Bound::Cluster(limit));
+                room.own = limit.saturating_sub(room.series);
+                room.bound = Bound::Cluster(limit);
             }
             return room;
         } else if claim.goes_on && now.is_none_or(|now| now.first < claim.first) {
@@ -387,14 +391,16 @@ impl SeriesLimit {
             false => (allowed.left, Bound::Share),
         };
         if left < room.own {
-            (room.own, room.bound) = (left, bound);
+            room.own = left;
+            room.bound = bound;
         }
         room
     }
 
     /// Adds a whole table with 1, or takes it out with -1, in one step.
     fn move_table(&self, database: DatabaseId, tenants: &[Tenant], sign: i64) {
-        let (mut counts, epoch) = (self.counts.lock(), database.epoch);
+        let mut counts = self.counts.lock();
+        let epoch = database.epoch;
         let used = |counts: &HashMap<Pool, Counts>, sign: isize| {
             Vec::from_iter(
                 self.uses_in(counts, epoch).iter().map(|own| (own.0, sign * own.1.used as isize)),
@@ -452,10 +458,12 @@ impl SeriesLimit {
         tenant: &str,
         claim: Option<Claim>,
     ) -> Room {
-        let (none, no_series) = (Counts::default(), Census::default());
+        let none = Counts::default();
+        let no_series = Census::default();
         let pool = |standing| counts.get(&Pool { epoch, standing }).unwrap_or(&none);
         let Counts { total, by_tenant } = pool(Standing::Sampled);
-        let (own, shared) = (Room::UNBOUNDED, Room::UNBOUNDED);
+        let own = Room::UNBOUNDED;
+        let shared = Room::UNBOUNDED;
         let mut room = Room {
             own,
             shared,
@@ -576,7 +584,8 @@ impl Tenants {
 
     pub fn number(&mut self, name: &str) -> u32 {
         self.numbers.get(name).copied().unwrap_or_else(|| {
-            let (name, number) = (Arc::<str>::from(name), self.all.len() as u32);
+            let name = Arc::<str>::from(name);
+            let number = self.all.len() as u32;
             self.numbers.insert(name.clone(), number);
             let (told, untold, forgotten) = Default::default();
             self.all.push(Tenant { name, told, untold, forgotten });
@@ -621,7 +630,8 @@ impl Tenants {
     /// Seeds are bounded by memory alone: by a little more than all tenants together could have had.
     /// They are established, so they come before standbys.
     pub fn room_for_seeds(&self) -> usize {
-        let (counts, epoch) = (self.limit.counts.lock(), self.epoch());
+        let counts = self.limit.counts.lock();
+        let epoch = self.epoch();
         let pools = STANDINGS.iter().filter_map(|&standing| counts.get(&Pool { epoch, standing }));
         let held: usize = pools.map(|own| own.total.series as usize).sum();
         self.limit.affordable_as(1).saturating_mul(2).saturating_sub(held)
@@ -794,7 +804,8 @@ mod tests {
             let mut table = Tenants::new(limit.clone());
             table.database = Some(DatabaseId { epoch, range: 0 });
             table.arrive();
-            let (number, room) = (table.number(name), table.room(name, None).left());
+            let number = table.number(name);
+            let room = table.room(name, None).left();
             (0..room).for_each(|_| {
                 table.count(
                     number,

@@ -69,8 +69,8 @@ impl Losses {
     pub fn freeze(&mut self) {
         let time = TimeRange::inclusive(Timestamp::MIN, Timestamp::from_millis(self.until_ms));
         let files = self.files.drain(..).map(|file| FileMeta { time, ..file }).collect();
-        (self.frozen, self.orphan_slots) =
-            ((files, std::mem::take(&mut self.orphans)), HashMap::default());
+        self.frozen = (files, std::mem::take(&mut self.orphans));
+        self.orphan_slots = HashMap::default();
     }
 }
 
@@ -205,7 +205,8 @@ impl SampleTable {
                 all.list.iter().filter(|file| holds_living(file) && !state.losses.has(file));
             (all.clone(), Vec::from_iter(living.cloned()), state.losses.audits, state.next_ordinal)
         };
-        let (files, reads) = (self.files.passing(), audits.is_multiple_of(AUDITS_PER_READING));
+        let files = self.files.passing();
+        let reads = audits.is_multiple_of(AUDITS_PER_READING);
         let lost = lost_among(&files, living.iter().collect(), reads).await?;
         if lost.is_empty() {
             return Ok(false);

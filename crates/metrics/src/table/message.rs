@@ -49,8 +49,10 @@ pub async fn encode(
     query: &Query,
 ) -> Result<Bytes> {
     let (Request { matchers, detail }, rest) = wire::take(&selection.filter)?;
-    let (families, window) = (ids_of(&selection.keys), Millis::within(selection.time));
-    let (tenant, mut charge) = (selection.tenant.as_str(), Charge::new(query));
+    let families = ids_of(&selection.keys);
+    let window = Millis::within(selection.time);
+    let tenant = selection.tenant.as_str();
+    let mut charge = Charge::new(query);
     let is_wanted =
         |own: &&Generation| detail != Detail::None && own.chunks.time().overlaps(window);
 
@@ -90,7 +92,8 @@ pub async fn encode(
     } else {
         // A peer's read comes with a query of no tenant.
         let query = &Query::new(selection.tenant.clone(), *query.limits());
-        let (files, list) = (files.for_query(query), &generations.list);
+        let files = files.for_query(query);
+        let list = &generations.list;
         ids.extend(
             stored::matching(&files, list, query, &selection.keys, &matchers, window).await?,
         );
@@ -115,7 +118,8 @@ pub async fn encode(
 /// Keeps the new series with one of the selection's keys. After a cutover that may be a small part of a family.
 async fn keep_selected(new: &mut Vec<(Id, u32, u32)>, all: &[&Postings], selection: &Selection) {
     let is_plain = all.iter().all(|own| !SPECIAL_LABELS.iter().any(|name| own.has_name(name)));
-    let (mut hasher, mut stored) = (Hasher::new(selection.tenant.as_str()), String::new());
+    let mut hasher = Hasher::new(selection.tenant.as_str());
+    let mut stored = String::new();
     retain_in_turns(new, |&(id, generation, place)| {
         let postings = all[generation as usize];
         selection.keys.contains(if is_plain {
@@ -143,7 +147,8 @@ async fn keep_within<T: Copy + Send + Sync>(
             reader.chunks.copy(tail, &mut codes);
             times.clear();
             values.clear();
-            let (base_ms, out) = (reader.chunks.base_ms(), (&mut times, &mut values));
+            let base_ms = reader.chunks.base_ms();
+            let out = (&mut times, &mut values);
             let has_histograms = Decoder::default().append(&codes, base_ms, window, out);
             has_histograms || !times.is_empty()
         })
@@ -167,7 +172,9 @@ async fn put_chains(
     out: &mut Vec<u8>,
     charge: &mut Charge,
 ) -> Result<()> {
-    let (reader, mut tails, mut codes) = (chunks.reader(), Vec::new(), Vec::new());
+    let reader = chunks.reader();
+    let mut tails = Vec::new();
+    let mut codes = Vec::new();
     for some in ids.chunks(TURN_SERIES) {
         for few in some.chunks(WARM_AT_ONCE) {
             reader.warm(few.iter().copied());
@@ -219,26 +226,34 @@ pub struct Place {
 
 impl Message {
     pub fn decode(message: &Bytes) -> Result<Self> {
-        let (mut cursor, mut this) = (Cursor(message), Self::default());
+        let mut cursor = Cursor(message);
+        let mut this = Self::default();
         if message.is_empty() {
             return Ok(this);
         }
         for _ in 0..cursor.count()? {
             let prefixes = take_id(&mut cursor)?.up_to(take_id(&mut cursor)?);
-            let (count, has_ungrouped) = (cursor.varint()? as usize, cursor.byte()? != 0);
+            let count = cursor.varint()? as usize;
+            let has_ungrouped = cursor.byte()? != 0;
             let labels = NewLabels::Frame(message.slice_ref(cursor.bytes()?));
             this.new_series.push(NewSeries { prefixes, count, has_ungrouped, labels });
         }
         while cursor.0 != PADDING {
-            let (base_ms, first, last) = (cursor.signed()?, cursor.signed()?, cursor.signed()?);
-            let (has_histograms, count) = (cursor.byte()? != 0, cursor.count()?);
-            let (bytes, mut landmarks) = (message.slice_ref(cursor.0), Vec::new());
+            let base_ms = cursor.signed()?;
+            let first = cursor.signed()?;
+            let last = cursor.signed()?;
+            let has_histograms = cursor.byte()? != 0;
+            let count = cursor.count()?;
+            let bytes = message.slice_ref(cursor.0);
+            let mut landmarks = Vec::new();
             for number in 0..count {
-                let (offset, id) = (bytes.len() - cursor.0.len(), take_id(&mut cursor)?);
+                let offset = bytes.len() - cursor.0.len();
+                let id = take_id(&mut cursor)?;
                 landmarks.extend((number % CHAINS_PER_LANDMARK == 0).then_some((id, offset)));
                 cursor.bytes()?;
             }
-            let (time, length) = (Millis { first, last }, bytes.len() - cursor.0.len());
+            let time = Millis { first, last };
+            let length = bytes.len() - cursor.0.len();
             this.generations.push(Chains {
                 base_ms,
                 time,
@@ -284,8 +299,8 @@ impl Chains {
         }
         while place.offset < self.length {
             let mut cursor = Cursor(&self.bytes[place.offset..]);
-            let (own, length) =
-                (take_id(&mut cursor).ok().filter(|&own| own <= id)?, cursor.count().ok()?);
+            let own = take_id(&mut cursor).ok().filter(|&own| own <= id)?;
+            let length = cursor.count().ok()?;
             let offset = self.bytes.len() - cursor.0.len() + length;
             *place = Place { from: Id { ordinal: own.ordinal + 1, ..own }, offset };
             if own == id {

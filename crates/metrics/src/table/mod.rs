@@ -151,7 +151,8 @@ impl SampleTable {
         let state = recover::state(&files.passing(), &list, limit.clone()).await?;
         let generations = Generations { frozen: None, active: state.active.shared(), list };
         let (appending, staged, hidden, series_bytes) = Default::default();
-        let (state, generations) = (Mutex::new(state), ArcSwap::from_pointee(generations));
+        let state = Mutex::new(state);
+        let generations = ArcSwap::from_pointee(generations);
         let table = Self {
             files,
             limit,
@@ -185,7 +186,8 @@ impl SampleTable {
         let _appending = self.appending.lock();
         let may_add = part.labelled.len() > part.seeds.len();
         let _spending = may_add.then(|| self.limit.turn_to_spend(part.tenant));
-        let (mut state, generations) = (self.state.lock(), self.generations.load_full());
+        let mut state = self.state.lock();
+        let generations = self.generations.load_full();
         if state.active.chunks.is_full() {
             return Err(Error::Unavailable("flushes of metrics are behind".into()));
         }
@@ -293,7 +295,8 @@ impl SampleTable {
 #[async_trait]
 impl Table for SampleTable {
     async fn write(&self, part: Bytes, bounds: Bounds, log: &dyn Log) -> Result<Outcome> {
-        let (bytes, mut findings) = (part, Findings::default());
+        let bytes = part;
+        let mut findings = Findings::default();
         let part = ParsedPart::parse(&bytes, bounds)?;
         let mut turn = None;
         let (mut outcome, appended) = loop {
@@ -347,7 +350,8 @@ impl Table for SampleTable {
     fn skip_ids(&self, log_bytes: u64) {
         let mut state = self.state.lock();
         let skipped = log_bytes.min(MAX_UNFLUSHED_SERIES) as u32;
-        (state.next_ordinal, state.has_gap) = (state.next_ordinal.saturating_add(skipped), true);
+        state.next_ordinal = state.next_ordinal.saturating_add(skipped);
+        state.has_gap = true;
     }
 
     fn note_gap(&self, time: TimeRange, cause: Error) {

@@ -252,8 +252,8 @@ impl Postings {
             false => itertools::merge(selected.iter().copied(), found).collect(),
         };
         if start > 0 || looked_at >= REMEMBERED_FROM_ROWS {
-            let (selector, selected) =
-                ((tenant.into(), matchers.to_vec(), ids.clone()), selected.clone());
+            let selector = (tenant.into(), matchers.to_vec(), ids.clone());
+            let selected = selected.clone();
             let mut all = self.remembered.lock();
             all.retain(|own| !is_same(own));
             all.push_front(Remembered { selector, end, selected });
@@ -282,7 +282,9 @@ impl Postings {
         let size =
             |list: &Vec<u32>| list.iter().map(|&pair| self.pair(pair).count()).sum::<usize>();
         lists.sort_by_cached_key(size);
-        let (mut found, mut looked_at, mut stored) = (Vec::new(), 0, String::new());
+        let mut found = Vec::new();
+        let mut looked_at = 0;
+        let mut stored = String::new();
         let is_exact = lists.len() > matchers.len();
         let newer = |&pair: &u32| self.rows_with(pair).take_while(|&place| place >= places.start);
         for place in lists[0].iter().flat_map(newer).filter(|&place| place < places.end) {
@@ -317,13 +319,15 @@ impl Postings {
         matchers: &[Matcher],
         pacer: &mut MatchPacer,
     ) -> Vec<Vec<u32>> {
-        let (entries, mut packed) = (self.index.entries(), String::new());
+        let entries = self.index.entries();
+        let mut packed = String::new();
         let mut find = |name: &str, value: &str| {
             packed.clear();
             Labels::pack(&mut packed, name, value);
             self.find(&entries, &packed)
         };
-        let (mut lists, mut patterns) = (vec![Vec::from_iter(find("", tenant))], Vec::new());
+        let mut lists = vec![Vec::from_iter(find("", tenant))];
+        let mut patterns = Vec::new();
         for matcher in matchers.iter().filter(|own| !own.matches("") && !own.name().is_empty()) {
             match matcher
                 .literals()
@@ -445,7 +449,9 @@ impl PostingsWriter {
         if rows.is_empty() {
             return;
         }
-        let (mut of_tenant, mut labels, mut ends) = (String::new(), Vec::new(), Vec::new());
+        let mut of_tenant = String::new();
+        let mut labels = Vec::new();
+        let mut ends = Vec::new();
         pack_stored(&mut of_tenant, tenant, "");
         let mut pairs = vec![self.intern(&of_tenant)];
         for few in rows.chunks(SERIES_AT_ONCE) {
@@ -472,7 +478,8 @@ impl PostingsWriter {
     /// A look-up misses the cache in the index, the pair and its text. Each pass overlaps all labels'
     /// misses of one kind.
     fn guess(&self, labels: &mut [Sought<'_>]) {
-        let (postings, entries) = (&*self.postings, &*self.index.entries);
+        let postings = &*self.postings;
+        let entries = &*self.index.entries;
         labels.iter().for_each(|label| entries.warm(probe(label.hash)));
         for label in &mut *labels {
             label.guess = Postings::candidates(entries, label.hash).next();
@@ -514,7 +521,8 @@ impl PostingsWriter {
             let length = words.max(1 << SEGMENT_BITS);
             let number = self.postings.segments.push((0..length).map(|_| 0.into()).collect());
             self.postings.bytes.fetch_add(4 * length, Ordering::Relaxed);
-            (self.next_place, self.free_words) = ((number as u32) << SEGMENT_BITS, length);
+            self.next_place = (number as u32) << SEGMENT_BITS;
+            self.free_words = length;
         }
         self.free_words -= words;
         let place = self.next_place;
@@ -535,7 +543,8 @@ impl PostingsWriter {
     }
 
     fn push(&mut self, packed: &str, previous: u32) -> u32 {
-        let (postings, hash) = (&*self.postings, hash_of(packed));
+        let postings = &*self.postings;
+        let hash = hash_of(packed);
         let pair =
             Pair { packed: packed.into(), last: NONE.into(), count: 0.into(), previous, hash };
         let number = postings.pairs.push(pair) as u32;

@@ -38,8 +38,8 @@ pub fn put_id(out: &mut Vec<u8>, id: Id) {
 }
 
 pub fn take_id(cursor: &mut Cursor<'_>) -> Result<Id> {
-    let (family, group) =
-        (u32::from_le_bytes(cursor.array()?), u32::from_le_bytes(cursor.array()?));
+    let family = u32::from_le_bytes(cursor.array()?);
+    let group = u32::from_le_bytes(cursor.array()?);
     Ok(Id { family, group, ordinal: cursor.varint()? as u32 })
 }
 
@@ -77,9 +77,11 @@ impl RecordWriter {
         let (Name::Ordinal(ordinal) | Name::Whole(Id { ordinal, .. })) = name;
         let skipped = i64::from(ordinal) - i64::from(self.ordinal) - 1;
         let is_named = skipped != 0 || matches!(name, Name::Whole(_));
-        let (step_ms, base) =
-            (time_ms - self.time_ms, if skipped == -1 { self.value } else { 0.0 });
-        (self.ordinal, self.time_ms, self.value) = (ordinal, time_ms, 0.0);
+        let step_ms = time_ms - self.time_ms;
+        let base = if skipped == -1 { self.value } else { 0.0 };
+        self.ordinal = ordinal;
+        self.time_ms = time_ms;
+        self.value = 0.0;
         self.row_count += 1;
         match *sample {
             Sample::Float(value) => {
@@ -130,7 +132,8 @@ pub struct LoggedSeries {
 impl LoggedSeries {
     /// Takes what follows its id.
     pub fn take(id: Id, cursor: &mut Cursor<'_>) -> Result<Self> {
-        let (first_ms, stored) = (cursor.signed()?, cursor.text()?);
+        let first_ms = cursor.signed()?;
+        let stored = cursor.text()?;
         Ok(Self { id, first_ms, stored: stored.into(), hash: stored_hash(stored) })
     }
 }
@@ -156,8 +159,11 @@ pub fn read(record: &[u8]) -> Result<Record> {
 }
 
 fn take_rows(padded: &[u8], count: usize) -> Result<Vec<(Name, i64, Sample)>> {
-    let (mut cursor, mut rows) = (Cursor(padded), Vec::with_capacity(count));
-    let (mut last, mut time_ms, mut value) = (0u32, 0i64, 0.0);
+    let mut cursor = Cursor(padded);
+    let mut rows = Vec::with_capacity(count);
+    let mut last = 0u32;
+    let mut time_ms = 0i64;
+    let mut value = 0.0;
     for _ in 0..count {
         let code = Decoded::take(&mut cursor)?;
         let name = match code.flag.then(|| cursor.varint()).transpose()? {
@@ -168,7 +174,8 @@ fn take_rows(padded: &[u8], count: usize) -> Result<Vec<(Name, i64, Sample)>> {
         };
         let (Name::Ordinal(ordinal) | Name::Whole(Id { ordinal, .. })) = name;
         let sample = code.sample(if ordinal == last { value } else { 0.0 }, &mut cursor)?;
-        (last, time_ms) = (ordinal, checked_time(time_ms + code.step_ms)?);
+        last = ordinal;
+        time_ms = checked_time(time_ms + code.step_ms)?;
         value = if let Sample::Float(value) = sample { value } else { 0.0 };
         rows.push((name, time_ms, sample));
     }

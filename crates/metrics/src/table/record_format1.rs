@@ -29,9 +29,12 @@ pub fn read(version: u8, entries: Cursor<'_>) -> Result<Record> {
         plain = lz4_flex::decompress(cursor.0, length).map_err(|_| damaged("bad LZ4 data"))?;
         cursor = Cursor(&plain);
     }
-    let (mut record, mut float_ms, mut value) = (Record::default(), 0i64, 0.0);
+    let mut record = Record::default();
+    let mut float_ms = 0i64;
+    let mut value = 0.0;
     loop {
-        let (tag, id) = (cursor.byte()?, Id::from_format1(u64::from_le_bytes(cursor.array()?)));
+        let tag = cursor.byte()?;
+        let id = Id::from_format1(u64::from_le_bytes(cursor.array()?));
         let (time_ms, sample) = match tag {
             END => return Ok(record),
             SERIES => {

@@ -173,7 +173,8 @@ impl State {
             self.note_ordinal(id.ordinal);
         }
         let mut known = Vec::with_capacity(count);
-        let (mut recorded, mut scratch) = (Vec::new(), String::new());
+        let mut recorded = Vec::new();
+        let mut scratch = String::new();
         while let Some(block) = blocks.try_next().await? {
             known.extend(block.rows().enumerate().map(|(at, (id, tenant, hash, first_ms))| {
                 recorded.extend(block.shown(at, &mut scratch).map(|shown| (hash, shown)));
@@ -260,8 +261,8 @@ impl State {
 
     /// Adds some series of one tenant.
     fn replay_series(&mut self, series: &[LoggedSeries], names: &mut Names) -> Result<()> {
-        let (name, mut rows) =
-            (unpack_stored(&series[0].stored).0, Vec::with_capacity(series.len()));
+        let name = unpack_stored(&series[0].stored).0;
+        let mut rows = Vec::with_capacity(series.len());
         self.series.warm(series.iter().map(|own| ShortHash::of(own.hash, Variant::NONE).prefix));
         for &LoggedSeries { id, first_ms, ref stored, hash } in series {
             let variant = Variant::of_stored(stored);

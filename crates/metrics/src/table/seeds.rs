@@ -59,7 +59,8 @@ enum Source {
 
 impl State {
     fn active(&self, slot: u32) -> Option<Active> {
-        let (hot, &Cold { family, tenant, .. }) = (self.series.hot(slot), self.series.cold(slot));
+        let hot = self.series.hot(slot);
+        let &Cold { family, tenant, .. } = self.series.cold(slot);
         let seed =
             Seed { newest: self.series.life(slot).newest, is_expected: hot.has(Hot::SAMPLED) };
         let is_active = self.ending.now_ms.saturating_sub(hot.newest_ms()) < ACTIVE_MS;
@@ -76,7 +77,8 @@ impl State {
 impl SampleTable {
     pub(super) fn read_seeds(&self, since: u32) -> (Seeds, u32) {
         let (until, generations, list) = {
-            let (state, generations) = (self.state.lock(), self.generations.load_full());
+            let state = self.state.lock();
+            let generations = self.generations.load_full();
             let is_needed = |file: &&FileMeta| {
                 !state.losses.has(file) && notes(file).highest_ordinal.unwrap_or(0) >= since
             };
@@ -88,8 +90,8 @@ impl SampleTable {
         if series.is_empty() {
             return (stream::empty().boxed(), until);
         }
-        let (files, unflushed) =
-            (self.files.passing(), generations.iter().map(|own| own.postings.clone()).collect());
+        let files = self.files.passing();
+        let unflushed = generations.iter().map(|own| own.postings.clone()).collect();
         let batches = async move {
             let locator = Locator::open(series, unflushed, &files, &list).await?;
             Result::<_>::Ok(stream::try_unfold(locator, Locator::next_batch))
@@ -99,7 +101,8 @@ impl SampleTable {
 
     /// Walks back from the newest slot. A sweep meanwhile moves series down, so none is missed.
     fn active_since(&self, ordinal: u32) -> Vec<Active> {
-        let (mut found, mut end) = (Vec::new(), u32::MAX);
+        let mut found = Vec::new();
+        let mut end = u32::MAX;
         loop {
             let state = self.state.lock();
             end = end.min(state.series.count() as u32);
@@ -222,7 +225,8 @@ impl SeedBatch {
         let tenant = Tenant::from_stored(unpack_stored(&stored).0);
         let mut hasher = Hasher::new(tenant.as_str());
         for own in active {
-            let (variant, start) = (read(own, &mut stored), labels.len());
+            let variant = read(own, &mut stored);
+            let start = labels.len();
             labels.push_str(unpack_stored(&stored).1);
             places.push((hasher.identify(&labels[start..]).key, Timestamp::MIN));
             series.push((own.seed, variant, start..labels.len()));

@@ -449,7 +449,8 @@ impl SeriesSet {
         &mut self,
         mut keep: impl FnMut(&mut Self, u32) -> bool,
     ) -> Option<Vec<Option<u32>>> {
-        let (mut moved, mut kept) = (Vec::new(), 0);
+        let mut moved = Vec::new();
+        let mut kept = 0;
         for slot in 0..self.count as u32 {
             let is_kept = keep(self, slot);
             if is_kept && kept < slot {

@@ -54,7 +54,8 @@ impl State {
     /// Changes nothing that a reader or another write can see.
     pub fn survey(&mut self, part: &ParsedPart<'_>, partial: &Pasts) -> Survey {
         let (slots, incomplete, doubts, repeats, blind, taken, questions) = Default::default();
-        let (questioned, sweeps) = (Millis::EMPTY, self.ending.sweeps);
+        let questioned = Millis::EMPTY;
+        let sweeps = self.ending.sweeps;
         let mut out = Survey {
             slots,
             incomplete,
@@ -123,9 +124,10 @@ impl State {
         was_in_order: bool,
         slots: &mut Vec<Option<u32>>,
     ) -> bool {
-        let (set, series) = (&self.series, &part.series[group]);
-        let (mut next, mut look_ups) =
-            (slots.last().copied().flatten().map_or(0, |last| last + 1), 0);
+        let set = &self.series;
+        let series = &part.series[group];
+        let mut next = slots.last().copied().flatten().map_or(0, |last| last + 1);
+        let mut look_ups = 0;
         for (at, own) in series.iter().enumerate() {
             let slot = if own.labelled.is_none() && set.may_have_at(next, own.prefix) {
                 Some(next)
@@ -158,7 +160,8 @@ impl State {
     fn check_group(&self, part: &ParsedPart<'_>, group: Range<usize>, sent: u64, out: &mut Survey) {
         let set = &self.series;
         let unlabelled = || group.clone().filter(|&at| part.series[at].labelled.is_none());
-        let (mut checksum, mut unknown) = (0u64, 0);
+        let mut checksum = 0u64;
+        let mut unknown = 0;
         for at in unlabelled() {
             let check = out.slots[at].map_or(0, |slot| set.hot(slot).check);
             checksum = checksum.wrapping_add(checksum_term(at - group.start, check));
@@ -182,7 +185,9 @@ impl State {
         slots: &mut [Option<u32>],
     ) -> bool {
         let term = |at: usize, slot| checksum_term(at - group.start, self.series.hot(slot).check);
-        let (mut missing, mut open, mut choices) = (sent, Vec::new(), 1usize);
+        let mut missing = sent;
+        let mut open = Vec::new();
+        let mut choices = 1usize;
         for at in group.clone().filter(|&at| part.series[at].labelled.is_none()) {
             let mut candidates = self.series.candidates(part.series[at].prefix);
             match (candidates.next(), candidates.next()) {
@@ -200,7 +205,8 @@ impl State {
             let mut sum = 0u64;
             for (at, candidates) in &open {
                 let slot = candidates[choice % candidates.len()];
-                (slots[*at], choice) = (Some(slot), choice / candidates.len());
+                slots[*at] = Some(slot);
+                choice = choice / candidates.len();
                 sum = sum.wrapping_add(term(*at, slot));
             }
             sum == missing
@@ -232,8 +238,8 @@ impl State {
         let Row { series, time_ms, .. } = part.rows[row as usize];
         let Sender { hash, source, .. } = self.sender(part, series, &out.slots);
         let series = series as usize;
-        let (id, new) =
-            (out.slots[series].map(|slot| self.series.id(slot)), part.labels_of(series));
+        let id = out.slots[series].map(|slot| self.series.id(slot));
+        let new = part.labels_of(series);
         let family = id.map(|id| id.family).or(new.map(|new| new.family)).unwrap_or_default();
         let question = Question { family, hash, source, id };
         let whole = self.pasts.ids(question.hash, time_ms);

@@ -41,7 +41,8 @@ pub struct Gain<'a> {
 
 impl Tailer {
     pub fn new(Generation { chunks, postings }: &Generation) -> Self {
-        let (chunks, postings) = (Arc::downgrade(chunks), Arc::downgrade(postings));
+        let chunks = Arc::downgrade(chunks);
+        let postings = Arc::downgrade(postings);
         Self { chunks, postings, rows_seen: 0, is_finished: false, cursors: Vec::new() }
     }
 
@@ -76,10 +77,12 @@ impl Tailer {
         window: Millis,
         mut take: impl FnMut(Gain<'_>) -> Result<(), E>,
     ) -> Result<(), E> {
-        let (reader, mut grown) = (chunks.reader(), Vec::new());
+        let reader = chunks.reader();
+        let mut grown = Vec::new();
         let (mut codes, mut times, mut values) = Default::default();
         for cursors in self.cursors.chunks_mut(CHAINS_AT_ONCE) {
-            let (started, unstarted) = (cursors.iter(), cursors.iter());
+            let started = cursors.iter();
+            let unstarted = cursors.iter();
             started.filter(|own| own.read.is_started()).for_each(|own| chunks.warm_start(own.read));
             reader.warm(unstarted.filter(|own| !own.read.is_started()).map(|own| own.id));
             grown.extend(cursors.iter_mut().filter_map(|cursor| {

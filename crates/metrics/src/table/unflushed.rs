@@ -89,7 +89,8 @@ pub async fn copies_within(
     time: TimeRange,
 ) -> Result<Vec<Snapshot>> {
     let filter = [&Unflushed::request(matchers, Detail::All), ONLY_WITHIN].concat().into();
-    let (tenant, keys) = (shard.query.tenant().clone(), shard.keys.clone());
+    let tenant = shard.query.tenant().clone();
+    let keys = shard.keys.clone();
     let selection = Selection { signal: Signal::Metrics, tenant, keys, time, filter };
     let mut snapshots = shard.databases.snapshots(&shard.query, selection.clone()).await?;
     for snapshot in &mut snapshots {
@@ -114,9 +115,11 @@ impl Unflushed {
         keys: &KeySet,
     ) -> Result<Self> {
         let generations = Vec::from_iter(generations_of(snapshot).cloned());
-        let (message, message_bytes) =
-            (Message::decode(&snapshot.unflushed)?, snapshot.unflushed.len());
-        let (tenant, matchers, ids) = (tenant.clone(), matchers.to_vec(), ids_of(keys));
+        let message = Message::decode(&snapshot.unflushed)?;
+        let message_bytes = snapshot.unflushed.len();
+        let tenant = tenant.clone();
+        let matchers = matchers.to_vec();
+        let ids = ids_of(keys);
         Ok(Self { generations, message, tenant, matchers, ids, message_bytes })
     }
 
@@ -187,7 +190,8 @@ impl Unflushed {
         let row = |own: &(u32, u32)| (&*self.generations[own.0 as usize].postings, own.1);
         for (at, own) in numbers.iter().enumerate() {
             Postings::look_ahead(&numbers[at..], row);
-            let (row, picker) = (row(own).0.row(own.1), &mut pickers[own.0 as usize]);
+            let row = row(own).0.row(own.1);
+            let picker = &mut pickers[own.0 as usize];
             picker.pick(row);
             visit((row.id(), row.hash()), own.0 as usize, picker);
         }
@@ -203,7 +207,9 @@ impl Unflushed {
         mut is_wanted: impl FnMut(&str) -> bool,
     ) -> Option<NewSeries> {
         let NewLabels::Own(numbers) = &series.labels else { return None };
-        let (mut rows, mut kept, mut packed) = (numbers.iter(), Vec::new(), String::new());
+        let mut rows = numbers.iter();
+        let mut kept = Vec::new();
+        let mut packed = String::new();
         self.visit_picked(series, (&[name.to_owned()], &[]), |_, _, picker| {
             packed.clear();
             picker.spell(&mut packed);

@@ -79,18 +79,21 @@ pub async fn flush(database: &Stepped, sequence: i64) {
 
 #[tokio::test]
 async fn a_writers_memory_follows_its_active_series_and_outlasts_retention() {
-    let (database, mut sizes) = (Stepped::new().await, Vec::new());
+    let database = Stepped::new().await;
+    let mut sizes = Vec::new();
     for hour in 0..60 {
         store(&database, &scrape(pods_at(hour), hour * HOUR_MS, 1.0)).await;
         flush(&database, hour).await;
         sizes.push(database.table.memory_bytes());
     }
     // Each hour's series leave the size a few hundred bytes above a floor, which must not rise.
-    let (early_bytes, most_bytes) = (sizes[5], sizes[5] * 101 / 100);
+    let early_bytes = sizes[5];
+    let most_bytes = sizes[5] * 101 / 100;
     assert!(sizes[30..].iter().any(|&bytes| bytes <= early_bytes), "{sizes:?}");
     assert!(sizes.iter().all(|&bytes| bytes <= most_bytes), "{sizes:?}");
 
-    let (engine, mut list) = (MetricsEngine::default(), database.list.lock().to_vec());
+    let engine = MetricsEngine::default();
+    let mut list = database.list.lock().to_vec();
     let job = engine.plan(&list, Phase::Live).pop().unwrap();
     list.retain(|file| !job.inputs.contains(file));
     let out = database.files.writer("retired".into());
@@ -175,7 +178,8 @@ async fn an_explosion_refuses_only_its_tenants_new_series_and_leaves_memory_for_
 
 #[tokio::test]
 async fn expiry_rewrites_mixed_files_without_exactly_the_samples_before_the_floor() {
-    let (database, engine) = (Stepped::new().await, MetricsEngine::default());
+    let database = Stepped::new().await;
+    let engine = MetricsEngine::default();
     for (sequence, hours) in [(1, 0..10), (2, 10..12)] {
         for hour in hours {
             let wait = (labels("wait"), hour * HOUR_MS, crate::histogram(1.0, &[hour as f64]));
@@ -184,7 +188,8 @@ async fn expiry_rewrites_mixed_files_without_exactly_the_samples_before_the_floo
         }
         flush(&database, sequence).await;
     }
-    let (mut expected, mut list) = (database.read().await.unwrap(), database.list.lock().to_vec());
+    let mut expected = database.read().await.unwrap();
+    let mut list = database.list.lock().to_vec();
     for (floor_nanos, first_hour) in [(0, 4), (1, 5)] {
         let floor = Timestamp::from_millis(4 * HOUR_MS).plus_nanos(floor_nanos);
         let jobs = engine.plan_expiry(&list, floor);

@@ -43,8 +43,10 @@ async fn each_series_is_whole_in_one_shard_however_epochs_and_workers_cut_the_ke
         Matcher::equal("job", "shop"),
     ];
     for seed in 0..40 {
-        let (local, mut random) = (local().await, StdRng::seed_from_u64(seed));
-        let (mut written, mut firsts) = (Answer::new(), Vec::new());
+        let local = local().await;
+        let mut random = StdRng::seed_from_u64(seed);
+        let mut written = Answer::new();
+        let mut firsts = Vec::new();
         for time_ms in [0, 60_000, 120_000, 180_000] {
             firsts = cuts(&mut random);
             local.cut(Timestamp::from_millis(time_ms), &firsts).await.unwrap();
@@ -64,7 +66,8 @@ async fn each_series_is_whole_in_one_shard_however_epochs_and_workers_cut_the_ke
         for matcher in selectors.iter().cycle().take(12) {
             let firsts = if random.random() { firsts.clone() } else { cuts(&mut random) };
             let local = if random.random() { local.cold() } else { local.clone() };
-            let (matchers, time) = (std::slice::from_ref(matcher), TimeRange::ALL);
+            let matchers = std::slice::from_ref(matcher);
+            let time = TimeRange::ALL;
             let mut found = Answer::new();
             for keys in deal(&firsts, &mut random) {
                 let shard = shard(&local, &Tenant::default()).within(&keys);
@@ -84,10 +87,12 @@ async fn each_series_is_whole_in_one_shard_however_epochs_and_workers_cut_the_ke
 
 #[tokio::test]
 async fn a_selector_is_hot_while_another_node_holds_its_ended_epoch_and_sees_late_samples_there() {
-    let (local, matchers) = (local().await, [Matcher::equal("__name__", "hot")]);
+    let local = local().await;
+    let matchers = [Matcher::equal("__name__", "hot")];
     local.scale(Timestamp::from_millis(60_000), 2).await.unwrap();
     let reader = shard(&local.after_a_move().reusing_results(), &Tenant::default());
-    let (time, mut written) = (millis(0, 90_000), Answer::new());
+    let time = millis(0, 90_000);
+    let mut written = Answer::new();
     for (pod, time_ms) in [(1, 50_000), (1, 60_000), (2, 70_000), (1, 40_000), (3, 59_999)] {
         let row = (labels(&format!("hot,pod={pod}")), time_ms, float(time_ms as f64));
         written.entry(row.0.clone()).or_default().insert(time_ms, row.2.clone());

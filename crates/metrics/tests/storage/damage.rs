@@ -31,7 +31,8 @@ fn damage(bytes: &[u8], random: &mut StdRng) -> Bytes {
 
 #[tokio::test]
 async fn a_damaged_file_is_named_in_an_error() {
-    let (local, mut random) = (local().await, StdRng::seed_from_u64(1));
+    let local = local().await;
+    let mut random = StdRng::seed_from_u64(1);
     write(&local, &rows()).await;
     local.flush().await.unwrap();
     local.compact(Phase::Closed).await.unwrap();
@@ -56,9 +57,11 @@ async fn a_damaged_file_is_named_in_an_error() {
 /// Whatever a table accepts of damaged input, it must be able to flush.
 #[tokio::test]
 async fn damaged_parts_and_log_records_never_panic() {
-    let (source, mut random) = (Stepped::new().await, StdRng::seed_from_u64(2));
+    let source = Stepped::new().await;
+    let mut random = StdRng::seed_from_u64(2);
     drop(source.start(&rows()));
-    let (part, record) = (part(&rows()), source.waiting.lock()[0].0.clone());
+    let part = part(&rows());
+    let record = source.waiting.lock()[0].0.clone();
     let mut refused = [0; 2];
     for round in 0..3000 {
         let database = Stepped::new().await;

@@ -69,7 +69,8 @@ impl Stepped {
 
     pub async fn open(files: Files, list: FileList) -> Arc<Self> {
         let table = MetricsEngine::default().open(files.clone(), list.clone()).await.unwrap();
-        let (list, waiting) = (Mutex::new(list), Mutex::default());
+        let list = Mutex::new(list);
+        let waiting = Mutex::default();
         Arc::new(Self {
             table,
             files,
@@ -221,7 +222,8 @@ async fn a_flushed_series_costs_the_writer_little_memory() {
 async fn new_series_take_little_of_the_log_and_replay() {
     let series = (0..1000).map(|n| format!("m{},pod={:x>200}", n % 50, n / 50));
     let rows: Vec<_> = series.flat_map(|series| row(&series, 1, 1.0)).collect();
-    let (database, successor) = (Stepped::new().await, Stepped::new().await);
+    let database = Stepped::new().await;
+    let successor = Stepped::new().await;
     let _write = database.start(&rows);
     let record = database.waiting.lock()[0].0.clone();
     // As the cluster stores it.
@@ -234,7 +236,8 @@ async fn new_series_take_little_of_the_log_and_replay() {
 #[tokio::test]
 async fn records_of_format_1_replay_and_their_series_go_on_under_shared_ordinals() {
     use treering_core::varint;
-    let (mut entries, names) = (Vec::new(), ["up", "down"]);
+    let mut entries = Vec::new();
+    let names = ["up", "down"];
     for name in names {
         let series = batch(&Tenant::default(), &row(name, 5, 0.0));
         let id = (series.places()[0].0.0 & !0xffff_ffff).to_le_bytes();
@@ -250,7 +253,8 @@ async fn records_of_format_1_replay_and_their_series_go_on_under_shared_ordinals
     varint::put(&mut compressed, entries.len() as u64);
     compressed.extend(lz4_flex::compress(&entries));
     for record in [[&[1], &entries[..]].concat(), compressed].map(Bytes::from) {
-        let (first, second) = (Stepped::new().await, Stepped::new().await);
+        let first = Stepped::new().await;
+        let second = Stepped::new().await;
         assert!(first.table.apply(record.slice(..record.len() - 3)).is_err());
         first.table.apply(record.clone()).unwrap();
         let _write = first.start(&names.map(|name| row(name, 20, name.len() as f64)).concat());
@@ -286,8 +290,10 @@ async fn a_long_read_of_unflushed_samples_misses_none_while_rows_are_frozen_and_
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_repeated_selector_finds_every_series_that_was_acknowledged_before_it() {
     const BATCH: usize = 600;
-    let (local, acknowledged) = (crate::local().await, Arc::new(Mutex::new(0)));
-    let (writer, count) = (local.clone(), acknowledged.clone());
+    let local = crate::local().await;
+    let acknowledged = Arc::new(Mutex::new(0));
+    let writer = local.clone();
+    let count = acknowledged.clone();
     let writes = tokio::spawn(async move {
         for round in 0..40 {
             let pods = round * BATCH..(round + 1) * BATCH;
@@ -307,7 +313,8 @@ async fn a_repeated_selector_finds_every_series_that_was_acknowledged_before_it(
     let mut is_last = false;
     while !std::mem::replace(&mut is_last, writes.is_finished()) {
         for (matcher, thirds) in &selectors {
-            let (before, shard) = (*acknowledged.lock(), crate::shard(&local, &Tenant::default()));
+            let before = *acknowledged.lock();
+            let shard = crate::shard(&local, &Tenant::default());
             let answer = read(&shard, std::slice::from_ref(matcher), TimeRange::ALL).await.unwrap();
             assert!(answer.keys().all(|labels| matcher.matches_labels(&labels.iter())));
             assert!(answer.len() >= before / 3 * thirds, "{} of {before}", answer.len());

@@ -117,7 +117,8 @@ async fn a_restored_gaps_values_win_over_those_that_came_since() {
         }
         // Some of these are new, and so get other ids from the heir.
         let gap = [send_of(&first, 0..10, 2000).await];
-        let (then, heir) = (list(&first), bucket.open(&list(&first)).await);
+        let then = list(&first);
+        let heir = bucket.open(&list(&first)).await;
         heir.table.skip_ids(gap[0].len() as u64);
         let second = heir.start(&scrape(0..10, 2000, 0.5));
         let mut log = vec![heir.waiting.lock()[0].0.clone()];
@@ -151,7 +152,8 @@ async fn no_compaction_changes_which_of_two_restored_gaps_wins() {
     let first = bucket.open(&[]).await;
     send_of(&first, 0..1, 1000).await;
     flush(&first, 1).await;
-    let (then, gap) = (list(&first), send_of(&first, 0..1, 2000).await);
+    let then = list(&first);
+    let gap = send_of(&first, 0..1, 2000).await;
     let heir = bucket.open(&then).await;
     heir.table.skip_ids(gap.len() as u64);
     let second = heir.start(&scrape(0..1, 2000, 0.5));
@@ -159,7 +161,8 @@ async fn no_compaction_changes_which_of_two_restored_gaps_wins() {
     heir.store_next();
     second.await.unwrap();
 
-    let (engine, mut files) = (MetricsEngine::default(), then.clone());
+    let engine = MetricsEngine::default();
+    let mut files = then.clone();
     for (stem, record) in [("gap", gap), ("later", later_gap)] {
         let table = engine.open_gap(heir.files.clone(), then[..].into()).await.unwrap();
         table.apply(record).unwrap();
@@ -215,7 +218,8 @@ async fn a_row_is_deferred_if_it_lies_within_the_times_of_a_gap() {
         let first = bucket.open(&[]).await;
         send_of(&first, 0..2, 1000).await;
         flush(&first, 1).await;
-        let (then, lost) = (list(&first), send_of(&first, 0..3, 2000).await);
+        let then = list(&first);
+        let lost = send_of(&first, 0..3, 2000).await;
         let mut heir = bucket.open(&then).await;
         heir.table.skip_ids(1000 + lost.len() as u64);
         // The gap's series end meanwhile.
@@ -241,7 +245,8 @@ async fn a_history_that_only_a_gaps_labels_still_name_is_the_same_in_every_range
     let first = bucket.open(&[]).await;
     send_of(&first, 0..1, 0).await;
     flush(&first, 1).await;
-    let (then, gap) = (list(&first), [send_of(&first, 0..1, HOUR_MS / 2).await]);
+    let then = list(&first);
+    let gap = [send_of(&first, 0..1, HOUR_MS / 2).await];
     let labels = then.iter().find(|file| file.time == TimeRange::ALL).unwrap();
     let restored = replay(&first.files, &then, &gap).await.unwrap();
     let second = bucket.open(&with_flushed(&then, restored, "gap")).await;
@@ -267,14 +272,16 @@ async fn so_it_is_if_the_labels_were_given_up_after_their_series_ended() {
     let first = bucket.open(&[]).await;
     send_of(&first, 0..1, 0).await;
     flush(&first, 1).await;
-    let (then, gap) = (list(&first), [send_of(&first, 0..1, HOUR_MS / 2).await]);
+    let then = list(&first);
+    let gap = [send_of(&first, 0..1, HOUR_MS / 2).await];
     let restored = replay(&first.files, &then, &gap).await.unwrap();
     let second = bucket.open(&with_flushed(&then, restored, "gap")).await;
     for step in 2..16 {
         send_of(&second, if step < 8 { 0..1 } else { 1..2 }, step * HOUR_MS / 2).await;
         flush(&second, 1000 + step).await;
     }
-    let (engine, mut files) = (MetricsEngine::default(), list(&second));
+    let engine = MetricsEngine::default();
+    let mut files = list(&second);
     let is_retirement = |job: &Job| job.inputs.iter().any(|file| file.time == TimeRange::ALL);
     let job = engine.plan(&files, Phase::Closed).into_iter().find(is_retirement).unwrap();
     let out = second.files.writer("retired".into());

@@ -86,7 +86,8 @@ async fn a_database_that_comes_while_no_node_deals_does_not_count_twice() {
 #[tokio::test]
 async fn a_writers_room_for_new_series_is_the_same_after_a_database_has_come_or_gone() {
     let writer = writer();
-    let (own, leaving) = (take_over(&writer, 0..10).await, take_over(&writer, 100..110).await);
+    let own = take_over(&writer, 0..10).await;
+    let leaving = take_over(&writer, 100..110).await;
     deal(&writer, 24, 15);
     let _moved = take_over(&writer, 200..215).await;
     assert_eq!(send(&own, 10..12).await, Some(0));
@@ -97,7 +98,8 @@ async fn a_writers_room_for_new_series_is_the_same_after_a_database_has_come_or_
 #[tokio::test]
 async fn a_tenant_at_its_limit_is_not_held_up_by_a_database_that_goes() {
     let writer = writer();
-    let (own, leaving) = (take_over(&writer, 0..10).await, take_over(&writer, 100..110).await);
+    let own = take_over(&writer, 0..10).await;
+    let leaving = take_over(&writer, 100..110).await;
     deal(&writer, 20, 29);
     drop(leaving);
     assert_eq!(send(&own, 0..11).await, Some(1));
@@ -105,7 +107,8 @@ async fn a_tenant_at_its_limit_is_not_held_up_by_a_database_that_goes() {
 
 #[tokio::test]
 async fn series_that_catch_up_have_one_more_limit_beside_those_that_began_meanwhile() {
-    let (writer, minutes) = (writer(), 60_000);
+    let writer = writer();
+    let minutes = 60_000;
     let own = take_over(&writer, 0..1).await;
     deal(&writer, 1, 0);
     assert_eq!(send_at(&own, 100..149, -80 * minutes).await, Some(0));

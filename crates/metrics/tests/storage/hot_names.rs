@@ -18,7 +18,9 @@ const POD_SERIES: usize = 16;
 fn scrape(pods: impl Iterator<Item = u64>, time_ms: i64) -> Vec<Row> {
     let series = pods.flat_map(|pod| (0..POD_SERIES).map(move |le| (pod, le)));
     let row = |(pod, le): (u64, usize)| {
-        let (job, name, padding) = (pod % SERVICES, xxh3_64(&pod.to_le_bytes()), "z".repeat(1200));
+        let job = pod % SERVICES;
+        let name = xxh3_64(&pod.to_le_bytes());
+        let padding = "z".repeat(1200);
         let text = format!("wait,job={job},le={le},pod={name:x},zone={padding}");
         (labels(&text), time_ms, float(pod as f64))
     };
@@ -47,7 +49,8 @@ async fn assert_finds_each_service(local: &Local, pods_each: usize) {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn one_service_is_found_whole_without_reading_the_others() {
-    let (local, tenant) = (local().await, Tenant::default());
+    let local = local().await;
+    let tenant = Tenant::default();
     write(&local, &scrape(0..PODS, 0)).await;
     assert_finds_each_service(&local, 3).await;
     local.flush().await.unwrap();
@@ -59,8 +62,8 @@ async fn one_service_is_found_whole_without_reading_the_others() {
         assert_eq!(pods_of(&shard, op, jobs).await, 3);
         shard.query.stats().blocks_read
     };
-    let (sifted, all) =
-        (blocks_read(MatchOp::Equal, "7").await, blocks_read(MatchOp::Regex, "7{1}x*").await);
+    let sifted = blocks_read(MatchOp::Equal, "7").await;
+    let all = blocks_read(MatchOp::Regex, "7{1}x*").await;
     assert!(sifted * 4 < all, "{sifted} blocks of {all}");
 
     // A recovered writer knows the series by their signatures alone.
@@ -77,13 +80,16 @@ async fn one_service_is_found_whole_without_reading_the_others() {
 /// Each epoch numbers the series in an order of its own. A seventh are HA pairs, whose first
 /// replica comes last.
 async fn scattered_name(count: u64) -> (Local, Answer) {
-    let (local, mut expected) = (local().await, Answer::new());
-    let (mut numbers, mut random) = (Vec::from_iter(0..count), StdRng::seed_from_u64(1));
+    let local = local().await;
+    let mut expected = Answer::new();
+    let mut numbers = Vec::from_iter(0..count);
+    let mut random = StdRng::seed_from_u64(1);
     for (epoch, ranges) in (0..).zip([1, 3, 1]) {
         let time_ms = epoch * 60_000;
         local.scale(Timestamp::from_millis(time_ms), ranges).await.unwrap();
         numbers.shuffle(&mut random);
-        let (mut rows, mut first_replicas) = (Vec::new(), Vec::new());
+        let mut rows = Vec::new();
+        let mut first_replicas = Vec::new();
         for &number in numbers.iter().filter(|&&number| number % 5 != epoch as u64) {
             let shown = labels(&format!("hot,number={number},part={}", number % 10));
             let value = float((number as i64 + time_ms) as f64);
@@ -134,7 +140,8 @@ async fn one_pod_and_one_namespace_are_read_without_a_metric_name_for_a_share_of
     for tick in 0..10 {
         let series = (0..4000u64).flat_map(|pod| (0..12).map(move |le| (pod, le)));
         let row = |(pod, le): (u64, u64)| {
-            let (app, name) = (pod % 500, xxh3_64(&pod.to_le_bytes()));
+            let app = pod % 500;
+            let name = xxh3_64(&pod.to_le_bytes());
             let text = format!("wait,app={app},le={le},ns={},pod={name:x}", app % 100);
             (
                 labels(&text),
@@ -152,17 +159,18 @@ async fn one_pod_and_one_namespace_are_read_without_a_metric_name_for_a_share_of
         for (matcher, pods) in [(Matcher::equal("pod", &pod), 1), (Matcher::equal("ns", "7"), 40)] {
             let shard = shard(&local.cold(), &Tenant::default());
             assert_eq!(read(&shard, &[matcher], TimeRange::ALL).await.unwrap().len(), 12 * pods);
-            let (fetched, share) =
-                (shard.query.stats().bytes_fetched, if phase == Phase::Live { 8 } else { 3 });
+            let fetched = shard.query.stats().bytes_fetched;
+            let share = if phase == Phase::Live { 8 } else { 3 };
             assert!(fetched * share < stored, "{fetched} of {stored}");
         }
     }
 
     // A cold node that is asked about every service soon has them all.
-    let (cold, mut requests) = (local.cold(), 0);
+    let cold = local.cold();
+    let mut requests = 0;
     for app in 0..500 {
-        let (shard, matchers) =
-            (shard(&cold, &Tenant::default()), [Matcher::equal("app", app.to_string())]);
+        let shard = shard(&cold, &Tenant::default());
+        let matchers = [Matcher::equal("app", app.to_string())];
         assert_eq!(read(&shard, &matchers, TimeRange::ALL).await.unwrap().len(), 12 * 8);
         requests += shard.query.stats().requests;
     }

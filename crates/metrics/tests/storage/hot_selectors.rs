@@ -12,14 +12,15 @@ use crate::{Answer, Row, float, labels, local, millis, read, shard, write};
 
 #[tokio::test(start_paused = true)]
 async fn rules_that_wait_for_late_senders_share_a_view_with_those_at_the_present() {
-    let (local, matchers) = (local().await.reusing_results(), [Matcher::equal("__name__", "hot")]);
+    let local = local().await.reusing_results();
+    let matchers = [Matcher::equal("__name__", "hot")];
     let rows = Vec::from_iter((0..500).map(|second| (labels("hot"), second * 1000, float(1.0))));
     write(&local, &rows[..100]).await;
     local.flush().await.unwrap();
     write(&local, &rows[100..]).await;
     for ask in 0..20 {
-        let (shard, end_ms) =
-            (shard(&local, &Tenant::default()), 490_000 - ask % 2 * 150_000 + ask);
+        let shard = shard(&local, &Tenant::default());
+        let end_ms = 490_000 - ask % 2 * 150_000 + ask;
         let found = read(&shard, &matchers, millis(end_ms - 299_999, end_ms)).await.unwrap();
         assert_eq!(found[&labels("hot")].len(), 300);
         assert_eq!(shard.query.stats().files_read > 0, ask < 4, "ask {ask}");
@@ -28,7 +29,8 @@ async fn rules_that_wait_for_late_senders_share_a_view_with_those_at_the_present
 
 #[tokio::test(start_paused = true)]
 async fn a_view_that_is_read_during_flushes_never_reads_their_files() {
-    let (local, matchers) = (local().await.reusing_results(), [Matcher::equal("__name__", "hot")]);
+    let local = local().await.reusing_results();
+    let matchers = [Matcher::equal("__name__", "hot")];
     let shard = shard(&local, &Tenant::default());
     for count in 1..10 {
         let mut flush = std::pin::pin!(local.flush());
@@ -62,7 +64,8 @@ async fn readers_on_other_threads_see_all_that_was_acknowledged_before_they_bega
         let local = if number < 3 { local.clone() } else { local.cold() };
         tokio::spawn(async move {
             let matchers = [Matcher::equal("__name__", "hot"), Matcher::equal("code", "500")];
-            let (mut due, mut rounds) = (Answer::new(), 0);
+            let mut due = Answer::new();
+            let mut rounds = 0;
             while rounds < ROUNDS {
                 let new = std::mem::replace(&mut rounds, ACKNOWLEDGED.load(SeqCst))..rounds;
                 for (labels, time_ms, value) in new.flat_map(rows_of).skip(1).step_by(2) {
@@ -78,7 +81,8 @@ async fn readers_on_other_threads_see_all_that_was_acknowledged_before_they_bega
             }
         })
     });
-    let (readers, keeper) = (Vec::from_iter(readers), local.clone());
+    let readers = Vec::from_iter(readers);
+    let keeper = local.clone();
     let keeping = tokio::spawn(async move {
         for due in (20..ROUNDS).step_by(20) {
             while ACKNOWLEDGED.load(SeqCst) < due {
@@ -105,10 +109,12 @@ fn scrape(pods: std::ops::Range<i64>, time_ms: i64) -> Vec<Row> {
 
 #[tokio::test(start_paused = true)]
 async fn a_view_outlasts_late_writes_to_an_ended_epoch_on_another_node() {
-    let (local, matchers) = (local().await.reusing_results(), [Matcher::equal("__name__", "hot")]);
+    let local = local().await.reusing_results();
+    let matchers = [Matcher::equal("__name__", "hot")];
     local.scale(Timestamp::from_secs(100), 2).await.unwrap();
     write(&local, &[scrape(0..1000, 50_000), scrape(0..1000, 110_000)].concat()).await;
-    let (shard, time) = (shard(&local.after_a_move(), &Tenant::default()), millis(0, 120_000));
+    let shard = shard(&local.after_a_move(), &Tenant::default());
+    let time = millis(0, 120_000);
     for ask in 1..=12 {
         // Some of these pods are new, and some have their labels in a file.
         write(&local, &scrape(990 + ask..1000 + ask, 40_000 + ask)).await;
@@ -126,14 +132,15 @@ async fn a_view_outlasts_late_writes_to_an_ended_epoch_on_another_node() {
 #[tokio::test(start_paused = true)]
 async fn a_selector_is_hot_before_a_new_epoch_has_its_first_sample() {
     for is_flushed in [false, true] {
-        let (local, matchers) =
-            (local().await.reusing_results(), [Matcher::equal("__name__", "hot")]);
+        let local = local().await.reusing_results();
+        let matchers = [Matcher::equal("__name__", "hot")];
         local.scale(Timestamp::from_secs(100), 2).await.unwrap();
         write(&local, &scrape(0..1000, 90_000)).await;
         if is_flushed {
             local.flush().await.unwrap();
         }
-        let (shard, time) = (shard(&local.after_a_move(), &Tenant::default()), millis(0, 120_000));
+        let shard = shard(&local.after_a_move(), &Tenant::default());
+        let time = millis(0, 120_000);
         for ask in 0..8 {
             let found = read(&shard, &matchers, time).await.unwrap();
             assert_eq!(
@@ -152,7 +159,8 @@ async fn a_selector_is_hot_before_a_new_epoch_has_its_first_sample() {
 
 #[tokio::test]
 async fn an_owner_copies_only_the_series_with_a_readers_keys() {
-    let (local, tenant) = (local().await, Tenant::default());
+    let local = local().await;
+    let tenant = Tenant::default();
     let whole = KeySet::named(&tenant, "hot");
     let eighth = |own: &KeyRange| KeyRange::new(own.first, Key(own.first.0 + (1 << 29)));
     let eighth = KeySet::from_iter(whole.ranges().iter().map(eighth));

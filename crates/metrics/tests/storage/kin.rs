@@ -47,7 +47,8 @@ async fn a_series_counts_once_and_goes_on_at_the_limit_through_its_forms_and_tak
     for form in FORMS {
         let local = limited().await;
         for (step, n) in (0..).zip([0, 1, 2, 1, 3, 3, 4, 1, 5, 5, 5, 5, 2]) {
-            let (form, time_ms) = (form(n), step * HOUR_MS / 3);
+            let form = form(n);
+            let time_ms = step * HOUR_MS / 3;
             assert_eq!(refused(&local, form, 0..60, time_ms).await, 0, "{form:?} at {step}");
             assert_eq!(refused(&local, PLAIN, 100..150, time_ms).await, 10, "{form:?} at {step}");
             match step % 4 {
@@ -77,7 +78,8 @@ async fn no_form_of_an_idle_series_has_a_place() {
 #[tokio::test]
 async fn a_sender_whose_every_request_has_a_new_form_takes_bounded_memory() {
     for form in FORMS {
-        let (local, mut stored) = (limited().await, 0);
+        let local = limited().await;
+        let mut stored = 0;
         for n in 0..30 {
             stored += 90 - refused(&local, form(n), 0..90, n as i64 * 1000).await;
         }

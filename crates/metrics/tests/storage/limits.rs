@@ -117,7 +117,8 @@ async fn series_that_begin_in_the_past_and_go_on_neither_pile_up_nor_take_anothe
     for engine in engines() {
         let local = Local::new(Arc::new(engine.clone())).await.unwrap();
         for number in 0..10 {
-            let (pods, hour) = (number * 100..(number + 1) * 100, 90 - 3 * number);
+            let pods = number * 100..(number + 1) * 100;
+            let hour = 90 - 3 * number;
             write(&local, &history("up", pods.clone(), hour..hour + 1)).await;
             write(&local, &history("up", pods, 100..101)).await;
         }
@@ -158,7 +159,8 @@ async fn a_late_sample_makes_its_series_count_no_earlier() {
 #[tokio::test]
 async fn groups_that_take_turns_within_the_limit_are_refused_nothing_in_any_order() {
     for seed in 0..200 {
-        let ([engine, _], random) = (engines(), &mut StdRng::seed_from_u64(seed));
+        let [engine, _] = engines();
+        let random = &mut StdRng::seed_from_u64(seed);
         let mut database = limited(&engine, Stepped::new().await).await;
         // Each three hours belong to one group, which is active in all three.
         let mut turns = Vec::new();
@@ -186,7 +188,8 @@ async fn groups_that_take_turns_within_the_limit_are_refused_nothing_in_any_orde
 
 /// The same database, opened anew by an engine.
 pub async fn limited(engine: &MetricsEngine, old: Arc<Stepped>) -> Arc<Stepped> {
-    let (files, list) = (old.files.clone(), old.list.lock().clone());
+    let files = old.files.clone();
+    let list = old.list.lock().clone();
     drop(old);
     let mut database = Stepped::open(files.clone(), list.clone()).await;
     Arc::get_mut(&mut database).unwrap().table = engine.open(files, list).await.unwrap();

@@ -42,7 +42,8 @@ async fn send(database: &Stepped, pods: i64, time_ms: i64) -> Bytes {
 
 pub async fn send_of(database: &Stepped, pods: Range<i64>, time_ms: i64) -> Bytes {
     let batch = batch(&Tenant::default(), &scrape(pods.clone(), time_ms, time_ms as f64));
-    let (rows, mut complete) = (Vec::from_iter(0..pods.count() as u32), Vec::new());
+    let rows = Vec::from_iter(0..pods.count() as u32);
+    let mut complete = Vec::new();
     loop {
         let write = database.table.write(batch.encode(&rows, &complete), Bounds::ALL, database);
         let stored = async {
@@ -195,7 +196,8 @@ async fn a_new_owner_keeps_the_logged_samples_of_lost_series_for_when_the_file_i
     bucket.0.put(&path, bytes.into()).await.unwrap();
     let engine = MetricsEngine::default();
     let files = compacted(&successor.files, list(&successor), Phase::Closed, None).await;
-    let (third, samples) = (bucket.open(&files).await, PODS * 7 / 2 + 10);
+    let third = bucket.open(&files).await;
+    let samples = PODS * 7 / 2 + 10;
     assert_eq!(engine.verify(&third.files, &files, Bounds::ALL).await.unwrap(), samples as u64);
     assert_eq!(count(&third, 0).await.unwrap(), (PODS + 10, samples));
 }
@@ -212,9 +214,11 @@ async fn expired_samples_may_outlast_the_labels_that_were_given_up() {
         send(&successor, PODS, sequence * HOUR_MS).await;
         flush(&successor, sequence).await;
     }
-    let (engine, floor) = (MetricsEngine::default(), millis(HOUR_MS, HOUR_MS).start);
+    let engine = MetricsEngine::default();
+    let floor = millis(HOUR_MS, HOUR_MS).start;
     let merged = compacted(&successor.files, list(&successor), Phase::Closed, None).await;
-    let (files, kept) = (&successor.files, engine.expire(&merged, floor));
+    let files = &successor.files;
+    let kept = engine.expire(&merged, floor);
     assert!(engine.verify(files, &kept, Bounds::ALL).await.is_err());
     assert_eq!(engine.verify_at(files, &kept, Bounds::ALL, floor).await, Ok(PODS as u64 * 9 / 2));
     let mut apart = 0;
@@ -278,7 +282,8 @@ async fn no_series_is_retired_without_a_missing_mark_of_its_late_sample() {
 /// Its logged samples were flushed while the files of half of its series were lost. Those are back.
 async fn with_orphans() -> (Bucket, Arc<Stepped>) {
     let (bucket, database, _) = with_two_flushes().await;
-    let (record, mut removed) = (send(&database, PODS, 3000).await, Vec::new());
+    let record = send(&database, PODS, 3000).await;
+    let mut removed = Vec::new();
     for file in list(&database).iter().filter(|file| file.sequence == 2) {
         removed.push(bucket.remove(file).await);
     }
@@ -294,7 +299,9 @@ async fn with_orphans() -> (Bucket, Arc<Stepped>) {
 #[tokio::test]
 async fn a_purge_takes_the_samples_that_were_flushed_without_their_series() {
     let (bucket, database) = with_orphans().await;
-    let (engine, files, mut list) = (MetricsEngine::default(), &database.files, list(&database));
+    let engine = MetricsEngine::default();
+    let files = &database.files;
+    let mut list = list(&database);
     let mut erased = treering_core::Erased::default();
     erased.add(&Arc::default(), millis(3000, 3000));
     for job in engine.plan_erasure(files, &list, &list, &|_| erased.clone()).await.unwrap() {
@@ -377,7 +384,8 @@ async fn a_lost_file_of_samples_defers_only_the_samples_that_it_may_contradict()
         }
 
         let sound = |pod, time_ms| scrape(pod..pod + 1, time_ms, time_ms as f64);
-        let (conflict, lagging) = (scrape(0..1, 1000, 0.5), sound(1, 3000));
+        let conflict = scrape(0..1, 1000, 0.5);
+        let lagging = sound(1, 3000);
         let others = [sound(0, 999), sound(0, 9001), sound(3, 5000)].concat();
         let rows = [conflict.clone(), lagging.clone(), others].concat();
         assert_eq!(deferred(&database, &rows, &lost).await, [0]);
@@ -406,7 +414,8 @@ async fn an_owner_that_never_read_a_lost_file_defers_a_second_value_until_it_is_
     let (path, bytes) = bucket.remove(&lost).await;
 
     let successor = bucket.open(&list(&database)).await;
-    let (conflict, lagging) = (scrape(0..1, 1000, 0.5), scrape(0..1, 2000, 2000.0));
+    let conflict = scrape(0..1, 1000, 0.5);
+    let lagging = scrape(0..1, 2000, 2000.0);
     let others = [scrape(0..1, 9001, 9001.0), scrape(2..3, 5000, 5000.0)].concat();
     let rows = [conflict.clone(), lagging.clone(), others].concat();
     assert_eq!(deferred(&successor, &rows, &lost).await, [0]);
@@ -422,7 +431,8 @@ async fn an_owner_that_never_read_a_lost_file_defers_a_second_value_until_it_is_
 /// Loses a file in which all but the last of so many series lag. Returns how many files its flush had.
 async fn lag_beside_a_lost_file(series: i64, is_merged: bool) -> usize {
     let bucket = Bucket(Arc::new(InMemory::new()));
-    let (database, lagging) = (bucket.open(&[]).await, 0..series - 1);
+    let database = bucket.open(&[]).await;
+    let lagging = 0..series - 1;
     send_of(&database, lagging.clone(), 3000).await;
     send_of(&database, lagging.end..series, 9000).await;
     flush(&database, 1).await;

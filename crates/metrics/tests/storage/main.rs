@@ -96,8 +96,8 @@ fn shard(local: &Local, tenant: &Tenant) -> Shard {
 /// Reads a selection, and checks that each series comes once, in order and not empty. Of a pair it
 /// gives the first replica's sample at each time.
 async fn read(shard: &Shard, matchers: &[Matcher], time: TimeRange) -> Result<Answer> {
-    let (mut parts, mut answer) =
-        (select(shard, matchers, time, Default::default()).await?, Answer::new());
+    let mut parts = select(shard, matchers, time, Default::default()).await?;
+    let mut answer = Answer::new();
     while let Some(part) = parts.try_next().await? {
         let mut reader = part.read();
         while let Some(series) = reader.next().await? {

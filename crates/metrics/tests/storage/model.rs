@@ -30,7 +30,8 @@ fn value(random: &mut StdRng, style: usize, tick: i64) -> Value {
     if style.is_multiple_of(3) && random.random_ratio(1, 25) {
         return float(*awkward.choose(random).unwrap());
     }
-    let (tick, noise) = (tick as f64, f64::from(random.random_range(0..50)));
+    let tick = tick as f64;
+    let noise = f64::from(random.random_range(0..50));
     match style % 11 {
         0 => float(1.0),
         1 => float(tick * 100.0 + noise),
@@ -67,7 +68,8 @@ struct History {
 
 impl History {
     fn series(&mut self) -> (Labels, usize) {
-        let (name, pod) = (self.random.random_range(0..4), self.random.random_range(0..self.pods));
+        let name = self.random.random_range(0..4);
+        let pod = self.random.random_range(0..self.pods);
         let extra = ["", ",zone=a", ",zone=b,Émile=é", ",=nameless"][pod % 4];
         (labels(&format!("m{name},pod=p{pod}{extra}")), name + pod)
     }
@@ -113,12 +115,13 @@ impl History {
 
     /// Asks as rules do, so that the selectors turn hot, and returns how many were.
     async fn check_present(&self, reader: &Local) -> usize {
-        let (shard, mut hot_reads) = (shard(&reader.reusing_results(), &self.tenants[0]), 0);
+        let shard = shard(&reader.reusing_results(), &self.tenants[0]);
+        let mut hot_reads = 0;
         for (name, value) in [("pod", "p[0-4]"), ("__name__", "m1")] {
             let matchers = [Matcher::new(name, MatchOp::Regex, value).unwrap()];
             for (age, width) in [(0, 30), (3, 28), (-1, 4)] {
-                let (first, last) =
-                    ((self.tick - age - width) * STEP_MS, (self.tick - age) * STEP_MS);
+                let first = (self.tick - age - width) * STEP_MS;
+                let last = (self.tick - age) * STEP_MS;
                 let found = read(&shard, &matchers, millis(first, last)).await.unwrap();
                 assert!(found == self.expected(0, &matchers, first, last), "{name} until {last}");
             }
@@ -164,7 +167,8 @@ impl History {
             matchers.map(|&(n, op, v)| Matcher::new(n, op, v).unwrap()).collect();
         let first = random.random_range(-60..=self.tick) * STEP_MS + random.random_range(0..3);
         let last = first + random.random_range(0..=self.tick + 60) * STEP_MS;
-        let (tenant, time) = (random.random_range(0..2), millis(first, last));
+        let tenant = random.random_range(0..2);
+        let time = millis(first, last);
 
         let expected = self.expected(tenant, &matchers, first, last);
         let random = &mut self.random;
@@ -206,9 +210,11 @@ async fn run(seed: u64, steps: usize, pods: usize, series: usize, ticks: i64, pa
         tick: 0,
     };
     for _ in 0..steps {
-        let (local, now) = (history.local.clone(), history.tick);
+        let local = history.local.clone();
+        let now = history.tick;
         let random = &mut history.random;
-        let (series, ticks) = (random.random_range(1..=series), random.random_range(1..=ticks));
+        let series = random.random_range(1..=series);
+        let ticks = random.random_range(1..=ticks);
         match random.random_range(0..40) {
             0..12 => history.write(now + pause, series, ticks).await,
             12..16 => {

@@ -64,7 +64,8 @@ async fn replicas_names_that_fill_a_pass_are_read_in_several() {
 
 #[tokio::test]
 async fn passes_widen_again_after_a_series_that_fills_one_alone() {
-    let (large, small) = ((0..900).map(|replica| (0, replica)), (1..100).map(|n| (n, 0)));
+    let large = (0..900).map(|replica| (0, replica));
+    let small = (1..100).map(|n| (n, 0));
     assert_eq!(read_in_passes(large.chain(small)).await, Ok(100));
 }
 

@@ -24,13 +24,15 @@ async fn a_listed_label_is_a_replica_label_only_of_the_series_that_list_it() {
     local.scale(Timestamp::from_millis(1), 7).await.unwrap();
     let mut rows = Vec::new();
     for (replica, job) in ["a", "b"].into_iter().flat_map(|r| (0..20).map(move |job| (r, job))) {
-        let (plain, mut listed) = (labels(&format!("up,job={job},twin={replica}")), String::new());
+        let plain = labels(&format!("up,job={job},twin={replica}"));
+        let mut listed = String::new();
         assert!(treering_metrics::list_replica_labels(&plain.iter(), &["twin"], &mut listed));
         let series = if job < 15 { treering_core::Labels::from_packed(&listed) } else { plain };
         rows.push((series, 1000, float(1.0)));
     }
     write(&local, &rows).await;
-    let (shard, all) = (shard(&local, &Tenant::default()), TimeRange::ALL);
+    let shard = shard(&local, &Tenant::default());
+    let all = TimeRange::ALL;
     let merged = read_all(&local).await;
     assert_eq!(merged.len(), 15 + 2 * 5);
     assert!(merged.contains_key(&labels("up,job=3")));
@@ -44,7 +46,8 @@ async fn a_listed_label_is_a_replica_label_only_of_the_series_that_list_it() {
 async fn naming_the_replica_label_shows_both_replicas() {
     let local = local().await;
     write(&local, &[scrapes("a", 0, 0..3), scrapes("b", 3000, 0..3)].concat()).await;
-    let (shard, all) = (shard(&local, &Tenant::default()), TimeRange::ALL);
+    let shard = shard(&local, &Tenant::default());
+    let all = TimeRange::ALL;
     let named = [Matcher::new("__replica__", MatchOp::Regex, ".+").unwrap()];
     let answer = read(&shard, &named, all).await.unwrap();
     assert_eq!(answer.values().map(|samples| samples.len()).collect::<Vec<_>>(), [3, 3]);

@@ -45,9 +45,11 @@ impl Model {
 #[tokio::test]
 async fn the_newest_revision_shows_through_flushes_compactions_takeovers_and_cutovers() {
     for seed in 0..12 {
-        let (mut random, local, mut model) =
-            (StdRng::seed_from_u64(seed), local().await, Model::default());
-        let (tenant, names) = (Tenant::default(), [Matcher::equal("__name__", "m")]);
+        let mut random = StdRng::seed_from_u64(seed);
+        let local = local().await;
+        let mut model = Model::default();
+        let tenant = Tenant::default();
+        let names = [Matcher::equal("__name__", "m")];
         // Each cutover parts a time from its revisions, and each range cuts through a family.
         let keys = selector_keys(&tenant, &names);
         let cuts = keys.ranges().iter().map(|own| Key(own.first.0 + (1 << 31)));
@@ -93,9 +95,11 @@ async fn the_newest_revision_shows_through_flushes_compactions_takeovers_and_cut
             let edge = |random: &mut StdRng| {
                 RECORDERS[0].time_at(random.random_range(0..END_MS)) + random.random_range(-1..2)
             };
-            let (first_ms, last_ms) = (edge(&mut random), edge(&mut random));
+            let first_ms = edge(&mut random);
+            let last_ms = edge(&mut random);
             let source = if random.random() { local.cold() } else { local.clone() };
-            let (whole, mut found) = (shard(&source, &tenant), Answer::new());
+            let whole = shard(&source, &tenant);
+            let mut found = Answer::new();
             let ends = cuts[1..].iter().map(|cut| Key(cut.0 - 1)).chain([Key(u64::MAX)]);
             for (&first, last) in cuts.iter().zip(ends) {
                 let own = whole.within(&keys.clip(KeyRange::new(first, last)));
@@ -113,11 +117,13 @@ async fn the_newest_revision_shows_through_flushes_compactions_takeovers_and_cut
 
 #[tokio::test]
 async fn a_rules_label_shows_only_to_a_selector_that_names_it() {
-    let (local, own) = (local().await, RECORDERS[0].to_string());
+    let local = local().await;
+    let own = RECORDERS[0].to_string();
     let stored = |replica| labels(&format!("m,__replica__={replica},{RECORDED_BY}={own}"));
     let rows = [(stored("a"), 999), (stored("a"), 1000), (stored("b"), 999)];
     write(&local, &rows.map(|(labels, ms)| (labels, ms, float(ms as f64)))).await;
-    let (shard, all) = (shard(&local, &Tenant::default()), TimeRange::ALL);
+    let shard = shard(&local, &Tenant::default());
+    let all = TimeRange::ALL;
 
     let replica = [Matcher::equal("__replica__", "a")];
     let revised = Answer::from([(labels("m,__replica__=a"), [(999, float(1000.0))].into())]);
@@ -132,7 +138,8 @@ async fn a_rules_label_shows_only_to_a_selector_that_names_it() {
 
 #[tokio::test]
 async fn a_series_whose_samples_are_all_withdrawn_is_not_listed() {
-    let (local, stored) = (local().await, labels("m").with(RECORDED_BY, &RECORDERS[0].to_string()));
+    let local = local().await;
+    let stored = labels("m").with(RECORDED_BY, &RECORDERS[0].to_string());
     let kept = stored.with("__name__", "kept");
     let stored = stored.with("pod", "a");
     // A cutover parts the sample from its withdrawal, and the series' end stays.
@@ -142,7 +149,8 @@ async fn a_series_whose_samples_are_all_withdrawn_is_not_listed() {
     let rows = [(999, 1.0), (7_200_999, 1.0), (7_201_000, WITHDRAWN_NAN)];
     write(&local, &rows.map(|(ms, value)| (kept.clone(), ms, float(value)))).await;
     for _ in 0..2 {
-        let (shard, all) = (shard(&local, &Tenant::default()), TimeRange::ALL);
+        let shard = shard(&local, &Tenant::default());
+        let all = TimeRange::ALL;
         assert_eq!(series(&shard, &[], all).await.unwrap(), [labels("kept")]);
         assert_eq!(series(&shard, &[], millis(5000, 8_000_000)).await.unwrap(), []);
         assert_eq!(label_names(&shard, &[], all).await.unwrap(), ["__name__"]);

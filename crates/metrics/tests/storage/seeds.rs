@@ -67,7 +67,9 @@ async fn listed_pods(database: &Arc<Stepped>) -> Vec<String> {
 
 #[tokio::test]
 async fn each_series_is_seeded_once_and_in_its_order_of_arrival() {
-    let (old, new, mut since) = (Stepped::new().await, Stepped::new().await, 0);
+    let old = Stepped::new().await;
+    let new = Stepped::new().await;
+    let mut since = 0;
     for (sequence, first) in (1..).zip([0, 5000]) {
         store(&old, &scrape(first..first + 3000, START_MS - 1, 1.0)).await;
         flush(&old, sequence).await;
@@ -125,7 +127,8 @@ async fn a_series_that_never_comes_ends_and_leaves_sound_files() {
         let unknown = send(&database, without_labels(0..50, 20 * HOUR_MS, 1.0)).await.0.incomplete;
         assert!(unknown.into_iter().eq(0..50), "most are unknown, so all are asked for");
 
-        let (engine, mut list) = (MetricsEngine::default(), database.list.lock().to_vec());
+        let engine = MetricsEngine::default();
+        let mut list = database.list.lock().to_vec();
         for stem in 0.. {
             assert_eq!(engine.verify(&database.files, &list, epoch()).await.unwrap(), 5);
             let Some(job) = engine.plan(&list, Phase::Closed).pop() else { break };
@@ -185,12 +188,14 @@ async fn a_seeded_series_counts_toward_the_limit_only_from_its_first_sample() {
 
 /// One writer's databases of some epochs.
 async fn databases<const N: usize>(limit: SeriesLimit, epochs: [u32; N]) -> [Arc<Stepped>; N] {
-    let (engine, mut all) = (MetricsEngine::new(limit), Vec::new());
+    let engine = MetricsEngine::new(limit);
+    let mut all = Vec::new();
     for epoch in epochs {
         let mut database = Stepped::new().await;
         let table = engine.open(database.files.clone(), FileList::default()).await.unwrap();
         let own = Arc::get_mut(&mut database).unwrap();
-        (own.table, own.epoch) = (table, epoch);
+        own.table = table;
+        own.epoch = epoch;
         all.push(database);
     }
     all.try_into().ok().unwrap()
@@ -203,7 +208,8 @@ pub async fn epochs() -> [Arc<Stepped>; 3] {
 
 async fn take_over(old: &mut Arc<Stepped>) {
     flush(old, 1).await;
-    let (files, list) = (old.files.clone(), old.list.lock().clone());
+    let files = old.files.clone();
+    let list = old.list.lock().clone();
     let engine = MetricsEngine::new(SeriesLimit::new(1 << 30, Some(100)));
     Arc::get_mut(old).unwrap().table = engine.open(files, list).await.unwrap();
 }
@@ -274,7 +280,8 @@ async fn what_a_runaway_gained_displaces_no_series_after_a_takeover_and_a_cutove
 
 #[tokio::test]
 async fn series_of_two_writers_keep_their_places_when_one_takes_all() {
-    let ([own, new, _], [other, ..]) = (epochs().await, epochs().await);
+    let [own, new, _] = epochs().await;
+    let [other, ..] = epochs().await;
     for (old, pods) in [(&own, 20..120), (&other, 0..20)] {
         store(old, &scrape(pods, START_MS, 1.0)).await;
         cut_over(old, &new).await;
@@ -299,7 +306,9 @@ async fn a_runaway_stays_within_twice_its_limit_over_any_number_of_cutovers() {
 
 #[tokio::test]
 async fn the_latest_variants_of_many_series_need_no_labels_and_are_seeded_too() {
-    let (old, new, rows) = (Stepped::new().await, Stepped::new().await, all(&(0..300)));
+    let old = Stepped::new().await;
+    let new = Stepped::new().await;
+    let rows = all(&(0..300));
     let part = |variant: u64, time_ms, complete: &[u32]| {
         let mut batch = SampleBatch::new(&Tenant::default());
         for (labels, ..) in scrape(0..300, 0, 0.0) {

@@ -34,7 +34,8 @@ struct Sender {
 impl Sender {
     /// Returns whether the sample was acknowledged.
     async fn send(&mut self, database: &Stepped, step: i64) -> bool {
-        let (pod, time_ms) = (self.random.random_range(0..PODS), step * self.step_ms);
+        let pod = self.random.random_range(0..PODS);
+        let time_ms = step * self.step_ms;
         let rows = scrape(pod..pod + 1, time_ms, self.random.random_range(0..2).into());
         let mut write = database.table.write(part(&rows), Bounds::ALL, database);
         let refusals = loop {
@@ -83,8 +84,10 @@ async fn every_acknowledged_sample_is_returned_once_a_lost_file_or_slot_is_back(
         sender.log.clear();
         sender.send_some(&first, 8).await;
 
-        let (then, mut log) = (list(&first), std::mem::take(&mut sender.log));
-        let (mut gap, mut lost_file) = (Vec::new(), None);
+        let then = list(&first);
+        let mut log = std::mem::take(&mut sender.log);
+        let mut gap = Vec::new();
+        let mut lost_file = None;
         if log.is_empty() || sender.random.random() {
             let files = Vec::from_iter(then.iter().filter(|file| file.size > 0));
             lost_file = Some(bucket.remove(files.choose(&mut sender.random).unwrap()).await);

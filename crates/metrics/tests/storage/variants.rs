@@ -10,7 +10,8 @@ use crate::{labels, local, millis, read, shard};
 #[tokio::test]
 async fn a_variant_whose_first_row_is_refused_shows_an_earlier_sample() {
     for takeover in 0..3 {
-        let (local, labels) = (local().await, labels("up"));
+        let local = local().await;
+        let labels = labels("up");
         local.promote().await.unwrap();
         for (variant, time_ms, refused) in [(1, 900_000, 0), (2, 900_000, 1), (2, 100_000, 0)] {
             let mut batch = SampleBatch::new(&Tenant::default());

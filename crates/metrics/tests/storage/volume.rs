@@ -37,8 +37,8 @@ async fn very_long_series_survive_compaction_and_keep_their_identity_after_a_tak
     assert_eq!(local.verify().await.unwrap(), (SERIES * TICKS + 10) as u64);
 
     let shard = shard(&local.cold(), &Tenant::default());
-    let (mut parts, mut samples) =
-        (select(&shard, &[], TimeRange::ALL, Default::default()).await.unwrap(), 0);
+    let mut parts = select(&shard, &[], TimeRange::ALL, Default::default()).await.unwrap();
+    let mut samples = 0;
     while let Some(part) = parts.try_next().await.unwrap() {
         let mut reader = part.read();
         while let Some(series) = reader.next().await.unwrap() {

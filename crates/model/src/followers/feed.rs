@@ -42,7 +42,8 @@ impl Followers {
 
     pub(super) fn follow(&self, state: &mut State, token: u8, step: Step) -> Option<()> {
         let mut node = state.nodes[usize::from(token)];
-        let (bucket, is_at_end) = (&mut state.bucket, node.has_read_logs_before(token));
+        let bucket = &mut state.bucket;
+        let is_at_end = node.has_read_logs_before(token);
         match (step, &mut node.role) {
             (Step::Hear(owner), Role::Following) => {
                 let owner = state.nodes[usize::from(owner)];
@@ -51,7 +52,8 @@ impl Followers {
             }
             (Step::Adopt, Role::Following | Role::Promoting { is_claimed: false, .. }) => {
                 node.manifest = bucket.manifest?;
-                (node.visible, node.has_met_end) = (node.visible | node.manifest.flushed, false);
+                node.visible = node.visible | node.manifest.flushed;
+                node.has_met_end = false;
             }
             (Step::Fetch, Role::Following) if !node.has_met_end => {
                 let is_announced = node.wanted()? < node.announced;
@@ -61,7 +63,8 @@ impl Followers {
             }
             (Step::Fetch, Role::Promoting { .. }) if !is_at_end => {
                 let at = node.wanted()?;
-                let (slot, writer) = (*bucket.slot(at), state.nodes[usize::from(at.0)].role);
+                let slot = *bucket.slot(at);
+                let writer = state.nodes[usize::from(at.0)].role;
                 self.fetch(bucket, &mut node)?;
                 // An owner that says it has released the database can neither answer for it nor put it to sleep.
                 if matches!(slot, Slot::Data { content: Content::Release, .. })
@@ -73,7 +76,8 @@ impl Followers {
                 }
             }
             (Step::Promote, Role::Following) => {
-                let (is_claimed, has_backup) = (false, false);
+                let is_claimed = false;
+                let has_backup = false;
                 let is_named = !self.holds(Safeguard::StillNamed);
                 node.role = Role::Promoting { is_claimed, is_named, has_backup };
                 (node.announced, node.has_met_end) = Default::default();
@@ -83,7 +87,8 @@ impl Followers {
                 (bucket.manifest == Some(known) && known.token < Some(token)).then_some(())?;
                 node.manifest =
                     Manifest { token: Some(token), logs: known.logs | 1 << token, ..known };
-                (bucket.manifest, *is_claimed) = (Some(node.manifest), true);
+                bucket.manifest = Some(node.manifest);
+                *is_claimed = true;
             }
             (Step::Seal, Role::Promoting { .. }) if !is_at_end => {
                 bucket.put_if_absent(node.wanted()?, Slot::Seal);
@@ -95,12 +100,14 @@ impl Followers {
             }
             (Step::WriteBackup, Role::Promoting { is_claimed: true, has_backup, .. }) => {
                 (is_at_end && bucket.backup.token < Some(token)).then_some(())?;
-                (bucket.backup, *has_backup) = (node.manifest, true);
+                bucket.backup = node.manifest;
+                *has_backup = true;
             }
             _ => return None,
         }
         if let Role::Promoting { is_named: true, has_backup: true, .. } = node.role {
-            (node.role, node.next) = (Role::Serving, (token, 0));
+            node.role = Role::Serving;
+            node.next = (token, 0);
             // Its first map as a follower may have come after a later standby's dismissal.
             node.fence = (node.map.dismissed > Some(token)).then_some(0);
         }
@@ -115,7 +122,8 @@ impl Followers {
             Found::Next(records, next) => {
                 let is_whole = slot >= bucket.bounds(log).1;
                 (is_whole || !self.holds(Safeguard::NoSkip)).then_some(())?;
-                (node.visible, node.next) = (node.visible | records, next);
+                node.visible = node.visible | records;
+                node.next = next;
                 Some(false)
             }
             Found::End => {

@@ -27,13 +27,15 @@ impl Node {
 impl Followers {
     pub(super) fn owners_steps(&self, token: u8) -> impl Iterator<Item = Step> {
         use Step::*;
-        let (slots, flushes) = (0..self.scripts[usize::from(token)].len() as u8, self.flushes);
+        let slots = 0..self.scripts[usize::from(token)].len() as u8;
+        let flushes = self.flushes;
         let of_flushes = slots.clone().map(Trim).chain([Flush, Rest, Collect]);
         slots.map(Land).chain([Send, Apply]).chain(of_flushes.filter(move |_| flushes))
     }
 
     pub(super) fn own(&self, state: &mut State, token: u8, step: Step) -> Option<()> {
-        let (bucket, node) = (&mut state.bucket, &mut state.nodes[usize::from(token)]);
+        let bucket = &mut state.bucket;
+        let node = &mut state.nodes[usize::from(token)];
         let applied_below = node.next.1;
         match (step, node.role) {
             (Step::Send, Role::Serving) => {
@@ -75,7 +77,8 @@ impl Followers {
                 node.manifest =
                     Manifest { replay_from: node.next, logs, flushed: node.visible, ..old };
                 // The model of shared logs has the backup's own step.
-                (bucket.manifest, bucket.backup) = (Some(node.manifest), node.manifest);
+                bucket.manifest = Some(node.manifest);
+                bucket.backup = node.manifest;
                 node.role = if is_last { Role::Resting } else { Role::Serving };
             }
             (Step::Trim(slot), Role::Serving) => {

@@ -86,8 +86,8 @@ impl Followers {
             (Read::Confirmed(owed, map), ReadStep::Arrive(token)) => {
                 let owner = node(token);
                 // It must have heard of the last dismissed standby, if only of its appointment.
-                let (heeds, heard_of) =
-                    (self.holds(Safeguard::Generation), owner.map.standby.max(owner.map.dismissed));
+                let heeds = self.holds(Safeguard::Generation);
+                let heard_of = owner.map.standby.max(owner.map.dismissed);
                 let is_current = heard_of.max(Some(token)) >= map.dismissed || !heeds;
                 (map.names(token) && owner.role == Role::Serving && is_current).then_some(())?;
                 let slot = match self.holds(Safeguard::SlotSentAfter) {

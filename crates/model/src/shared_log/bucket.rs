@@ -109,7 +109,8 @@ impl Bucket {
 
     /// `Scanner`, for one slot.
     pub fn scan(&self, (token, slot): Position) -> Found {
-        let (log, (stored, needed)) = (&self.slots[token as usize], self.bounds(token));
+        let log = &self.slots[token as usize];
+        let (stored, needed) = self.bounds(token);
         match log[slot as usize] {
             _ if slot < needed => Found::Next(0, (token, needed)),
             Slot::Data { content: Content::Release, .. } => Found::End,
@@ -146,7 +147,8 @@ impl Bucket {
     /// What a new owner would find if every node stopped now. `None` if it would miss a slot.
     pub fn recover(&self) -> Option<Records> {
         let manifest = self.newest();
-        let (mut records, mut next) = (manifest.flushed, manifest.first_needed(0));
+        let mut records = manifest.flushed;
+        let mut next = manifest.first_needed(0);
         while let Some(at) = next {
             match self.scan(at) {
                 Found::Next(found, after) => (records, next) = (records | found, Some(after)),

@@ -174,16 +174,20 @@ impl SharedLog {
         let next = Manifest { token: Some(token), logs: known.logs | 1 << token, ..known };
         if owner.manifest != Some(known) && self.holds(Safeguard::BackupClaimed) {
             (bucket.backup == owner.backup).then_some(())?;
-            (bucket.backup, owner.backup) = (next, next);
+            bucket.backup = next;
+            owner.backup = next;
         }
-        (bucket.manifest, owner.manifest, owner.is_claimed) = (Some(next), Some(next), true);
+        bucket.manifest = Some(next);
+        owner.manifest = Some(next);
+        owner.is_claimed = true;
         Some(())
     }
 
     fn go_on(&self, owner: &mut Owner, token: u8, at: Position, found: Found) {
         match found {
             Found::Next(records, next) => {
-                (owner.visible, owner.stage) = (owner.visible | records, Stage::Scanning(next));
+                owner.visible = owner.visible | records;
+                owner.stage = Stage::Scanning(next);
             }
             Found::Free if self.holds(Safeguard::Seal) => owner.stage = Stage::Sealing(at),
             Found::End | Found::Free => owner.go_to_log(at.0 + 1, token),
@@ -192,7 +196,8 @@ impl SharedLog {
     }
 
     fn step(&self, state: &mut State, token: u8, step: Step) -> Option<()> {
-        let (bucket, owner) = (&mut state.bucket, &mut state.owners[token as usize]);
+        let bucket = &mut state.bucket;
+        let owner = &mut state.owners[token as usize];
         let is_open = owner.is_claimed && owner.stage == Stage::Scanned;
         let needs_log = match state.are_both_missing {
             true => self.holds(Safeguard::AbsenceKeeps),
@@ -205,8 +210,10 @@ impl SharedLog {
                 return None;
             }
             (Step::Load, _) if !owner.is_claimed => {
-                (owner.manifest, owner.backup) = (bucket.manifest, bucket.backup);
-                (owner.visible, owner.doubted) = (owner.newest().flushed, 0);
+                owner.manifest = bucket.manifest;
+                owner.backup = bucket.backup;
+                owner.visible = owner.newest().flushed;
+                owner.doubted = 0;
                 owner.go_to_log(0, token);
             }
             (Step::Claim, stage) if stage != Stage::Granted && !owner.is_claimed => {
@@ -219,7 +226,8 @@ impl SharedLog {
             (Step::Read, Stage::Reading(at, listed)) => {
                 let (found, doubtful) = bucket.scan_listed(at, listed);
                 if doubtful & !owner.doubted != 0 && self.holds(Safeguard::SecondLook) {
-                    (owner.stage, owner.doubted) = (Stage::Scanning(at), doubtful);
+                    owner.stage = Stage::Scanning(at);
+                    owner.doubted = doubtful;
                 } else {
                     owner.doubted = 0;
                     self.go_on(owner, token, at, found);
@@ -237,12 +245,14 @@ impl SharedLog {
             (Step::Scan, Stage::Sealed(at)) => {
                 // `Stored::claim` reads a manifest that has changed, and the replay goes on.
                 if !owner.is_claimed {
-                    let (old, new) = (owner.newest(), bucket.newest());
+                    let old = owner.newest();
+                    let new = bucket.newest();
                     let is_known = |log| !new.lists(log) || old.lists(log) || Some(log) > old.token;
                     // `Replay::adopt`.
                     (!state.are_both_missing && new >= old && (0..token).all(is_known))
                         .then_some(())?;
-                    (owner.manifest, owner.backup) = (bucket.manifest, bucket.backup);
+                    owner.manifest = bucket.manifest;
+                    owner.backup = bucket.backup;
                     owner.visible |= owner.newest().flushed;
                 } else if owner.pins(at.0) || !self.holds(Safeguard::PinClaimed) {
                     owner.go_to_log(at.0 + 1, token);
@@ -258,7 +268,8 @@ impl SharedLog {
                 };
                 (bucket.backup == owner.backup || is_forebear).then_some(())?;
                 bucket.backup = manifest;
-                (owner.backup, owner.is_confirmed) = (bucket.backup, true);
+                owner.backup = bucket.backup;
+                owner.is_confirmed = true;
             }
             (Step::Send, _) if is_open => {
                 let slot = owner.sent.iter().position(|slot| *slot == Slot::Free)?;
@@ -283,7 +294,8 @@ impl SharedLog {
             (Step::Flush, _) if owner.is_confirmed && !owner.has_applied(Content::Release) => {
                 let is_own = bucket.manifest == owner.manifest;
                 (is_own || !self.holds(Safeguard::ManifestToken)).then_some(())?;
-                let (replay_from, flushed) = ((token, owner.applied_below), owner.visible);
+                let replay_from = (token, owner.applied_below);
+                let flushed = owner.visible;
                 let old = owner.manifest?;
                 (flushed != old.flushed || old.logs != 1 << token).then_some(())?;
                 owner.manifest = Some(Manifest { replay_from, logs: 1 << token, flushed, ..old });

@@ -73,7 +73,8 @@ impl AckTimes {
         let times = [queue, decode, route, hold, network, table, tick, store, apply, retry];
         self.stages.iter_mut().zip(times).for_each(|(total, time)| *total += time);
         let time = queue + decode + ended_at.saturating_sub(began_at);
-        let (tenant, signal) = (batch.tenant().as_str(), batch.signal().as_str());
+        let tenant = batch.tenant().as_str();
+        let signal = batch.signal().as_str();
         let stages = || Vec::from_iter(Self::STAGES.iter().zip(times));
         if time > LATE_AFTER {
             self.late_stages.iter_mut().zip(times).for_each(|(total, time)| *total += time);
@@ -89,6 +90,7 @@ impl AckTimes {
         let awaited = self.writers.get_mut(writer).expect("it has just been added");
         awaited.requests += 1;
         awaited.late_requests += u64::from(time > LATE_AFTER);
-        (awaited.time, awaited.last_at) = (awaited.time + time, ended_at);
+        awaited.time = awaited.time + time;
+        awaited.last_at = ended_at;
     }
 }

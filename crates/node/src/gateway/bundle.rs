@@ -106,7 +106,8 @@ impl Bundle {
             true => Packed::of_rows(part, sources.iter().map(|own| own.piece.rows as usize).sum()),
             false => Packed { bytes: part, is_compressed },
         };
-        let (length, is_compressed) = (packed.bytes.len() as u64, packed.is_compressed);
+        let length = packed.bytes.len() as u64;
+        let is_compressed = packed.is_compressed;
         let deadline = sources.iter().fold(sources[0].deadline, |last, own| last.max(own.deadline));
         let millis_left = (deadline - Instant::now()).as_millis() as u32;
         let pieces = sources.len() as u32;

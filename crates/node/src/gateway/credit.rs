@@ -69,7 +69,8 @@ impl Credits {
     }
 
     pub fn claim(&self, flow: Flow, cost: u64) -> Claim {
-        let (State { accounts, pruned_at }, now) = (&mut *self.0.lock(), Instant::now());
+        let State { accounts, pruned_at } = &mut *self.0.lock();
+        let now = Instant::now();
         if pruned_at.is_none_or(|at| now >= at + FORGET_AFTER) {
             accounts.retain(|_, own| own.in_progress > 0 || now < own.used_at + FORGET_AFTER);
             *pruned_at = Some(now);
@@ -81,7 +82,9 @@ impl Credits {
             used_at: now,
             failure: None,
         });
-        let (credits, cost, finished_before) = (self.clone(), cost.max(1), account.finished);
+        let credits = self.clone();
+        let cost = cost.max(1);
+        let finished_before = account.finished;
         account.in_progress += cost;
         Claim { credits, flow, cost, began_at: now, finished_before, outcome: None }
     }
@@ -95,7 +98,8 @@ impl Claim {
 
 impl Drop for Claim {
     fn drop(&mut self) {
-        let (mut state, now) = (self.credits.0.lock(), Instant::now());
+        let mut state = self.credits.0.lock();
+        let now = Instant::now();
         let account = state.accounts.get_mut(&self.flow).expect("it is kept while it has a claim");
         let (stored_in, failure) = match self.outcome.take().transpose() {
             Ok(stored_in) => (stored_in, None),
@@ -113,7 +117,8 @@ impl Drop for Claim {
             let regained = in_time(account.credit).min(FIRST_CREDIT);
             account.credit = account.credit.max(earned).max(regained);
         }
-        (account.used_at, account.failure) = (now, failure.filter(Error::is_transient));
+        account.used_at = now;
+        account.failure = failure.filter(Error::is_transient);
     }
 }
 
@@ -150,7 +155,8 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_queue_lowers_it_and_a_store_that_is_as_slow_does_not() {
-        let (queued, slow) = (Credits::default(), Credits::default());
+        let queued = Credits::default();
+        let slow = Credits::default();
         round(&queued, 2500, Some(300)).await;
         round(&slow, 2500, Some(2500)).await;
         assert_eq!([round(&queued, 1, None).await, round(&slow, 1, None).await], [8, 14]);

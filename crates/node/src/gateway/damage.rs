@@ -53,7 +53,8 @@ pub(crate) struct Sightings(Mutex<BTreeMap<(DatabaseId, Signal), Sighting>>);
 impl Sightings {
     /// Notes a write that met damage, and returns whether its records are refused for good.
     pub fn note(&self, cx: &Arc<Context>, database: DatabaseId, signal: Signal) -> bool {
-        let (now, map) = (cx.now(), cx.view.map());
+        let now = cx.now();
+        let map = cx.view.map();
         let (is_new, is_lasting) = self.sight(now, database, signal);
         if is_new {
             cx.ask_to_end_epoch(database.epoch);

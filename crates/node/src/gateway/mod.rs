@@ -121,7 +121,8 @@ impl Gateway {
     }
 
     pub async fn write(&self, batch: &dyn Batch) -> Result<Refusals> {
-        let (deadline, began) = (Instant::now() + WRITE_DEADLINE, self.cx.now());
+        let deadline = Instant::now() + WRITE_DEADLINE;
+        let began = self.cx.now();
         let awaited = "a map that can route these timestamps: is a coordinator running?";
         let (map, writable) = within(WRITE_DEADLINE, awaited, self.deciding_map(batch)).await??;
         let mut refusals = Refusals::default();
@@ -175,9 +176,12 @@ impl Gateway {
         deadline: Instant,
     ) -> Result<(Refusals, usize, Option<RoundTrip>)> {
         // Nearly every part is stored at its first attempt, and needs no future of its own.
-        let (mut refusals, mut further) = (Refusals::default(), FuturesUnordered::new());
+        let mut refusals = Refusals::default();
+        let mut further = FuturesUnordered::new();
         let targets = self.post(map, batch, parts, tally, deadline);
-        let (mut is_counting, mut standing, mut last_retried) = (true, targets.clone(), None);
+        let mut is_counting = true;
+        let mut standing = targets.clone();
+        let mut last_retried = None;
         let mut late = std::pin::pin!(sleep_until(deadline));
         while is_counting || !further.is_empty() {
             tokio::select! {
@@ -247,8 +251,8 @@ impl Gateway {
             Result::<_>::Ok(refusals)
         };
         let deliveries = parts.iter().zip(&names).map(|(part, receipt)| deliver(part, receipt));
-        let (mut refusals, mut deliveries) =
-            (Refusals::default(), FuturesUnordered::from_iter(deliveries));
+        let mut refusals = Refusals::default();
+        let mut deliveries = FuturesUnordered::from_iter(deliveries);
         while !deliveries.is_empty() {
             let Ok(Some(refused)) = timeout_at(deadline, deliveries.next()).await else {
                 return Err(Error::Unavailable(format!(
@@ -264,7 +268,9 @@ impl Gateway {
     }
 
     fn note_load(&self, batch: &dyn Batch, parts: &[Part]) {
-        let (mut sampler, places, now) = (self.sampler.lock(), batch.places(), self.cx.now());
+        let mut sampler = self.sampler.lock();
+        let places = batch.places();
+        let now = self.cx.now();
         for Part { rows, encoded, .. } in parts {
             let key = |position: usize| places[rows[position] as usize].0;
             sampler.add(now, load_of(batch.signal(), encoded.plain_length()), rows.len(), key);
@@ -303,7 +309,8 @@ impl Gateway {
 
     /// Waits for a map that can route each record or refuse it for good, and gives the times that it takes.
     async fn deciding_map(&self, batch: &dyn Batch) -> Result<(Arc<Map>, TimeRange)> {
-        let (cx, view) = (&self.cx, &self.cx.view);
+        let cx = &self.cx;
+        let view = &self.cx.view;
         let times = || batch.places().iter().map(|&(_, time)| time);
         let newest_between = |map: &Map, last| {
             times().filter(|&time| map.writable().end <= time && time <= last).max()
@@ -311,7 +318,8 @@ impl Gateway {
         let mut map =
             view.until(|map| !map.epochs.is_empty() && map.horizon > Timestamp::MIN).await;
         // After a long shutdown the map's own time is far behind, until a coordinator writes it.
-        let (mut store_time, mut is_probed) = (view.store_time().end, false);
+        let mut store_time = view.store_time().end;
+        let mut is_probed = false;
         loop {
             let with_times = |map: Arc<Map>| {
                 let writable = TimeRange::new(cx.retained_from(&map), map.writable().end);
@@ -331,7 +339,8 @@ impl Gateway {
                 if is_probed || newest_between(&map, Timestamp::MAX).is_none() {
                     return Ok(with_times(map));
                 }
-                (store_time, is_probed) = (store_time.max(cx.latest_store_time().await?), true);
+                store_time = store_time.max(cx.latest_store_time().await?);
+                is_probed = true;
                 continue;
             };
             self.membership.ask_for_horizon(waiting);
@@ -350,13 +359,16 @@ impl Gateway {
         first: Option<(Target, Result<Outcome>)>,
         deadline: Instant,
     ) -> Result<Refusals> {
-        let (places, signal, mut part) = (batch.places(), batch.signal(), part.clone());
+        let places = batch.places();
+        let signal = batch.signal();
+        let mut part = part.clone();
         let time = |row: &u32| places[*row as usize].1;
 
         let mut attempts = Attempts::new(&self.cx, database);
         let mut first_outcome =
             first.and_then(|(to, outcome)| attempts.unless_declined(to, outcome));
-        let (mut refusals, mut complete) = (Refusals::default(), Vec::new());
+        let mut refusals = Refusals::default();
+        let mut complete = Vec::new();
         loop {
             let mut map = self.cx.view.map();
             let expires =

@@ -66,7 +66,8 @@ struct Trip {
 
 impl Queue {
     fn take(&mut self, writer: MemberId, now: Moment) -> (Trip, Vec<Parcel>) {
-        (self.bytes, self.due_at) = (0, None);
+        self.bytes = 0;
+        self.due_at = None;
         self.timetable.note_sent(now.monotonic);
         let trip = Trip { writer, address: self.address.clone(), began_at: now.wall };
         (trip, take(&mut self.parcels))
@@ -107,10 +108,13 @@ impl Outbox {
         parcels: impl IntoIterator<Item = (MemberId, Parcel)>,
         has_waited: bool,
     ) {
-        let (members, tick, mut ready) = (map.members.len(), self.cx.tick(), Vec::new());
+        let members = map.members.len();
+        let tick = self.cx.tick();
+        let mut ready = Vec::new();
         let full_bytes = FULL_MESSAGE_BYTES.min(HELD_BYTES / members.max(1));
         let mut guard = self.queues.lock();
-        let (Queues { by_writer, next_look }, now) = (&mut *guard, self.now());
+        let Queues { by_writer, next_look } = &mut *guard;
+        let now = self.now();
         for (writer, parcel) in parcels {
             let Some(address) = map.address(writer) else {
                 let outcome = Err(parcel.head.target.moved());
@@ -164,11 +168,13 @@ impl Outbox {
     }
 
     async fn stage(self: Arc<Self>, held: BTreeMap<MemberId, Vec<Parcel>>) {
-        let (cx, object) = (&self.cx, self.cx.random());
+        let cx = &self.cx;
+        let object = self.cx.random();
         let bundle = |(writer, parcels)| (writer, Bundle::new(cx, parcels));
         let (writers, mut bundles): (Vec<_>, Vec<_>) = held.into_iter().map(bundle).unzip();
         staging::store(cx, object, &mut bundles).await;
-        let (map, began_at) = (cx.view.map(), cx.env.clock.wall());
+        let map = cx.view.map();
+        let began_at = cx.env.clock.wall();
         let deliveries = writers.into_iter().zip(bundles).map(|(writer, bundle)| {
             // The call fails if the writer has left the map.
             let address = map.address(writer).unwrap_or_default().into();
@@ -185,7 +191,8 @@ impl Outbox {
         let long_ago = now.monotonic.saturating_sub(FORGET_AFTER);
         queues.by_writer.retain(|&writer, queue| {
             if queue.due_at.is_some_and(|due_at| due_at <= now.monotonic) {
-                let (outbox, (trip, parcels)) = (self.clone(), queue.take(writer, now));
+                let outbox = self.clone();
+                let (trip, parcels) = queue.take(writer, now);
                 self.cx.spawn(Lane::Ingest, async move {
                     let bundle = Bundle::new(&outbox.cx, parcels);
                     outbox.deliver(trip, bundle).await;
@@ -225,19 +232,22 @@ impl Outbox {
 
     /// For the test that finds slow writers.
     fn note_delay(&self, trip: &Trip, sent_at: Duration, times: WriterTimes) {
-        let (cx, planned) = (&self.cx, times.tick.min(self.cx.config.log_interval));
+        let cx = &self.cx;
+        let planned = times.tick.min(self.cx.config.log_interval);
         let whole = cx.now().saturating_sub(sent_at + planned);
         // A request for labels comes back at once, and would hide the delay of the writer's slots.
         if times.store.is_zero() && whole < cx.config.log_interval {
             return;
         }
-        let (store, work) = (times.store, times.table + (times.tick - planned) + times.apply);
+        let store = times.store;
+        let work = times.table + (times.tick - planned) + times.apply;
         cx.write_delays.note(WriteDelay { writer: trip.writer, whole, store, work }, cx.now());
     }
 
     async fn write(&self, trip: &Trip, bundle: &mut Bundle) -> Result<Written> {
-        let (heads, parts, pieces) =
-            (take(&mut bundle.heads), take(&mut bundle.parts), take(&mut bundle.pieces));
+        let heads = take(&mut bundle.heads);
+        let parts = take(&mut bundle.parts);
+        let pieces = take(&mut bundle.pieces);
         if trip.writer == self.cx.id {
             return self
                 .own_writer

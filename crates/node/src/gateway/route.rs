@@ -52,7 +52,8 @@ pub(super) fn route(
             continue;
         };
         // Nearly every batch is a single run of rows in one epoch.
-        let (epoch, times) = (&map.epochs[index], map.epoch_time(index).intersect(writable));
+        let epoch = &map.epochs[index];
+        let times = map.epoch_time(index).intersect(writable);
         let split = by_epoch.entry(index).or_insert_with(|| Split::new(epoch, places.len() - row));
         while let Some(&(key, _)) = places.get(row).filter(|place| times.contains(place.1)) {
             split.add(row as u32, key);

@@ -42,7 +42,8 @@ fn parts(next: &Epoch, batch: &dyn Batch) -> Vec<Part> {
     (0..).zip(batch.places()).for_each(|(row, place)| split.add(row, place.0));
     let part = |(database, rows): (DatabaseId, Vec<u32>)| {
         let encoded = Packed::of_rows(batch.encode(&rows, &[]), rows.len());
-        let (oldest, newest) = (Timestamp::MAX, Timestamp::MIN);
+        let oldest = Timestamp::MAX;
+        let newest = Timestamp::MIN;
         Part { database, rows, oldest, newest, encoded, digest: None }
     };
     split.finish().map(part).collect()
@@ -60,7 +61,8 @@ impl Gateway {
     /// bounds the labels that are held.
     pub async fn keep_seeding(self: Arc<Self>) {
         loop {
-            let (map, stuck) = (self.cx.view.map(), Stuck::default());
+            let map = self.cx.view.map();
+            let stuck = Stuck::default();
             let seeded =
                 self.writer.open_databases().into_iter().filter_map(|(target, database)| {
                     let next = seeded_epoch(&map, target.database, *database.seeded_below.lock())?;
@@ -108,7 +110,8 @@ impl Gateway {
         pace: Duration,
         stuck: &Stuck,
     ) -> Result<()> {
-        let (room, mut due_at) = (&Semaphore::new(MOST_IN_FLIGHT as usize), Instant::now());
+        let room = &Semaphore::new(MOST_IN_FLIGHT as usize);
+        let mut due_at = Instant::now();
         let bytes_per_series = self.cx.config.workspace.scaled(BYTES_PER_SERIES).max(1);
         let paced = seeds.and_then(|batch| {
             let series = MOST_IN_FLIGHT.min(batch.places().len() as u32);

@@ -40,7 +40,8 @@ impl Staging {
         (cx, map): (&Context, &Map),
         parcels: impl IntoIterator<Item = (MemberId, Parcel)>,
     ) -> Vec<(MemberId, Parcel)> {
-        let (parcels, mut direct) = (Vec::from_iter(parcels), Vec::new());
+        let parcels = Vec::from_iter(parcels);
+        let mut direct = Vec::new();
         let mut state = self.0.lock();
         for (writer, parcel) in parcels {
             let zone = map.members.get(&writer).and_then(|member| member.zone.as_ref());
@@ -76,7 +77,8 @@ pub(super) async fn store(cx: &Context, object: u64, bundles: &mut [Bundle]) {
     let stored = timeout(REQUEST_TIMEOUT, cx.data.swap(&layout::staged(object), None, body)).await;
     let (Ok(Ok(Swap::Done(_))), mut end) = (stored, 0) else { return };
     for bundle in bundles {
-        let (start, mut hasher) = (end, Box::new(Xxh3::new()));
+        let start = end;
+        let mut hasher = Box::new(Xxh3::new());
         for part in take(&mut bundle.parts) {
             hasher.update(&part);
             end += part.len() as u64;

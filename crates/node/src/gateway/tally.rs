@@ -55,7 +55,8 @@ impl Tally {
             if !std::mem::take(&mut state.is_awaited[part]) {
                 return false;
             }
-            (state.awaited, state.last) = (state.awaited - 1, (part, trip));
+            state.awaited = state.awaited - 1;
+            state.last = (part, trip);
             if outcome != Ok(Outcome::default()) {
                 state.unusual.push((part, outcome));
             }

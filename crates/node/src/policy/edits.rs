@@ -69,7 +69,8 @@ impl Edits {
                 return Ok(None);
             }
             let map = cx.current_map().await?;
-            let (old, from) = (cx.policy(&map).await?, map.policy.id);
+            let old = cx.policy(&map).await?;
+            let from = map.policy.id;
             if old.version != from.version {
                 // This node has just seen a later map.
                 continue;
@@ -87,7 +88,8 @@ impl Edits {
             let horizon =
                 if relabelling::starts_rules(&policy) { map.horizon } else { Timestamp::MAX };
             let to = PolicyId { version, nonce: cx.random() };
-            let (bytes, paths) = (encode(&policy), to.paths());
+            let bytes = encode(&policy);
+            let paths = to.paths();
             try_join_all(paths.iter().map(|own| cx.data.put_if_absent(own, bytes.clone().into())))
                 .await?;
             let expiries = policy.all_terms().flat_map(|terms| &terms.expiries);
@@ -117,7 +119,8 @@ fn edited(
         map.horizon.max(until.plus_nanos(nanos(map.max_future.saturating_add(HORIZON_STEP))));
     let reach = TimeRange::new(Timestamp::MIN, latest);
     'afresh: loop {
-        let (mut policy, mut all) = (base.clone(), TimeRange::EMPTY);
+        let mut policy = base.clone();
+        let mut all = TimeRange::EMPTY;
         for at in 0..batch.len() {
             let mut erases = TimeRange::EMPTY;
             let draft = Draft { policy: &mut policy, map, until, reach, erases: &mut erases };

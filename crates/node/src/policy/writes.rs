@@ -35,7 +35,8 @@ impl Node {
     }
 
     pub(crate) async fn refuse_erased(&self, batch: &Arc<dyn Batch>) -> Result<Refusals> {
-        let (cx, map) = (&self.0.cx, self.0.cx.view.map());
+        let cx = &self.0.cx;
+        let map = self.0.cx.view.map();
         let policy = cx.policy(&map).await?;
         let (_, refusals) = Passed::of(batch, &policy, cx.age(&map));
         if refusals.has(Reason::TooOld) {
@@ -46,7 +47,8 @@ impl Node {
 
     /// Refuses the rows that are erased, and writes the others.
     pub(crate) async fn write_unerased(&self, batch: &Arc<dyn Batch>) -> Result<Refusals> {
-        let (cx, mut map) = (&self.0.cx, self.0.cx.view.map());
+        let cx = &self.0.cx;
+        let mut map = self.0.cx.view.map();
         if let Some(id) = run_of(&**batch)
             && !cx.policy(&map).await?.terms(batch.tenant()).imports.is_running(id)
         {
@@ -103,7 +105,9 @@ type Place = (Key, Timestamp);
 impl Passed {
     fn of(whole: &Arc<dyn Batch>, policy: &Policy, age: Age) -> (Self, Refusals) {
         let batch = &**whole;
-        let (tenant, signal, places) = (batch.tenant(), batch.signal(), batch.places());
+        let tenant = batch.tenant();
+        let signal = batch.signal();
+        let places = batch.places();
         let mut passed = Self { batch: whole.clone(), policy: policy.version, some: None };
         let mut refusals = Refusals::default();
         let mut erased = erased_rows(batch, &policy.erased(tenant, signal, age));
@@ -154,7 +158,8 @@ fn erased_rows(batch: &dyn Batch, erased: &Erased) -> Vec<u32> {
         return Vec::new();
     }
     let erased = Erased { floor: erased.floor, ..erased.within(time()) };
-    let (traces, mut last) = (erased.traces(), None::<(&str, Holes)>);
+    let traces = erased.traces();
+    let mut last = None::<(&str, Holes)>;
     let is_erased = |&(row, &(key, time)): &(u32, &Place)| {
         let labels = LabelsRef::from_packed(batch.labels(row));
         last.take_if(|own| own.0 != labels.packed());

@@ -41,7 +41,8 @@ pub(super) async fn unpruned(
 /// Splits a scope into the databases whose changes must be looked up, and a stand-in for those of each
 /// archived epoch: one write of all its times, when it was archived.
 pub(super) fn split(map: &Map, scope: &Scope) -> (Vec<DatabaseId>, Vec<(DatabaseId, Changes)>) {
-    let (mut databases, mut stand_ins) = (Vec::new(), Vec::new());
+    let mut databases = Vec::new();
+    let mut stand_ins = Vec::new();
     for index in map.epochs_within(scope.time) {
         let epoch = &map.epochs[index];
         if epoch.is_archived() && is_wide(&scope.keys) {

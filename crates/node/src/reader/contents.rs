@@ -41,6 +41,7 @@ pub(crate) async fn unflushed(
     selection: &Selection,
     query: &Query,
 ) -> Result<Bytes> {
-    let (selection, query) = (selection.clone(), query.clone());
+    let selection = selection.clone();
+    let query = query.clone();
     cx.run(Lane::Queries, async move { table.unflushed(&selection, &query).await }).await
 }

@@ -59,7 +59,8 @@ impl Reader {
         spares_owners: bool,
     ) -> Result<Vec<Snapshot>> {
         let map = self.cx.fresh_map().await?;
-        let (policy, state) = (self.cx.policy(&map).await?, &map.policy);
+        let policy = self.cx.policy(&map).await?;
+        let state = &map.policy;
         let age = self.cx.age(&map);
         let floor = policy.erased(&selection.tenant, selection.signal, age).floor;
         let retained = TimeRange::new(self.cx.retained_from(&map).max(floor), Timestamp::MAX);
@@ -109,7 +110,8 @@ impl Reader {
         let list = distrusting_old_indexes(list, engine, &self.cx.view.map());
         // Readers of files never see the selection, and learn of the floor from this alone.
         let time = database.bounds.time.intersect(retained);
-        let (bounds, files) = (Bounds { time, ..database.bounds }, self.cx.files(id));
+        let bounds = Bounds { time, ..database.bounds };
+        let files = self.cx.files(id);
         Ok(Snapshot {
             database: id,
             bounds,
@@ -163,7 +165,8 @@ impl Reader {
             }
             let request =
                 Request::Changes { target, known: self.cx.view.map().holding(id), signal };
-            let (cx, address) = (self.cx.clone(), self.address(lease, target)?);
+            let cx = self.cx.clone();
+            let address = self.address(lease, target)?;
             // Apart from the query, or a task that has left a busy owner would wait in its queue again.
             let call = async move { cx.exchange(&address, &request, None).await };
             let ((), changes) = self.cx.run(Lane::Control, call).await?;
@@ -263,7 +266,8 @@ impl Reader {
         if lease.member == self.cx.id {
             return self.writer.read(target, selection, query).await;
         }
-        let (id, signal) = (target.database, selection.signal);
+        let id = target.database;
+        let signal = selection.signal;
         // A follower's read may wait for a slot, and has its lines or spans unpacked a second time.
         if spares_owner && let Some(contents) = self.read_as_follower(id, selection, query).await {
             return contents;
@@ -285,8 +289,8 @@ impl Reader {
         let list = match latest {
             Some((_, list)) => list,
             None => {
-                let (deltas, old) =
-                    (wire::decode::<Vec<Delta>>(&deltas)?, known.filter(|_| !is_whole));
+                let deltas = wire::decode::<Vec<Delta>>(&deltas)?;
+                let old = known.filter(|_| !is_whole);
                 let list =
                     deltas.iter().try_fold(old.unwrap_or_default(), |old, own| own.apply(&old))?;
                 self.with_list(id, signal, |known| *known = Some((version, list.clone())));
@@ -309,7 +313,8 @@ impl Reader {
         if let Some(manifest) = self.cx.env.cache.get(identity, Extent::default()) {
             return Ok(manifest);
         }
-        let (cx, query) = (self.cx.clone(), query.cloned());
+        let cx = self.cx.clone();
+        let query = query.cloned();
         // Apart from the query, which may wait long for a core while others wait for this.
         let shared = async move {
             let load = async {

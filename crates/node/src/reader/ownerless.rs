@@ -79,7 +79,8 @@ impl Looks {
         let is_needed =
             |found: &Unflushed| found[signal as usize].iter().any(|own| own.overlaps(time));
         let look = {
-            let (mut all, now) = (self.by_database.lock(), cx.now());
+            let mut all = self.by_database.lock();
+            let now = cx.now();
             let is_recent = |at: Duration| now < at + STAYS_UNFLUSHED_FOR;
             all.retain(|_, own| {
                 Arc::strong_count(&own.turn) > 1 || own.began_at.is_some_and(is_recent)
@@ -114,7 +115,8 @@ impl Looks {
         let _turn = turn.lock().await;
         let is_served = is_served(&cx, id).await;
         if let Some(looking) = self.by_database.lock().get_mut(&id) {
-            (looking.began_at, looking.next) = (Some(cx.now()), None);
+            looking.began_at = Some(cx.now());
+            looking.next = None;
         }
         // A slow owner's node is busy, and the store may be too. Looking would only add to that.
         if is_served {

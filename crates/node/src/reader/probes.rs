@@ -24,10 +24,13 @@ impl Probes {
     }
 
     fn ping(&self, cx: &Arc<Context>, member: MemberId) -> Joint<bool> {
-        let (mut pings, now, caller) = (self.0.lock(), cx.now(), cx.clone());
+        let mut pings = self.0.lock();
+        let now = cx.now();
+        let caller = cx.clone();
         pings.retain(|_, (left_at, _)| now < *left_at + PROBE_WITHIN);
         let ping = async move {
-            let (map, gone) = (caller.view.map(), || Error::Stale("it has left".into()));
+            let map = caller.view.map();
+            let gone = || Error::Stale("it has left".into());
             let address = map.address(member).ok_or_else(gone)?;
             caller.call::<()>(address, &Request::Ping, PROBE_WITHIN).await
         };

@@ -55,10 +55,12 @@ impl Reader {
         selection: &Selection,
         known_version: Option<u64>,
     ) -> Option<(Listed, Bytes)> {
-        let (cx, map) = (&self.cx, self.cx.view.map());
+        let cx = &self.cx;
+        let map = self.cx.view.map();
         let others = Vec::from_iter(map.followers(database).filter(|&member| member != cx.id));
         let member = others[cx.random().checked_rem(others.len() as u64)? as usize];
-        let (generation, selection) = (map.changed, selection.clone());
+        let generation = map.changed;
+        let selection = selection.clone();
         let request = Request::ReadFollower { database, generation, selection, known_version };
         tokio::select! {
             biased;

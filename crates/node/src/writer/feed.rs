@@ -21,7 +21,8 @@ const GATHER_FOR: Duration = Duration::from_millis(2);
 impl Writer {
     /// Waits for news of any database that a follower lists. It needs no proof, since no read rests on it.
     pub async fn news_since(self: &Arc<Self>, heard: Bytes) -> Result<Bytes> {
-        let (writer, heard) = (self.clone(), wire::decode::<Vec<(Target, Heard)>>(&heard)?);
+        let writer = self.clone();
+        let heard = wire::decode::<Vec<(Target, Heard)>>(&heard)?;
         let news = async move {
             let with_news = |(target, heard)| writer.with_news(target, heard);
             let mut waiting = FuturesUnordered::from_iter(heard.iter().copied().map(with_news));

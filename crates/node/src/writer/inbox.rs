@@ -86,7 +86,8 @@ impl Writer {
         parts: Vec<(PartHead, Bytes)>,
         pieces: &[Piece],
     ) -> Result<Written> {
-        let (unfinished, arrived_at) = (pieces.len(), self.cx.now());
+        let unfinished = pieces.len();
+        let arrived_at = self.cx.now();
         let outcomes = Vec::with_capacity(unfinished);
         let pending = Arc::new(Watched::new(Progress {
             outcomes,
@@ -94,12 +95,14 @@ impl Writer {
             arrived_at,
             ..Progress::default()
         }));
-        let (mut pieces, now) = ((0..).zip(pieces.iter().copied()), Instant::now());
+        let mut pieces = (0..).zip(pieces.iter().copied());
+        let now = Instant::now();
         let write = |(head, bytes): (PartHead, Bytes)| {
             let (numbers, pieces) = pieces.by_ref().take(head.pieces as usize).unzip();
             let deadline = now + Duration::from_millis(head.millis_left.into());
             let packed = Packed { bytes, is_compressed: head.is_compressed };
-            let (pending, taken_at) = (pending.clone(), arrived_at);
+            let pending = pending.clone();
+            let taken_at = arrived_at;
             self.clone().write(Incoming {
                 head,
                 packed,
@@ -125,7 +128,8 @@ impl Writer {
         pending: &Pending,
     ) {
         let writes = FuturesUnordered::from_iter(writes);
-        let (writer, progress) = (self.clone(), pending.clone());
+        let writer = self.clone();
+        let progress = pending.clone();
         self.cx.spawn(Lane::Ingest, async move {
             let mut all = writes.count();
             // One poll takes each part as far as the log's queue, unless it has to wait.
@@ -175,14 +179,15 @@ impl Writer {
         within(WRITE_DEADLINE, "the log", pending.until(has_news)).await?;
         let _ = timeout(GATHER_FOR, pending.until(|progress| progress.unfinished == 0)).await;
         let (outcomes, receipt, times, unfinished) = pending.update(|progress| {
-            let (outcomes, times) =
-                (std::mem::take(&mut progress.outcomes), progress.times(self.cx.now()));
+            let outcomes = std::mem::take(&mut progress.outcomes);
+            let times = progress.times(self.cx.now());
             (outcomes, progress.receipt.take(), times, progress.unfinished)
         });
         // Random, so that a restarted process at the same address cannot mistake one.
         let ticket = (unfinished > 0).then(|| self.cx.random());
         if let Some(ticket) = ticket {
-            let (mut tickets, now) = (self.inbox.0.lock(), self.cx.now());
+            let mut tickets = self.inbox.0.lock();
+            let now = self.cx.now();
             tickets.retain(|_, (issued, _)| now < *issued + WRITE_DEADLINE);
             tickets.insert(ticket, (now, pending));
         }

@@ -118,8 +118,8 @@ impl Intake {
     }
 
     fn queue(&self, head: &PartHead) -> Arc<Queue> {
-        let (mut queues, key) =
-            (self.queues.lock(), (head.tenant, head.signal, head.target.database));
+        let mut queues = self.queues.lock();
+        let key = (head.tenant, head.signal, head.target.database);
         queues.get(&key).and_then(Weak::upgrade).unwrap_or_else(|| {
             let queue = Arc::default();
             queues.retain(|_, queue| queue.strong_count() > 0);
@@ -141,7 +141,8 @@ impl Writer {
 
     async fn try_write(self: &Arc<Self>, part: &mut Incoming) -> Result<()> {
         let head @ PartHead { signal, tenant, is_internal, .. } = part.head;
-        let (until, length) = (part.deadline - LEAST_TIME, part.packed.plain_length());
+        let until = part.deadline - LEAST_TIME;
+        let length = part.packed.plain_length();
         let admit = || self.shared.budget.admit(signal, is_internal, tenant, length, self.cx.now());
         let admitted = self.intake.room(&head, until, admit).await?;
         if head.is_backlog {
@@ -172,7 +173,8 @@ impl Writer {
             return Vec::new();
         }
         if repeats.len() < part.pieces.len() {
-            let (rows, engine) = (Vec::from_iter(part.rows()), self.cx.engine(part.head.signal));
+            let rows = Vec::from_iter(part.rows());
+            let engine = self.cx.engine(part.head.signal);
             let firsts = Vec::from_iter(repeats.iter().map(|&at| rows[at].start));
             let rest = part.packed.open().ok().and_then(|joined| engine.without(&joined, &firsts));
             let Some(rest) = rest else { return Vec::new() };

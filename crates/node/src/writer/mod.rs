@@ -112,7 +112,8 @@ impl Writer {
         tenures.generation = map.generation;
         self.followers.follow(map);
         let mut old = std::mem::take(&mut tenures.by_target);
-        let (mut standbys, mut owners) = (BTreeSet::new(), BTreeSet::new());
+        let mut standbys = BTreeSet::new();
+        let mut owners = BTreeSet::new();
         for database in map.awake() {
             for lease in database.holding.leases().filter(|lease| lease.member == self.cx.id) {
                 let target = Target { database: database.id, token: lease.token };

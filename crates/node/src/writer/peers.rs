@@ -28,7 +28,8 @@ impl<T: Default> PeerTasks<T> {
         self.0.retain(|member, _| members.contains(member));
         for &member in members {
             self.0.entry(member).or_insert_with(|| {
-                let (shared, stop) = (Arc::<T>::default(), cx.stop.child_token());
+                let shared = Arc::<T>::default();
+                let stop = cx.stop.child_token();
                 cx.spawn_until(&stop, Lane::Control, task(member, shared.clone()));
                 (shared, stop.drop_guard())
             });

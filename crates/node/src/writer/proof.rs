@@ -71,7 +71,9 @@ impl Tenure {
     /// Fences ahead of the reads, and checks the manifest for those that ask. It never returns.
     pub async fn keep_proving<T>(&self, cx: &Context, database: &Database) -> T {
         let fences = async {
-            let (id, mut before, mut map) = (self.target.database, None, cx.view.map());
+            let id = self.target.database;
+            let mut before = None;
+            let mut map = cx.view.map();
             while self.fence(cx, database, before, &map).await.is_ok() {
                 before = map.holding(id);
                 map = cx.view.until(|later| later.holding(id) != before).await;
@@ -136,7 +138,8 @@ impl Writer {
 
     /// Waits for the fence and the standby's word, on this map or a later one.
     async fn until_vouched(&self, tenure: &Tenure) -> Result<()> {
-        let (view, Target { database, token }) = (&self.cx.view, tenure.target);
+        let view = &self.cx.view;
+        let Target { database, token } = tenure.target;
         let mut map = view.map();
         while map.grants(database, token) {
             let holding = map.holding(database);

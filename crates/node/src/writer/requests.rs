@@ -105,10 +105,12 @@ impl Writer {
     ) -> Result<Vec<String>> {
         let map = self.cx.view.poll_until(|seen| seen.map.generation >= generation).await;
         self.follow(&map);
-        let (tenures, only) = (self.all_tenures(), layout::parse_database(object));
+        let tenures = self.all_tenures();
+        let only = layout::parse_database(object);
         let tenures = tenures.iter().filter(|own| only.is_none_or(|id| id == own.target.database));
         let losses = tenures.filter(|own| !own.is_following()).map(|tenure| {
-            let (tenure, object) = (tenure.clone(), object.clone());
+            let tenure = tenure.clone();
+            let object = object.clone();
             // To its end even if the caller leaves, since a commit must not be cut short.
             let (sender, outcome) = tokio::sync::oneshot::channel();
             self.cx.spawn(Lane::Flush, async move {

@@ -26,7 +26,8 @@ pub(super) enum Opened {
 
 impl Tenure {
     pub async fn open(&self, writer: &Writer) -> Result<Opened> {
-        let (cx, target) = (&writer.cx, self.target);
+        let cx = &writer.cx;
+        let target = self.target;
         let mut opening = Opening::new(writer.shared.clone(), target);
         let Some(how) = self.stand_by(writer, &mut opening).await else {
             writer.announce(vec![target], LAST_ACKS_WITHIN);
@@ -62,7 +63,8 @@ impl Tenure {
     /// Waits for as long as another lease owns the database. Gives how to end that one's log, or `None`
     /// if it has handed the database over.
     async fn stand_by(&self, writer: &Writer, opening: &mut Opening) -> Option<Seal> {
-        let (view, Target { database, token }) = (&writer.cx.view, self.target);
+        let view = &writer.cx.view;
+        let Target { database, token } = self.target;
         let owner_on = |map: &Map| map.holding(database).and_then(Holding::lease);
         let Some(owner) = owner_on(&view.map()).filter(|owner| owner.token != token) else {
             self.begin_promotion(Seal::UnlessReleased);
@@ -88,7 +90,8 @@ impl Tenure {
 
     /// Takes the database from an owner that is still serving, once the map says so.
     async fn receive(&self, writer: &Writer, owner: Lease, opening: &mut Opening) -> Result<()> {
-        let (view, database) = (&writer.cx.view, self.target.database);
+        let view = &writer.cx.view;
+        let database = self.target.database;
         let is_coming = |own: Holding| {
             own.is_moving() && own.standby().is_some_and(|to| to.token == self.target.token)
         };
@@ -109,7 +112,8 @@ impl Tenure {
 
     /// Databases that take the present's records need the cores first.
     async fn give_way(&self, writer: &Writer) {
-        let (cx, until) = (&writer.cx, writer.cx.now() + GIVE_WAY_FOR);
+        let cx = &writer.cx;
+        let until = writer.cx.now() + GIVE_WAY_FOR;
         let may_wait = || {
             let map = cx.view.map();
             let database = map.database(self.target.database);

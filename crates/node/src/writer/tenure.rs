@@ -239,7 +239,8 @@ impl Tenure {
                 Ok(Opened::Database(database)) => AbandonOnDrop(database),
                 Ok(Opened::AtRest(dormant)) => {
                     // In one step, or a report could call it open and empty.
-                    let (error, progress) = (self.target.moved(), Progress::Released(dormant));
+                    let error = self.target.moved();
+                    let progress = Progress::Released(dormant);
                     self.stage.update(|stage| *stage = Stage::Ended { error, progress });
                     return Ok(None);
                 }

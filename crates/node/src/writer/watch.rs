@@ -29,7 +29,8 @@ impl Writer {
     /// and learns at once of a seal or of a process that has ended.
     pub async fn give_sign_of_life(&self, standbys: &[Target]) -> Vec<Standing> {
         let _ = timeout(SIGN_OF_LIFE_EVERY, self.failures.notified()).await;
-        let (map, tenures) = (self.cx.view.map(), self.tenures.lock());
+        let map = self.cx.view.map();
+        let tenures = self.tenures.lock();
         let standing = |&Target { database, token }: &Target| {
             let lease = map.holding(database).and_then(Holding::lease);
             let own =
@@ -46,7 +47,9 @@ impl Writer {
     }
 
     pub async fn witness(&self, owner: MemberId, late_by: Duration) -> Testimony {
-        let (cx, map, began) = (&self.cx, self.cx.view.map(), self.cx.now());
+        let cx = &self.cx;
+        let map = self.cx.view.map();
+        let began = self.cx.now();
         let Some(address) = map.address(owner) else { return Testimony::Unsure };
         match timeout(WITNESS_WAIT, cx.exchange::<()>(address, &Request::Ping, None)).await {
             Ok(Ok(_)) => Testimony::Alive,
@@ -66,7 +69,8 @@ impl Writer {
 
     /// The databases of `owner` for which this node stands by.
     fn followed(&self, owner: MemberId) -> Vec<Arc<Tenure>> {
-        let (map, mut tenures) = (self.cx.view.map(), self.all_tenures());
+        let map = self.cx.view.map();
+        let mut tenures = self.all_tenures();
         let owner_of = |tenure: &Tenure| map.holding(tenure.target.database)?.owner();
         tenures.retain(|tenure| tenure.is_following() && owner_of(tenure) == Some(owner));
         tenures
@@ -78,7 +82,8 @@ impl Writer {
             self.hear_from(owner).await;
         }
         loop {
-            let (began, mut heard) = (self.cx.now(), pin!(self.hear_from(owner)));
+            let began = self.cx.now();
+            let mut heard = pin!(self.hear_from(owner));
             // Load brings delay after delay, and a pause only one. So each can at most double what is
             // usual, as TCP does with its timeout.
             let most = (self.delays.lock().worst(began) * 2).max(OWN_STALL);
@@ -98,7 +103,8 @@ impl Writer {
     /// Calls the owner until it answers, and does what it says.
     async fn hear_from(&self, owner: MemberId) {
         loop {
-            let (map, tenures) = (self.cx.view.map(), self.followed(owner));
+            let map = self.cx.view.map();
+            let tenures = self.followed(owner);
             let request = Request::Watch(tenures.iter().map(|tenure| tenure.target).collect());
             let address = map.address(owner).unwrap_or_default();
             let Ok(standings) =
@@ -141,7 +147,9 @@ impl Writer {
     /// who are concerned must say so, or else it may be this node that is cut off. A call that has
     /// failed is not `late_by` anything.
     async fn is_lost(&self, owner: MemberId, late_by: Option<Duration>) -> bool {
-        let (cx, map, tenures) = (&self.cx, self.cx.view.map(), self.followed(owner));
+        let cx = &self.cx;
+        let map = self.cx.view.map();
+        let tenures = self.followed(owner);
         let is_fit = cx.view.age() < FRESH_FOR
             && map.members.get(&cx.id).is_some_and(|own| !own.leaving)
             // A false alarm must not cost a loading, but a refused connection is no false alarm.

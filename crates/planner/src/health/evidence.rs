@@ -131,7 +131,8 @@ impl Roster {
         let mut excused = BTreeSet::from_iter(unlucky.map(|(&id, _)| id));
         self.health.taken.retain(|_, (_, at)| now < *at + TAKEN_FOR);
         for database in map.awake() {
-            let (id, holding) = (database.id, database.holding);
+            let id = database.id;
+            let holding = database.holding;
             let Some(lease) = holding.lease() else { continue };
             let progress = |lease| self.report(id, lease).map(|report| report.progress);
             let is_settled = progress(lease) == Some(Progress::Serving)
@@ -159,7 +160,8 @@ impl Roster {
 
     /// The members that are due this probe, and others to compare them with.
     pub fn due_for(&self, probe: Probe, map: &Map, now: Duration) -> Vec<(MemberId, String)> {
-        let (health, work) = (&self.health, Work::Probe(probe));
+        let health = &self.health;
+        let work = Work::Probe(probe);
         let is_suspect = |last: &&Heartbeat| {
             let outlier = health.outliers.get(&last.from).map(|own| own.work);
             // The map does not tell a new coordinator which of the two it failed.
@@ -204,7 +206,8 @@ impl Roster {
         delays: &[(MemberId, Duration)],
         now: Duration,
     ) -> bool {
-        let (health, work) = (&mut self.health, Work::Probe(probe));
+        let health = &mut self.health;
+        let work = Work::Probe(probe);
         let reading = |&(member, delay)| Reading::new(member, delay, delay);
         health.compare(work, &Vec::from_iter(delays.iter().map(reading)), now);
         let is_undecided =
@@ -242,7 +245,9 @@ fn writes(
         let (mut delays, unnamed) = named.remove(&member).unwrap_or((Vec::new(), 1));
         delays.extend(std::iter::repeat_n(usual.map(|own| [own; 3]), unnamed).flatten());
         let of = |at: usize| median(&mut Vec::from_iter(delays.iter().map(|own| own[at])));
-        let (delay, whole, twice) = (of(0)?, of(1)?, of(2)?);
+        let delay = of(0)?;
+        let whole = of(1)?;
+        let twice = of(2)?;
         let is_excused = excused.contains(&member);
         let needs_probe = strains.get(&member) != Some(&Strain::Starved);
         Some(Reading {

@@ -269,7 +269,8 @@ impl Health {
             .records
             .iter()
             .filter(|&(&(_, own), record)| own == work && record.read_at >= since);
-        let (mut far_behind, mut stalls) = (0, Vec::new());
+        let mut far_behind = 0;
+        let mut stalls = Vec::new();
         let mut longest = Vec::from_iter(peers.map(|(&(id, _), record)| {
             // A member that has lately stopped is no control, though no work may have met that.
             let stall = (!matches!(work, Work::Pings | Work::Steal))

@@ -89,7 +89,8 @@ impl<'a> Balancer<'a> {
         range: usize,
         may_take: impl Fn(&Share) -> bool,
     ) -> Option<MemberId> {
-        let (epoch, mut counts) = (&map.epochs[index], BTreeMap::<_, usize>::new());
+        let epoch = &map.epochs[index];
+        let mut counts = BTreeMap::<_, usize>::new();
         let keys = epoch.keys(range);
         let names = [keys.first, keys.last].map(Key::of_same_name).into_iter();
         let names = names.map(|own| epoch.range_of(own.first)..epoch.range_of(own.last) + 1);
@@ -152,7 +153,8 @@ impl<'a> Balancer<'a> {
 
     /// How much of a range each member holds in the epoch before, in ranges of that one.
     fn overlaps(&self, map: &Map, index: usize, range: usize) -> BTreeMap<MemberId, f64> {
-        let (keys, mut overlaps) = (map.epochs[index].keys(range), BTreeMap::new());
+        let keys = map.epochs[index].keys(range);
+        let mut overlaps = BTreeMap::new();
         let Some(before) = index.checked_sub(1) else { return overlaps };
         let epoch = &map.epochs[before];
         for old in epoch.range_of(keys.first)..=epoch.range_of(keys.last) {
@@ -170,10 +172,11 @@ impl<'a> Balancer<'a> {
     /// Deals a new epoch evenly. Keys stay on their node, with its series and caches, as far as that
     /// allows. The other ranges go out in runs, so that a name that spans two has one owner.
     fn first_owners(&self, map: &Map, index: usize) -> Vec<MemberId> {
-        let (ranges, mut takers) =
-            (map.epochs[index].firsts.len(), Vec::from_iter(self.shares.keys().copied()));
+        let ranges = map.epochs[index].firsts.len();
+        let mut takers = Vec::from_iter(self.shares.keys().copied());
         takers.sort_by_key(|id| self.shares[id]);
-        let (each, mut extra) = (ranges / takers.len(), ranges % takers.len());
+        let each = ranges / takers.len();
+        let mut extra = ranges % takers.len();
         let mut counts = BTreeMap::from_iter(takers.iter().map(|&id| (id, 0)));
         let mut take = |member: &MemberId| {
             let count = counts.get_mut(member).filter(|count| **count < each + extra.min(1));

@@ -67,7 +67,8 @@ impl Loads {
         let mut known = std::mem::take(&mut self.by_database);
         for database in map.awake() {
             let Some(lease) = database.holding.leases().next() else { continue };
-            let (token, report) = (lease.token, roster.report(database.id, lease));
+            let token = lease.token;
+            let report = roster.report(database.id, lease);
             let measure = match (known.remove(&database.id), report) {
                 (Some(last), _) if last.token != token => {
                     Measure { token, moved_at: Some(now), ..last }
@@ -91,15 +92,18 @@ impl Loads {
                 break;
             }
             let loads = self.latest(map, index);
-            let (sum, steady) =
-                (loads.iter().sum::<u64>(), self.by_epoch.entry(epoch.id).or_default());
+            let sum = loads.iter().sum::<u64>();
+            let steady = self.by_epoch.entry(epoch.id).or_default();
             if elapsed.is_none() {
                 // A new coordinator finds loads that have long been there.
-                (steady.base, steady.loads) = (sum, loads);
+                steady.base = sum;
+                steady.loads = loads;
             } else if sum > steady.base * 2 {
-                (steady.base, steady.doubled_at) = (sum, now);
+                steady.base = sum;
+                steady.doubled_at = now;
             } else if now >= steady.doubled_at + WARM_UP {
-                (steady.base, steady.loads) = (steady.base.min(sum), loads);
+                steady.base = steady.base.min(sum);
+                steady.loads = loads;
             }
         }
     }

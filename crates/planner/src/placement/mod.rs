@@ -85,7 +85,8 @@ pub(crate) struct Placer {
 
 impl Placer {
     pub fn new(map: &Map, usual_load: u64, now: Duration) -> Self {
-        let (standbys, replicas) = (Standbys::on(map), Replicas::on(map, now));
+        let standbys = Standbys::on(map);
+        let replicas = Replicas::on(map, now);
         let owners = BTreeSet::from_iter(map.awake().filter_map(|own| own.holding.owner()));
         let evened_among = Some(owners.len());
         Self { loads: Loads::new(usual_load), evened_among, standbys, replicas, ..Self::default() }
@@ -111,7 +112,8 @@ impl Placer {
         if staying != self.staying {
             let is_leaving = |id| map.members.get(id).is_some_and(|own| own.leaving);
             self.is_shrinking = self.staying.difference(&staying).any(is_leaving);
-            (self.staying, self.changed_at) = (staying, Some(now));
+            self.staying = staying;
+            self.changed_at = Some(now);
             // A fault distorts the loads, and its takers have enough to do.
             self.uneven = Streak::default();
         }
@@ -181,7 +183,8 @@ impl Placer {
 
 /// The standby to which an owner that is leaving can hand a database at once.
 fn successor(map: &Map, roster: &Roster, database: &Placement) -> Option<MemberId> {
-    let (owner, standby) = (database.holding.owner()?, database.holding.standby()?.member);
+    let owner = database.holding.owner()?;
+    let standby = database.holding.standby()?.member;
     let is_ready = roster.stays(map, standby) && is_warm(map, roster, database.id, standby);
     (map.members.get(&owner)?.leaving && is_ready).then_some(standby)
 }

@@ -56,7 +56,8 @@ impl Owners {
         // An active zone that has half of the writers needs no others, even in a small cluster.
         let active = writers.iter().filter(|id| !map.members[id].is_reserve).count();
         let usual = usual_owners(writers.len(), map.ranges_per_writer, roster);
-        let (usual, mean) = (usual.min(active.max(writers.len().div_ceil(2))), mean_of(present));
+        let usual = usual.min(active.max(writers.len().div_ceil(2)));
+        let mean = mean_of(present);
         let needed =
             ((mean * present.len() as f32 / AIM).ceil() as usize).clamp(usual, writers.len());
         let is_strained = mean > STRAINED && mean > mean_of(writers) * UNEVEN;

@@ -92,8 +92,8 @@ impl Replicas {
 
         let mut settled = Vec::new();
         for (id, cores) in demands {
-            let (group, demand) =
-                (self.0.entry(id).or_default(), Demand { map, roster, id, cores });
+            let group = self.0.entry(id).or_default();
+            let demand = Demand { map, roster, id, cores };
             let holders = demand.holders();
             let is_replica = |own: &MemberId| !holders.is_empty() && !holders.contains(own);
             group.members.retain(|own| roster.stays(map, *own) && is_replica(own));
@@ -110,19 +110,21 @@ impl Replicas {
         for demand in settled {
             let group = self.0.entry(demand.id).or_default();
             // Busy nodes shed queries, so the demand may be more than it seems. It is met by doubling.
-            let (before, most) = (group.members.len(), group.members.len() * 2 + 2);
+            let before = group.members.len();
+            let most = group.members.len() * 2 + 2;
             while group.members.len() < most
                 && let Some(replica) = demand.best_replica(&queriers, &group.members)
             {
                 demand.shift(&mut queriers, &group.members, replica);
                 group.members.push(replica);
                 queriers.entry(replica).and_modify(|own| own.replicas += 1);
-                (group.added, group.warm) =
-                    ((group.members.len() - before, now), Streak::default());
+                group.added = (group.members.len() - before, now);
+                group.warm = Streak::default();
             }
             if group.calm.has_lasted(demand.can_spare(&queriers, &group.members), CALM_FOR, now) {
                 group.members.pop();
-                (group.added, group.warm) = ((0, now), Streak::default());
+                group.added = (0, now);
+                group.warm = Streak::default();
             }
         }
         self.0.retain(|_, group| !group.members.is_empty());
@@ -174,11 +176,13 @@ impl Demand<'_> {
 
     /// The idlest node, if one more would help. One that reads the owner's log already is cheaper.
     fn best_replica(&self, queriers: &Queriers, replicas: &[MemberId]) -> Option<MemberId> {
-        let ((servers, busy), map) = (self.servers(queriers, replicas), self.map);
+        let (servers, busy) = self.servers(queriers, replicas);
+        let map = self.map;
         if busy <= BUSY {
             return None;
         }
-        let (share, memory) = (self.cores / (servers.len() + 1) as f32, self.memory());
+        let share = self.cores / (servers.len() + 1) as f32;
+        let memory = self.memory();
         let owner = map.holding(self.id)?.owner();
         let same_log = map.awake().filter(|own| own.holding.owner() == owner);
         let readers = BTreeSet::from_iter(same_log.flat_map(|own| map.followers(own.id)));

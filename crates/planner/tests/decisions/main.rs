@@ -54,12 +54,14 @@ impl Bench {
     }
 
     fn adjusted(all_own_up_to: usize, count: u64, adjust: fn(&Map, &mut Heartbeat)) -> Self {
-        let (map, now) = (Map::empty(0, [0; 32]), seconds(1));
+        let map = Map::empty(0, [0; 32]);
+        let now = seconds(1);
         let term = Lease { member: COORDINATOR, token: Token(map.generation + 1) };
         let planner =
             Planner::new(term, &map, Roster::new(&map, all_own_up_to, now), 16 << 20, now);
         let running = (0..count).map(|id| (MemberId(id), Settings::default())).collect();
-        let (adjust, stored) = (Box::new(adjust), vec![(Duration::ZERO, map)]);
+        let adjust = Box::new(adjust);
+        let stored = vec![(Duration::ZERO, map)];
         let mut bench = Self { adjust, all_own_up_to, planner, now, running, stored };
         bench.run(seconds(5));
         bench
@@ -101,7 +103,8 @@ impl Bench {
             })
         });
         let followed = self.map().replicas.iter().filter(|(_, members)| members.contains(&from));
-        let (address, roles) = (format!("node-{}", from.0), Roles::ALL);
+        let address = format!("node-{}", from.0);
+        let roles = Roles::ALL;
         Heartbeat {
             from,
             to: self.map().coordinator,
@@ -140,7 +143,8 @@ impl Bench {
                     self.planner.roster.hear_ballot(heartbeat, self.now);
                 }
             }
-            let (now, base) = (self.now, &self.stored[self.stored.len() - 1].1);
+            let now = self.now;
+            let base = &self.stored[self.stored.len() - 1].1;
             self.planner.roster.judge(base, COORDINATOR, now);
             let backed_up = Some(base).filter(|own| !own.epochs.is_empty());
             let facts = Facts { now, store_time: self.wall(), backed_up, is_restored: false };
@@ -241,7 +245,8 @@ fn play(layout: usize, seed: u64) -> Bench {
     let mut random = StdRng::seed_from_u64(seed);
     let mut bench = Bench::owning(layout, random.random_range(1..5));
     for _ in 0..30 {
-        let (member, days) = (MemberId(random.random_range(1..8)), random.random_range(1..60));
+        let member = MemberId(random.random_range(1..8));
+        let days = random.random_range(1..60);
         let settings = Settings { retention: Some(days * DAY), ..Settings::default() };
         match random.random_range(0..10) {
             0..4 => _ = bench.running.insert(member, settings),

@@ -21,7 +21,8 @@ impl Bench {
     /// All own, or half do. Each log has a standby of its own, and no member is idle.
     #[track_caller]
     fn assert_paired(&self) {
-        let (pairs, all) = (self.pairs(), self.running.len());
+        let pairs = self.pairs();
+        let all = self.running.len();
         let logs = if all <= self.all_own_up_to { all } else { all / 2 };
         let [owners, standbys] =
             [0, 1].map(|side| BTreeSet::from_iter(pairs.iter().map(|pair| pair[side])).len());
@@ -64,7 +65,8 @@ fn half_of_the_writers_own_and_each_other_one_stands_by_for_one_log() {
     bench.assert_paired();
     assert_eq!(bench.moves_since(first).iter().sum::<usize>(), 36);
 
-    let ([lost, _], first) = (bench.pairs().pop_last().unwrap(), bench.stored.len());
+    let [lost, _] = bench.pairs().pop_last().unwrap();
+    let first = bench.stored.len();
     bench.running.remove(&MemberId(lost));
     bench.run(seconds(20));
     bench.join(48..49);
@@ -129,7 +131,8 @@ fn nothing_loads_a_leavers_databases_until_it_has_flushed_and_each_then_moves_on
         let mut bench = Bench::owning(layout, 12);
         bench.join(12..48);
         bench.run(seconds(20));
-        let (first, before) = (bench.stored.len(), bench.pairs());
+        let first = bench.stored.len();
+        let before = bench.pairs();
         for is_flushing in [true, false] {
             assert_eq!((bench.pairs(), bench.map().replicas.len()), (before.clone(), 0));
             bench.adjust = Box::new(move |_, beat| {
@@ -164,7 +167,8 @@ fn half_own_soon_after_a_shrink_even_if_one_leaver_is_heard_late() {
 fn no_standby_becomes_an_owner_in_place_of_a_newcomer_that_is_yet_to_be_called() {
     let mut bench = Bench::owning(HALF_OF_A_DOZEN, 12);
     bench.run(seconds(20));
-    let (first, map) = (bench.stored.len(), bench.map().clone());
+    let first = bench.stored.len();
+    let map = bench.map().clone();
     let heartbeat = bench.heartbeat(MemberId(12), Default::default());
     bench.planner.roster.answer(heartbeat, &map, bench.now);
     bench.run(seconds(1) / 2);
@@ -183,7 +187,8 @@ fn an_owner_that_stops_is_replaced_by_its_standby_alone() {
     for (layout, logs_and_moves) in [(ALL_OWN_UP_TO, (11, 7)), (HALF_OF_A_DOZEN, (6, 8))] {
         let mut bench = Bench::owning(layout, 12);
         bench.run(seconds(10));
-        let ([leaver, _], first) = (bench.pairs().pop_last().unwrap(), bench.stored.len());
+        let [leaver, _] = bench.pairs().pop_last().unwrap();
+        let first = bench.stored.len();
         bench.adjust = Box::new(move |_, beat| beat.member.leaving = beat.from.0 == leaver);
         bench.run(seconds(20));
         assert_eq!(
@@ -281,7 +286,8 @@ fn a_database_whose_queries_queue_gets_a_replica_though_no_holder_looks_busy() {
         if beat.from.0 == 3 {
             beat.member.roles.writer = false;
         } else {
-            (beat.query_cores, beat.spilled_cores) = (vec![(HOT, 0.5)], vec![(HOT, 0.5)]);
+            beat.query_cores = vec![(HOT, 0.5)];
+            beat.spilled_cores = vec![(HOT, 0.5)];
         }
     });
     bench.join(3..4);
@@ -296,7 +302,8 @@ fn so_does_one_whose_holders_are_left_only_a_sliver_of_their_cores() {
         if beat.from.0 == 3 {
             beat.member.roles.writer = false;
         } else {
-            (beat.query_cores, beat.spilled_cores) = (vec![(HOT, 0.1)], vec![(HOT, 0.1)]);
+            beat.query_cores = vec![(HOT, 0.1)];
+            beat.spilled_cores = vec![(HOT, 0.1)];
         }
     });
     bench.join(3..4);
@@ -311,9 +318,11 @@ fn and_one_whose_holders_are_no_queriers() {
     let mut bench = Bench::with_members(3);
     bench.adjust = Box::new(|_, beat| {
         let roles = &mut beat.member.roles;
-        (roles.writer, roles.querier) = (beat.from.0 < 3, beat.from.0 >= 3);
+        roles.writer = beat.from.0 < 3;
+        roles.querier = beat.from.0 >= 3;
         if beat.from.0 == 3 {
-            (beat.busy, beat.query_cores) = (1.0, vec![(HOT, 3.9)]);
+            beat.busy = 1.0;
+            beat.query_cores = vec![(HOT, 3.9)];
         }
     });
     bench.join(3..6);
@@ -362,7 +371,8 @@ fn a_new_epoch_cuts_a_much_queried_range_finer_and_keeps_other_keys_on_their_nod
     let kept = bench.keys().map(owners).filter(|[old, new]| old == new).count();
     assert!(kept > 950, "{kept} of 1000");
 
-    let (hot, keys) = (DatabaseId { epoch: 1, range: 0 }, new.keys(0));
+    let hot = DatabaseId { epoch: 1, range: 0 };
+    let keys = new.keys(0);
     bench.adjust = Box::new(move |map, beat| {
         beat.leases.iter_mut().for_each(|report| report.load_bytes_per_second = 1 << 20);
         add_queries(map, beat, hot, 0.6);
@@ -380,7 +390,8 @@ fn standbys_and_the_deputy_are_in_other_zones_and_a_lost_zone_opens_nothing_cold
             beat.member.zone = Some((beat.from.0 / 4).to_string())
         });
         bench.run(seconds(5));
-        let (pairs, before) = (bench.pairs(), bench.map().clone());
+        let pairs = bench.pairs();
+        let before = bench.map().clone();
         assert!(pairs.iter().all(|[owner, standby]| owner / 4 != standby / 4), "{pairs:?}");
         assert_eq!(
             Vec::from_iter(pairs.iter().map(|[owner, _]| owner / 4)),
@@ -433,7 +444,8 @@ fn the_active_zone_gets_its_databases_back() {
 fn so_it_does_after_a_promotion_for_which_no_member_left() {
     let mut bench = with_an_active_zone();
     bench.run(seconds(20));
-    let ([_, standby], before) = (bench.pairs().pop_last().unwrap(), bench.map().generation);
+    let [_, standby] = bench.pairs().pop_last().unwrap();
+    let before = bench.map().generation;
     let name_zones = std::mem::replace(&mut bench.adjust, Box::new(|_, _| {}));
     bench.adjust = Box::new(move |map, beat| {
         name_zones(map, beat);

@@ -12,12 +12,14 @@ use crate::{Timing, scan::RawSeries};
 
 pub(super) async fn federate(call: Call) -> Result<impl IntoResponse, Failure> {
     let Timing { start: now_ms, lookback, .. } = Timing::instant(now().millis());
-    let (mut all, mut pacer) = (Vec::new(), Pacer::default());
+    let mut all = Vec::new();
+    let mut pacer = Pacer::default();
     for matchers in call.lookup()?.selectors.into_iter().filter(|own| !own.is_empty()) {
         let millis = now_ms - lookback + 1..=now_ms;
         all.extend(select(&*call.backend, &call.query, matchers, millis, lookback).await?);
     }
-    let (mut metrics, mut labels) = (BTreeSet::new(), BTreeSet::new());
+    let mut metrics = BTreeSet::new();
+    let mut labels = BTreeSet::new();
     for series in &all {
         pacer.series(1).await;
         metrics.extend(series.labels.get(METRIC_NAME));

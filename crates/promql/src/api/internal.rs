@@ -66,7 +66,8 @@ impl Call {
 
     /// The distinct lines of metadata in a time.
     async fn metadata_lines(&self, mut time: TimeRange) -> Result<BTreeSet<String>> {
-        let (mut distinct, mut most) = (BTreeSet::new(), METADATA_PAGE_LINES);
+        let mut distinct = BTreeSet::new();
+        let mut most = METADATA_PAGE_LINES;
         loop {
             let query = self.query.for_task().internal(METADATA);
             let page =
@@ -97,7 +98,8 @@ pub(super) async fn metadata(call: Call) -> Result<Reply, Failure> {
     };
     let per_metric =
         Some(limit("limit_per_metric")?).filter(|&most| most > 0).unwrap_or(usize::MAX);
-    let (most_metrics, wanted) = (limit("limit")?, call.params.get("metric"));
+    let most_metrics = limit("limit")?;
+    let wanted = call.params.get("metric");
     let since = now().plus_nanos(-(METADATA_LOOKBACK.as_nanos() as i64));
     let time = TimeRange::new(since, Timestamp::MAX);
     let lines = call.metadata_lines(time).await?;
@@ -107,7 +109,8 @@ pub(super) async fn metadata(call: Call) -> Result<Reply, Failure> {
     all.sort_unstable();
     all.dedup();
     let mut reply = Reply::new();
-    let (out, mut counted) = (&mut reply.body, 0);
+    let out = &mut reply.body;
+    let mut counted = 0;
     out.push('{');
     for (index, own) in all.chunk_by(|a, b| a.metric == b.metric).take(most_metrics).enumerate() {
         out.push_str(if index > 0 { "," } else { "" });
@@ -126,12 +129,14 @@ pub(super) async fn exemplars(
     names: Option<Extension<ReplicaNames>>,
     call: Call,
 ) -> Result<Reply, Failure> {
-    let (expr, time) = (call.expression()?, call.time_range()?);
+    let expr = call.expression()?;
+    let time = call.time_range()?;
     if time == TimeRange::EMPTY {
         return Err(super::invalid("end", "end timestamp must not be before start time").into());
     }
     let Extension(ReplicaNames(names)) = names.unwrap_or_default();
-    let (replica_labels, mut reads) = (ReplicaLabels::of(&names), Vec::new());
+    let replica_labels = ReplicaLabels::of(&names);
+    let mut reads = Vec::new();
     for selector in expr.walk().filter_map(Expr::selector) {
         let merges = !replica_labels.are_named_in(&selector.matchers);
         let matchers = Exemplar::matchers(&selector.matchers)?;

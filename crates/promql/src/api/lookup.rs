@@ -114,7 +114,8 @@ impl Call {
         task: impl FnOnce(Lookup) -> Task,
         hide_replica_list: fn(&mut Vec<T>),
     ) -> Result<Reply, Failure> {
-        let (lookup, limit) = (self.lookup()?, self.limit()?);
+        let lookup = self.lookup()?;
+        let limit = self.limit()?;
         let fetched = lookup.limit;
         let shows_list = replica_list::is_asked_for(lookup.selectors.iter().flatten());
         let mut items = gather(&*self.backend, &self.query, task(lookup), fetched).await?;

@@ -29,8 +29,8 @@ pub(super) async fn instant(call: Call) -> Result<Reply, Failure> {
 
 pub(super) async fn range(call: Call) -> Result<Reply, Failure> {
     let required = |name, value: Option<i64>| value.ok_or_else(|| invalid(name, "it is required"));
-    let (start, end) =
-        (required("start", call.time("start")?)?, required("end", call.time("end")?)?);
+    let start = required("start", call.time("start")?)?;
+    let end = required("end", call.time("end")?)?;
     let step = required("step", call.millis("step")?)?;
     run(call, Timing::range(start, end, step)).await
 }

@@ -134,8 +134,9 @@ pub(super) async fn read(
     overrides: Option<Extension<Overrides>>,
     body: Bytes,
 ) -> Result<impl IntoResponse, Failure> {
-    let (mut results, mut patterns, mut pacer) =
-        (List::default(), Tally::default(), Pacer::default());
+    let mut results = List::default();
+    let mut patterns = Tally::default();
+    let mut pacer = Pacer::default();
     for ReadQuery { first_ms, last_ms, matchers, hints } in decode(&body, &query)? {
         let compile = |LabelMatcher { operator, name, value }| {
             let operator =
@@ -181,7 +182,8 @@ fn is_blocked_by(pattern: &Matcher, matchers: &[Matcher], query: &Query) -> bool
     let name = matchers.iter().find(|own| (own.name(), own.op()) == (METRIC_NAME, MatchOp::Equal));
     [None, name].into_iter().any(|name| {
         let others = matchers.iter().filter(|&own| Some(own) != name).map(Matcher::to_string);
-        let (name, others) = (name.map_or("", Matcher::value), Vec::from_iter(others).join(","));
+        let name = name.map_or("", Matcher::value);
+        let others = Vec::from_iter(others).join(",");
         pattern.matches(format!("{name}{{{others}}}").trim_end_matches("{}"))
     })
 }
@@ -215,8 +217,8 @@ fn malformed(cause: impl std::fmt::Display) -> Error {
 }
 
 fn decode(body: &[u8], query: &Query) -> Result<Vec<ReadQuery>> {
-    let (length, limit) =
-        (snap::raw::decompress_len(body).map_err(malformed)?, query.limits().length_bytes);
+    let length = snap::raw::decompress_len(body).map_err(malformed)?;
+    let limit = query.limits().length_bytes;
     if length > limit {
         return Err(Error::Invalid(format!(
             "the read has {length} bytes, and the limit is {limit}"

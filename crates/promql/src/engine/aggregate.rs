@@ -87,7 +87,8 @@ impl Engine<'_> {
         flow: Flow,
         frame: Frame,
     ) -> Result<Vec<Series>> {
-        let (first, input) = (&arguments[0], &arguments[arguments.len() - 1]);
+        let first = &arguments[0];
+        let input = &arguments[arguments.len() - 1];
         let parameter = self.scalars(arguments, frame).await?.pop().unwrap_or_default();
         let mut grouping = grouping.clone();
         Ok(match reduction {
@@ -140,7 +141,8 @@ async fn drop_names_that_take_turns(all: &mut [Series], grouping: &Grouping) {
     if all.iter().map(|series| series.values.drops_name).all_equal() {
         return;
     }
-    let (mut groups, mut pacer) = (Groups::<Vec<[bool; 2]>>::default(), Pacer::default());
+    let mut groups = Groups::<Vec<[bool; 2]>>::default();
+    let mut pacer = Pacer::default();
     for Series { labels, values } in &*all {
         let kinds = groups.group(grouping, labels.iter(), || vec![[false; 2]; values.steps()]);
         for (step, kinds) in kinds.iter_mut().enumerate() {

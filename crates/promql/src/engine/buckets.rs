@@ -94,9 +94,11 @@ impl Engine<'_> {
 
 /// The quantile of each histogram if there is one scalar, or the fraction between two.
 async fn estimate(all: &[Series], scalars: &[Vec<f64>], notes: &mut Notes) -> Vec<Series> {
-    let (steps, is_fraction) = (scalars[0].len(), scalars.len() == 2);
-    let (mut classic, mut estimates, mut pacer) =
-        (Classic::default(), Vec::new(), Pacer::default());
+    let steps = scalars[0].len();
+    let is_fraction = scalars.len() == 2;
+    let mut classic = Classic::default();
+    let mut estimates = Vec::new();
+    let mut pacer = Pacer::default();
     for (labels, Family { mut buckets, natives }) in families(all, notes).await {
         let metric = metric_name(&labels.iter());
         buckets.sort_by(|a, b| a.0.total_cmp(&b.0));
@@ -125,7 +127,8 @@ async fn estimate(all: &[Series], scalars: &[Vec<f64>], notes: &mut Notes) -> Ve
 }
 
 async fn families<'a>(all: &'a [Series], notes: &mut Notes) -> Groups<Family<'a>> {
-    let (mut families, mut pacer) = (Groups::<Family>::default(), Pacer::default());
+    let mut families = Groups::<Family>::default();
+    let mut pacer = Pacer::default();
     for Series { labels, values } in all {
         pacer.series(values.steps()).await;
         if values.has_histograms() {

@@ -137,7 +137,8 @@ impl Engine<'_> {
         }
         let input = arguments.iter().find(|argument| argument.returns == Type::Matrix);
         let input = input.expect("the parser checked the types").bare();
-        let (steps, position) = (frame.grid, arguments[0].position);
+        let steps = frame.grid;
+        let position = arguments[0].position;
         let windows = |extent| Windows {
             function: Some(function),
             arguments: scalars,
@@ -159,8 +160,8 @@ impl Engine<'_> {
                     0 => Flow::Vector(Vec::new()),
                     _ => self.flow(&subquery.inner, frame).await?,
                 };
-                let (ends, width) =
-                    (self.timing.shifted(steps, &subquery.shift), subquery.range.millis);
+                let ends = self.timing.shifted(steps, &subquery.shift);
+                let width = subquery.range.millis;
                 let windows = windows(Extent { ends, width, edges: Edges::Plain, lookback: 0 });
                 let inner = self.join_alternating(inner).await?;
                 self.then(inner, position, Step::Subquery(grid, windows)).await
@@ -225,8 +226,8 @@ impl Engine<'_> {
 
 /// The labels that every series of a selector must have.
 fn implied_labels(matchers: &[Matcher]) -> Labels {
-    let (mut labels, mut seen) =
-        (std::collections::BTreeMap::new(), std::collections::HashSet::new());
+    let mut labels = std::collections::BTreeMap::new();
+    let mut seen = std::collections::HashSet::new();
     for matcher in matchers.iter().filter(|matcher| !describes_metric(matcher.name())) {
         let implies = matcher.op() == MatchOp::Equal && seen.insert(matcher.name());
         labels.insert(matcher.name(), if implies { matcher.value() } else { "" });

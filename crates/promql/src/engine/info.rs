@@ -42,7 +42,9 @@ impl Engine<'_> {
         {
             names.push(Matcher::new(METRIC_NAME, MatchOp::Regex, ".+_info")?);
         }
-        let (mut results, mut bases, mut tests) = (Vec::new(), Vec::new(), MatchPacer::default());
+        let mut results = Vec::new();
+        let mut bases = Vec::new();
+        let mut tests = MatchPacer::default();
         for series in all {
             let is_info = tests.all_match(&names, &series.labels.iter()).await;
             if is_info { results.push(series) } else { bases.push(series) }
@@ -145,7 +147,8 @@ impl Engine<'_> {
             identities.push(Matcher::new(name, MatchOp::Regex, pattern)?);
         }
         let extent = Extent { ends, width: self.timing.lookback, edges: Edges::Plain, lookback: 0 };
-        let (matchers, read) = ([matchers, &identities].concat(), Read::InfoTime(extent));
+        let matchers = [matchers, &identities].concat();
+        let read = Read::InfoTime(extent);
         let scan =
             Scan { source: Source { matchers, read, totals_only: false }, stages: Vec::new() };
         let mut infos = self.reduce(Flow::Pending(Box::new(scan)), Reduce::default()).await?;

@@ -179,7 +179,8 @@ impl Engine<'_> {
 
     async fn matrix(&self, expr: &Expr, frame: Frame) -> Result<Data> {
         let all = settle(self.vector(expr, frame).await?)?;
-        let (mut matrix, mut pacer) = (Vec::with_capacity(all.len()), Pacer::default());
+        let mut matrix = Vec::with_capacity(all.len());
+        let mut pacer = Pacer::default();
         for Series { labels, values } in all {
             let mut points = Vec::with_capacity(frame.grid.len);
             let steps = frame.grid.times().enumerate();
@@ -235,7 +236,8 @@ impl Engine<'_> {
                 let extent = self.extent(selector, frame.grid);
                 let read = match selector.edges {
                     Edges::Smoothed => {
-                        let (extent, steps) = (Extent { width: 0, ..extent }, frame.grid);
+                        let extent = Extent { width: 0, ..extent };
+                        let steps = frame.grid;
                         Read::Windows(Windows {
                             function: None,
                             arguments: Vec::new(),
@@ -291,7 +293,8 @@ impl Engine<'_> {
     }
 
     async fn run(&self, flow: Flow, mut reduce: Reduce) -> Result<Vec<Series>> {
-        let (mut notes, mut pacer) = (Notes::default(), Pacer::default());
+        let mut notes = Notes::default();
+        let mut pacer = Pacer::default();
         match flow {
             Flow::Scalar(values) => return Ok(vec![unlabelled(values)]),
             Flow::Vector(all) if reduce.keeps_all() => return Ok(all),
@@ -343,7 +346,8 @@ impl Engine<'_> {
 
     /// Does something to each series of a vector: later if it is pending, and otherwise now.
     async fn then(&self, mut flow: Flow, position: Position, step: Step) -> Result<Flow> {
-        let (stage, mut context) = (Stage(position, step), Context::new(self.query));
+        let stage = Stage(position, step);
+        let mut context = Context::new(self.query);
         match &mut flow {
             Flow::Scalar(_) => unreachable!("the parser checked the type"),
             Flow::Pending(scan) => scan.stages.push(stage),

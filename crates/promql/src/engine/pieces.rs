@@ -27,7 +27,8 @@ impl Engine<'_> {
         mut frame: Frame,
     ) -> Result<Vec<Series>> {
         let steps = frame.grid.len;
-        let (mut done, mut length) = (0, steps);
+        let mut done = 0;
+        let mut length = steps;
         // By whether they lose their names.
         let mut joined = [(); 2].map(|()| Groups::<Values>::default());
         loop {
@@ -91,7 +92,9 @@ impl Engine<'_> {
         arguments: &[Expr],
         frame: Frame,
     ) -> Result<Vec<Series>> {
-        let (query, notes, pacer) = (&self.query.for_task(), Mutex::default(), Mutex::default());
+        let query = &self.query.for_task();
+        let notes = Mutex::default();
+        let pacer = Mutex::default();
         let engine = Engine { query, notes, pacer, backend: self.backend, timing: self.timing };
         let all = engine.aggregate(reduction, grouping, arguments, frame).await?;
         self.notes.lock().merge(engine.notes.into_inner());

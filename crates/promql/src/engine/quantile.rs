@@ -47,13 +47,16 @@ impl Engine<'_> {
         grouping: &Grouping,
         ranks: &[f64],
     ) -> Result<Vec<Series>> {
-        let (mut results, mut open) = (Groups::<Values>::default(), None::<Focus>);
-        let (mut pacer, mut scratch) = (Pacer::default(), Vec::new());
+        let mut results = Groups::<Values>::default();
+        let mut open = None::<Focus>;
+        let mut pacer = Pacer::default();
+        let mut scratch = Vec::new();
         let mut room_bytes = LEAST_ROOM_BYTES;
         for _ in 0..MAX_READINGS {
             let keep = Keep::Ranked(Ranked::new(grouping.clone(), open.clone(), room_bytes));
             let mut reduce = self.gather(scan.clone().into(), Reduce::keep(position, keep)).await?;
-            let (groups, mut focus) = (reduce.take_counted(), BTreeMap::new());
+            let groups = reduce.take_counted();
+            let mut focus = BTreeMap::new();
             if open.is_none() {
                 let share = self.query.limits().memory_bytes as usize / ROOM_SHARE;
                 room_bytes = room_bytes.max(share / (groups.len() * ranks.len()).max(1));
@@ -105,12 +108,14 @@ fn result_bytes(labels: &Labels, steps: usize) -> usize {
 }
 
 async fn held_quantiles(all: Vec<Series>, grouping: &Grouping, ranks: &[f64]) -> Vec<Series> {
-    let (mut groups, mut pacer) = (Groups::<Vec<Values>>::default(), Pacer::default());
+    let mut groups = Groups::<Vec<Values>>::default();
+    let mut pacer = Pacer::default();
     for Series { labels, values } in all {
         groups.group(grouping, labels.iter(), Vec::new).push(values);
         pacer.series(0).await;
     }
-    let (mut results, mut present) = (Vec::new(), Vec::new());
+    let mut results = Vec::new();
+    let mut present = Vec::new();
     for (labels, members) in groups {
         let mut floats = Vec::with_capacity(ranks.len());
         for (step, &rank) in ranks.iter().enumerate() {

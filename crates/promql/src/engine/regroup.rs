@@ -33,7 +33,8 @@ impl<'a> Relabelling<'a> {
             return None;
         };
         let sources = relabel::sources(*function, arguments)?;
-        let (target, mut names) = (text(&arguments[1]).ok()?, names.clone());
+        let target = text(&arguments[1]).ok()?;
+        let mut names = names.clone();
         for name in sources.iter().chain([&arguments[1]]) {
             names.push(text(name).ok()?.into());
         }
@@ -57,7 +58,8 @@ impl Engine<'_> {
         arguments: &[Expr],
         frame: Frame,
     ) -> Result<Vec<Series>> {
-        let (reduction, input) = (Reduction::Fold(aggregation), &arguments[0]);
+        let reduction = Reduction::Fold(aggregation);
+        let input = &arguments[0];
         let Some(call) = Relabelling::of(input, grouping) else {
             return self.aggregate(reduction, grouping, arguments, frame).await;
         };

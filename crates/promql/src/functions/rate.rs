@@ -47,12 +47,14 @@ impl Change {
         if self.is_counter() && !samples.never_falls {
             resets.extend(floats.array_windows().enumerate().filter(|x| falls(x.1)).map(|x| x.0));
         }
-        let (mut resets, mut added) = (resets.as_slice(), 0);
+        let mut resets = resets.as_slice();
+        let mut added = 0;
         let frames = frames.of(self, samples, ends, width);
         for (step, (Frame { first, last, reach }, out)) in
             (from..).zip(frames[from..].iter().zip(&mut out[from..]))
         {
-            let (first, last) = (*first, *last);
+            let first = *first;
+            let last = *last;
             if first == last {
                 *out = ABSENT;
                 continue;
@@ -94,7 +96,8 @@ impl Frames {
 
     #[inline]
     fn of(&mut self, kind: Change, samples: Samples<'_>, ends: Grid, width: i64) -> &[Frame] {
-        let (times, is_whole) = (samples.times, samples.skipped.is_empty());
+        let times = samples.times;
+        let is_whole = samples.skipped.is_empty();
         let windows = is_whole.then_some((kind, [ends.start, ends.step, width], ends.len));
         let is_alike = is_whole && self.windows == windows;
         self.windows = windows;
@@ -154,7 +157,8 @@ struct Shape {
 impl Shape {
     #[inline]
     fn of(times: &[i64], start: i64, end: i64) -> Self {
-        let (first, gaps) = (times[0], times.len() - 1);
+        let first = times[0];
+        let gaps = times.len() - 1;
         Self { before: first - start, sampled: times[gaps] - first, after: end - times[gaps], gaps }
     }
 }
@@ -177,7 +181,8 @@ impl Reach {
         let sampled = seconds(shape.sampled);
         let gap = sampled / shape.gaps as f64;
         let reach = |edge: f64| if edge >= gap * 1.1 { gap / 2.0 } else { edge };
-        let (before, after) = (reach(seconds(shape.before)), reach(seconds(shape.after)));
+        let before = reach(seconds(shape.before));
+        let after = reach(seconds(shape.after));
         let reach = Self { shape, before, sampled, after, whole: 0.0 };
         Self { whole: reach.factor_from(kind, before), ..reach }
     }
@@ -209,7 +214,8 @@ impl Window<'_> {
         let Samples { histogram_times: times, histograms, .. } = self.samples;
         if histograms.is_empty() {
             let mut out = [ABSENT];
-            let (end, frames) = (Grid::instant(self.end), &mut Frames::default());
+            let end = Grid::instant(self.end);
+            let frames = &mut Frames::default();
             kind.column(self.samples, (end, self.end - self.start), frames, 0, &mut out);
             return Some(out[0].into());
         }
@@ -239,7 +245,8 @@ impl Window<'_> {
     /// The change between the last two samples.
     pub(super) fn last_change(&mut self, kind: Change) -> Option<Value> {
         let mut newest = self.samples.newest_first();
-        let ((end, now), (start, before)) = (newest.next()?, newest.next()?);
+        let (end, now) = newest.next()?;
+        let (start, before) = newest.next()?;
         let divisor = if kind == Change::Rate { seconds(end - start) } else { 1.0 };
         match (before, now) {
             (Value::Float(before), Value::Float(now)) => {
@@ -263,7 +270,8 @@ impl Window<'_> {
     fn exact_change(&mut self, kind: Change) -> Option<Value> {
         let points = self.points_to_edges(kind)?;
         let divisor = if kind == Change::Rate { seconds(self.end - self.start) } else { 1.0 };
-        let (mut floats, mut histograms) = (Vec::new(), Vec::new());
+        let mut floats = Vec::new();
+        let mut histograms = Vec::new();
         for (_, value) in points {
             match value {
                 Value::Float(value) => floats.push(value),
@@ -288,8 +296,11 @@ impl Window<'_> {
 
     /// The samples inside the window, between a point at its start and one at its end.
     pub fn points_to_edges(&mut self, kind: Change) -> Option<Vec<(i64, Value)>> {
-        let (samples, start, end) = (self.samples, self.start, self.end);
-        let (first, last) = (samples.first()?.0, samples.last()?.0);
+        let samples = self.samples;
+        let start = self.start;
+        let end = self.end;
+        let first = samples.first()?.0;
+        let last = samples.last()?.0;
         if last <= start || first > end {
             return None;
         }
@@ -318,7 +329,8 @@ impl Window<'_> {
             (Some(a), Some(b)) if self.edges == Edges::Smoothed && a.0 < time => (a, b),
             (before, after) => return before.or(after).map(|sample| sample.1),
         };
-        let (passed, gap) = ((time - from) as f64, (to - from) as f64);
+        let passed = (time - from) as f64;
+        let gap = (to - from) as f64;
         match (before, after) {
             (Value::Float(before), Value::Float(after)) => {
                 let before = if kind.is_counter() && after < before { 0.0 } else { before };

@@ -28,7 +28,8 @@ impl Window<'_> {
             let x = seconds(time - origin);
             sums.iter_mut().zip([x, y, x * y, x * x]).for_each(|(sum, term)| sum.add(term));
         }
-        let ([x, y, xy, xx], count) = (sums.map(Sum::total), values.len() as f64);
+        let [x, y, xy, xx] = sums.map(Sum::total);
+        let count = values.len() as f64;
         let slope = (xy - x * y / count) / (xx - x * x / count);
         (slope, y / count - slope * x / count)
     }
@@ -36,8 +37,10 @@ impl Window<'_> {
     /// Holt's linear smoothing, whose arguments weigh the newest level and the newest trend.
     pub(super) fn smooth(&mut self) -> Option<Value> {
         self.needs_floats(2)?;
-        let ([level_weight, trend_weight], values) = (self.arguments, self.samples.floats);
-        let (mut level, mut trend) = (values[0], values[1] - values[0]);
+        let [level_weight, trend_weight] = self.arguments;
+        let values = self.samples.floats;
+        let mut level = values[0];
+        let mut trend = values[1] - values[0];
         for &value in &values[1..] {
             let next = level_weight * value + (1.0 - level_weight) * (level + trend);
             trend = trend_weight * (next - level) + (1.0 - trend_weight) * trend;

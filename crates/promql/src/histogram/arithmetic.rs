@@ -102,7 +102,8 @@ impl<C: Count> Histogram<C> {
             renumber(&mut side, |index| {
                 shared.partition_point(|&bound| bound < histogram.bound(index)) as i32
             });
-            (histogram.positive, histogram.bounds) = (side, Some(shared.clone()));
+            histogram.positive = side;
+            histogram.bounds = Some(shared.clone());
         }
     }
 
@@ -208,7 +209,8 @@ impl Histogram {
         {
             return true;
         }
-        let (mut now, mut before) = (Cow::Borrowed(self), Cow::Borrowed(before));
+        let mut now = Cow::Borrowed(self);
+        let mut before = Cow::Borrowed(before);
         if now.bounds != before.bounds {
             now.to_mut().share_bounds(before.to_mut());
         }

@@ -57,7 +57,8 @@ impl Classic {
 
     /// Raises each count to the one before, and says whether any fell by more than rounding.
     fn make_monotonic(&mut self) -> bool {
-        let (mut highest, mut fell) = (self.0[0].1, false);
+        let mut highest = self.0[0].1;
+        let mut fell = false;
         for (_, count) in &mut self.0[1..] {
             let rounding = (*count - highest).abs() < TOLERANCE * (count.abs() + highest.abs());
             fell |= !rounding && *count < highest;

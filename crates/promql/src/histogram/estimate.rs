@@ -41,9 +41,11 @@ impl Histogram {
             true => (quantile * self.count, Either::Left(self.buckets())),
             false => ((1.0 - quantile) * self.count, Either::Right(self.buckets().rev())),
         };
-        let (mut seen, mut bucket) = (0.0, Bucket::default());
+        let mut seen = 0.0;
+        let mut bucket = Bucket::default();
         for next in buckets {
-            (seen, bucket) = (seen + next.count, next);
+            seen = seen + next.count;
+            bucket = next;
             if seen >= rank {
                 break;
             }
@@ -68,7 +70,8 @@ impl Histogram {
         if self.is_custom() || bucket.holds_zero() {
             return bucket.lower + (bucket.upper - bucket.lower) * share;
         }
-        let (lower, upper) = (bucket.lower.abs().log2(), bucket.upper.abs().log2());
+        let lower = bucket.lower.abs().log2();
+        let upper = bucket.upper.abs().log2();
         (lower + (upper - lower) * share).exp2().copysign(bucket.lower)
     }
 

@@ -234,7 +234,8 @@ impl fmt::Display for Histogram {
         write!(f, "{{count:{}, sum:{}", general(self.count), general(self.sum))?;
         for bucket in self.buckets() {
             let (lower, upper) = self.includes_bounds(bucket);
-            let (open, close) = (if lower { '[' } else { '(' }, if upper { ']' } else { ')' });
+            let open = if lower { '[' } else { '(' };
+            let close = if upper { ']' } else { ')' };
             let [lower, upper, count] = [bucket.lower, bucket.upper, bucket.count].map(general);
             write!(f, ", {open}{lower},{upper}{close}:{count}")?;
         }

@@ -80,7 +80,8 @@ impl Total {
                 Entry::Vacant(place) => return place.insert(term).memory_bytes(),
             },
         };
-        let (before, outcome) = (sum.memory_bytes(), sum.add(&term));
+        let before = sum.memory_bytes();
+        let outcome = sum.add(&term);
         let growth = sum.memory_bytes().saturating_sub(before);
         self.note(outcome);
         growth

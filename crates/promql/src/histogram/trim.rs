@@ -13,13 +13,16 @@ impl Histogram {
     #[must_use]
     pub fn trim(&self, bound: f64, keeps_below: bool) -> Self {
         let cut = Cut { bound, keeps_below };
-        let (mut count, mut sum, mut changed) = (0.0, 0.0, false);
+        let mut count = 0.0;
+        let mut sum = 0.0;
+        let mut changed = false;
         let mut keep = |bucket: Bucket, linear: bool| {
             if bucket.count == 0.0 {
                 return 0.0;
             }
             let (kept, middle) = cut.apply(bucket, linear);
-            (count, sum) = (count + kept, sum + kept * middle);
+            count = count + kept;
+            sum = sum + kept * middle;
             changed |= kept != bucket.count;
             kept
         };

@@ -142,7 +142,8 @@ impl Member {
     }
 
     async fn finish(&self, query: &Query) -> Result<Bytes> {
-        let (mut all, mut notes) = (self.empty.clone(), Notes::default());
+        let mut all = self.empty.clone();
+        let mut notes = Notes::default();
         let stripes: Vec<_> =
             self.shared.iter().filter_map(|stripe| stripe.lock().take()).collect();
         for stripe in stripes {
@@ -171,7 +172,8 @@ impl Seat<'_> {
     /// Takes in the column that was made of a series whose group is not known.
     fn add(&mut self, query: &Query, series: &Series<'_>) -> Result<()> {
         let Self { member, reduce, context: Context { notes, .. }, values, known, is_alone } = self;
-        let (number, labels) = (series.labels_number, series.labels.clone());
+        let number = series.labels_number;
+        let labels = series.labels.clone();
         let place = number as usize & (known.len() - 1);
         match reduce.overflow(&labels).filter(|_| !*is_alone) {
             None => {

@@ -217,7 +217,8 @@ pub fn union<T: Ord>(lists: Vec<Vec<T>>, limit: usize) -> Vec<T> {
 
 async fn samples(shard: &Shard, matchers: &[Matcher], extent: Extent) -> Result<Vec<Points>> {
     let mut parts = metrics::select(shard, matchers, extent.time(), Needs::default()).await?;
-    let (mut buffer, mut all) = (source::Buffer::default(), Vec::new());
+    let mut buffer = source::Buffer::default();
+    let mut all = Vec::new();
     while let Some(part) = parts.try_next().await? {
         let mut reader = part.read();
         while let Some(series) = reader.next().await? {

@@ -34,11 +34,13 @@ impl RawSeries {
 pub async fn read(shard: &Shard, matchers: &[Matcher], extent: Extent) -> Result<Vec<RawSeries>> {
     let mut parts =
         metrics::select(shard, matchers, extent.time(), replicas::needs_to_merge()).await?;
-    let (millis, mut all) = (extent.ends.start - extent.width + 1..=extent.ends.start, Vec::new());
+    let millis = extent.ends.start - extent.width + 1..=extent.ends.start;
+    let mut all = Vec::new();
     while let Some(part) = parts.try_next().await? {
         let mut reader = part.read();
         while let Some(series) = reader.next().await? {
-            let (mut floats, mut histograms) = (Vec::new(), Vec::new());
+            let mut floats = Vec::new();
+            let mut histograms = Vec::new();
             if series.others.is_empty() {
                 let own = series.times.iter().copied().zip(series.values.iter().copied());
                 floats.extend(own.filter(|own| millis.contains(&own.0)));

@@ -166,7 +166,9 @@ impl Reduce {
         if !values.has_any() {
             return Ok(None);
         }
-        let (notes, mut bytes, mut position) = (notes.at(self.position), 0, None);
+        let notes = notes.at(self.position);
+        let mut bytes = 0;
+        let mut position = None;
         if let (Some(Fold { aggregation, grouping }), Keep::All) = (&self.fold, &self.keep) {
             let text_bytes = labels.packed().len();
             let own = self.groups.position_of(grouping, labels, || {
@@ -192,7 +194,8 @@ impl Reduce {
                 let name = if top.order == Order::Descending { "topk" } else { "bottomk" };
                 notes.add(Note::IgnoredInAggregation(name));
             }
-            let (labels, values) = (Labels::from_packed(labels.packed()), std::mem::take(values));
+            let labels = Labels::from_packed(labels.packed());
+            let values = std::mem::take(values);
             let series = Series { labels, values };
             bytes = series_bytes(&series);
             self.series.push(series);
@@ -331,7 +334,8 @@ impl Reduce {
         for Series { labels, values } in &mut all {
             let labels =
                 Labels::retain(labels, |name| !(values.drops_name && describes_metric(name)));
-            let (mut last, mut group) = (String::new(), None);
+            let mut last = String::new();
+            let mut group = None;
             for step in 0..values.steps() {
                 pacer.series(0).await;
                 let text = match values.get(step) {
@@ -341,12 +345,13 @@ impl Reduce {
                 };
                 if text != last {
                     let own = grouping.apply(&labels.with(label, &text));
-                    (last, group) = (text, self.groups.position_of_labels(&own));
+                    last = text;
+                    group = self.groups.position_of_labels(&own);
                     if group.is_none() && self.spare_groups > 0 {
                         let new = Group::new(aggregation, values.steps());
                         self.charge(query, own.packed().len() + new.memory_bytes())?;
-                        (group, self.spare_groups) =
-                            (Some(self.groups.len()), self.spare_groups - 1);
+                        group = Some(self.groups.len());
+                        self.spare_groups = self.spare_groups - 1;
                         self.groups.entry(&own, || new);
                     }
                 }
@@ -366,7 +371,9 @@ impl Reduce {
     pub async fn finish(mut self, query: &Query, notes: &mut Notes) -> Result<Vec<Series>> {
         self.shrink(query).await?;
         let Some(Fold { aggregation, .. }) = self.fold else { return Ok(self.series) };
-        let (notes, mut all, mut pacer) = (notes.at(self.position), Vec::new(), Pacer::default());
+        let notes = notes.at(self.position);
+        let mut all = Vec::new();
+        let mut pacer = Pacer::default();
         for (labels, group) in self.groups {
             let values = group.finish(aggregation, notes);
             pacer.series(values.steps()).await;

@@ -77,7 +77,8 @@ impl Columns {
 
     /// Everything in the task that has a time or a number for each step.
     fn by_step(&mut self) -> (Vec<&mut Grid>, Vec<&mut Vec<f64>>) {
-        let (mut grids, mut scalars) = (Vec::new(), Vec::from_iter(self.reduce.parameter()));
+        let mut grids = Vec::new();
+        let mut scalars = Vec::from_iter(self.reduce.parameter());
         match &mut self.scan.source.read {
             Read::Latest(extent)
             | Read::Counter(extent)
@@ -137,7 +138,8 @@ impl Stepped for Columns {
     }
 
     fn at(&self, steps: Range<i64>) -> Self {
-        let (mut moved, own) = (self.clone(), self.ends());
+        let mut moved = self.clone();
+        let own = self.ends();
         let ends = own.numbered(steps);
         let (grids, scalars) = moved.by_step();
         for grid in grids {

@@ -105,7 +105,8 @@ pub async fn columns(shard: &Shard, scan: Scan, reduce: Reduce) -> Result<Bytes>
 
 /// The scan that a task is now part of, and its place there.
 fn join(key: u128, member: &Arc<Member>) -> (Joint<Result<Replies>>, usize) {
-    let (mut newest, time) = (NEWEST.lock(), member.task.0.source.time());
+    let mut newest = NEWEST.lock();
+    let time = member.task.0.source.time();
     let before = newest.get(&key);
     if let Some(pass) = before
         && let Some(run) = pass.run.upgrade()
@@ -139,7 +140,8 @@ async fn run_apart(shard: &Shard, tasks: Vec<(Scan, Reduce)>) -> Result<Vec<Byte
 fn open(member: &Arc<Member>, before: Option<Joint<()>>) -> (Joint<Result<Replies>>, Pass) {
     let (end, ended) = oneshot::channel::<()>();
     let members = Arc::new(Mutex::new(vec![Arc::downgrade(member)]));
-    let (joined, is_long) = (members.clone(), room_ms(&member.task.0) > Some(SHORT_MS));
+    let joined = members.clone();
+    let is_long = room_ms(&member.task.0) > Some(SHORT_MS);
     let run = async move {
         let _end = end;
         if let Some(before) = before {
@@ -150,8 +152,8 @@ fn open(member: &Arc<Member>, before: Option<Joint<()>>) -> (Joint<Result<Replie
         let (places, members): (Vec<_>, Vec<_>) =
             joined.filter_map(|(place, own)| Some((place, own.upgrade()?))).unzip();
         // Whoever polls this is a member.
-        let (shard, tasks) =
-            (&members[0].shard, members.iter().map(|own| own.task.clone()).collect());
+        let shard = &members[0].shard;
+        let tasks = members.iter().map(|own| own.task.clone()).collect();
         let replies = match members.len() {
             1 => job::run(shard, tasks).await,
             _ => run_apart(shard, tasks).await,

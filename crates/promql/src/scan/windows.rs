@@ -63,7 +63,9 @@ impl Extent {
 
     /// What a query for the first window itself returns.
     pub fn points(&self, samples: Samples<'_>) -> Result<Vec<(i64, Value)>> {
-        let (start, end, edges) = (self.ends.start - self.width, self.ends.start, self.edges);
+        let start = self.ends.start - self.width;
+        let end = self.ends.start;
+        let edges = self.edges;
         if edges == Edges::Plain {
             return Ok(samples.between(start, end).iter().collect());
         } else if !samples.histograms.is_empty() {
@@ -71,7 +73,8 @@ impl Extent {
                 "{edges} modifier is not supported with histograms"
             )));
         }
-        let (notes, arguments) = (&mut Notes::default(), [0.0; 2]);
+        let notes = &mut Notes::default();
+        let arguments = [0.0; 2];
         let mut window =
             Window { samples, start, end, edges, now: end, arguments, metric: "", notes };
         Ok(window.points_to_edges(Change::Delta).unwrap_or_default())
@@ -153,7 +156,8 @@ impl Windows {
         (budget, frames): (&mut Budget, &mut Frames),
     ) -> Result<()> {
         let Extent { ends, width, edges, .. } = self.extent;
-        let (metric, notes) = (metric_name(labels), notes.at(self.position));
+        let metric = metric_name(labels);
+        let notes = notes.at(self.position);
         let evaluation = self.function.as_ref().map(|function| &function.evaluation);
         let rate = if let Some(&Evaluation::Rate(kind)) = evaluation { Some(kind) } else { None };
         out.drops_name |= self.drops_name();
@@ -202,8 +206,10 @@ impl Windows {
             return None;
         }
         let Extent { ends, width, edges, .. } = self.extent;
-        let (end, now) = (ends.time(step), self.steps.time(step));
-        let (start, arguments) = (end - width, arguments_at(&self.arguments, step));
+        let end = ends.time(step);
+        let now = self.steps.time(step);
+        let start = end - width;
+        let arguments = arguments_at(&self.arguments, step);
         let samples = samples.skipped_between(start, end);
         let mut window = Window { samples, start, end, edges, now, arguments, metric, notes };
         match self.function.as_ref().map(|function| &function.evaluation) {
@@ -223,7 +229,8 @@ impl Windows {
     ) -> Result<()> {
         // Under `@`, every step has the same window, and usually the same result.
         let repeats = self.extent.ends.step == 0 && self.arguments.is_empty();
-        let ((wide_ends, wide), mut made_bytes) = (self.extent.with_margins(), 0);
+        let (wide_ends, wide) = self.extent.with_margins();
+        let mut made_bytes = 0;
         let slices =
             wide_ends.windows(all.times, wide).zip(wide_ends.windows(all.histogram_times, wide));
         for (step, (floats, histograms)) in slices.enumerate() {

@@ -27,7 +27,8 @@ fn expect(expr: &Expr, wanted: Type, context: std::fmt::Arguments<'_>) -> Parsed
     if expr.returns == wanted {
         return Ok(());
     }
-    let (wanted, got) = (wanted.describe(), expr.returns.describe());
+    let wanted = wanted.describe();
+    let got = expr.returns.describe();
     fault(expr.position, format!("expected type {wanted} in {context}, got {got}"))
 }
 
@@ -83,7 +84,8 @@ pub(super) fn aggregate(position: Position, reduction: Reduction, given: &[Expr]
         Reduction::CountValues => Some(Type::String),
         _ => Some(Type::Scalar),
     };
-    let (wanted, got) = (1 + usize::from(parameter.is_some()), given.len());
+    let wanted = 1 + usize::from(parameter.is_some());
+    let got = given.len();
     if got == 0 {
         return fault(position, "no arguments for aggregate expression provided");
     }
@@ -96,7 +98,9 @@ pub(super) fn aggregate(position: Position, reduction: Reduction, given: &[Expr]
 }
 
 pub(super) fn call(position: Position, function: Function, given: &[Expr]) -> Parsed<()> {
-    let (name, types, got) = (function.name, function.arguments, given.len());
+    let name = function.name;
+    let types = function.arguments;
+    let got = given.len();
     let (least, most) = function.counts();
     if !(least..=most).contains(&got) {
         let (bound, count) = match got < least {

@@ -49,7 +49,8 @@ impl Token<'_> {
 
 /// The tokens, of which the last is [`Class::End`].
 pub(super) fn tokens(query: &str) -> Parsed<Vec<Token<'_>>> {
-    let (mut tokens, mut rest) = (Vec::new(), query);
+    let mut tokens = Vec::new();
+    let mut rest = query;
     // A colon is part of a metric name, except in a subquery's brackets and in label names.
     let mut enclosed = false;
     loop {

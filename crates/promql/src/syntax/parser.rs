@@ -76,7 +76,8 @@ fn run<T>(
     parse: impl FnOnce(&mut Parser<'_>) -> Parsed<T>,
 ) -> Result<T> {
     if query.len() > limits.length_bytes {
-        let (length, limit) = (query.len(), limits.length_bytes);
+        let length = query.len();
+        let limit = limits.length_bytes;
         return Err(Error::Invalid(format!(
             "the query has {length} bytes, and the limit is {limit}"
         )));
@@ -167,11 +168,14 @@ impl<'a> Parser<'a> {
     fn expression(&mut self, level: usize) -> Parsed<Expr> {
         self.nested(|parser| {
             let first = parser.operand()?;
-            let (position, mut returns, mut links) = (first.position, first.returns, Vec::new());
+            let position = first.position;
+            let mut returns = first.returns;
+            let mut links = Vec::new();
             loop {
                 let operator_position = parser.peek().position;
                 let Some((operator, level)) = parser.operator(level) else { break };
-                let (return_bool, matching) = (parser.eat("bool"), parser.matching()?);
+                let return_bool = parser.eat("bool");
+                let matching = parser.matching()?;
                 let link =
                     Link { operator, return_bool, matching, operand: parser.expression(level)? };
                 returns = check::link(position, returns, operator_position, &link)?;
@@ -378,7 +382,8 @@ impl<'a> Parser<'a> {
 
     fn matcher(&mut self) -> Parsed<Matcher> {
         use MatchOp::*;
-        let (position, quoted) = (self.peek().position, self.peek().class != Class::Word);
+        let position = self.peek().position;
+        let quoted = self.peek().class != Class::Word;
         let name = self.name(" in label matching, expected identifier or \"}\"")?;
         let operators = [("=", Equal), ("!=", NotEqual), ("=~", Regex), ("!~", NotRegex)];
         match operators.into_iter().find(|(symbol, _)| self.eat(symbol)) {
@@ -435,7 +440,8 @@ impl<'a> Parser<'a> {
     }
 
     fn brackets(&mut self, mut expr: Expr) -> Parsed<Expr> {
-        let (opening, position) = (self.peek().position, expr.position);
+        let opening = self.peek().position;
+        let position = expr.position;
         self.advance();
         let range = self.positive_duration()?;
         if self.eat(":") {

@@ -37,12 +37,14 @@ impl Expr {
                 return out.extend([&indent(level), "-", text.trim_start()]);
             }
             Kind::Chain(first, links) => {
-                let (mut line, mut rest) = (first.to_string(), links.as_slice());
+                let mut line = first.to_string();
+                let mut rest = links.as_slice();
                 while let [link, tail @ ..] = rest
                     && let longer = format!("{line} {link} {}", link.operand)
                     && longer.len() <= LINE_BYTES
                 {
-                    (line, rest) = (longer, tail);
+                    line = longer;
+                    rest = tail;
                 }
                 if rest.len() == links.len() {
                     first.lay_out(level + rest.len(), out);
@@ -156,7 +158,8 @@ impl Display for Selector {
         name.iter().try_for_each(|name| f.write_str(name.value()))?;
         if !braced.is_empty() || !self.named {
             let matchers = braced.iter().map(|matcher| {
-                let (name, value) = (label_name(matcher.name()), quote(matcher.value().as_bytes()));
+                let name = label_name(matcher.name());
+                let value = quote(matcher.value().as_bytes());
                 format!("{name}{}{value}", matcher.op().symbol())
             });
             write!(f, "{{{}}}", matchers.sorted().format(","))?;

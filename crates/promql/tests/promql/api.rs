@@ -377,7 +377,8 @@ async fn a_sum_of_mixed_schemas_and_thresholds_is_the_same_in_any_order() {
 async fn metadata_that_many_gateways_stored_takes_the_memory_of_one_copy() {
     let local =
         Local::new(Arc::new(LogEngine::default())).await.unwrap().with_worker(treering_logql::work);
-    let (now, help) = (treering_eval::http::now(), "Words. ".repeat(20));
+    let now = treering_eval::http::now();
+    let help = "Words. ".repeat(20);
     for gateway in 0..150 {
         let mut batch = LogBatchBuilder::new(&Tenant::default().internal(METADATA));
         batch.stream(Metadata::stream().iter());
@@ -400,7 +401,8 @@ async fn a_reply_of_metadata_counts_against_its_query() {
     let local =
         Local::new(Arc::new(LogEngine::default())).await.unwrap().with_worker(treering_logql::work);
     // JSON takes six bytes for each of these.
-    let (now, help) = (treering_eval::http::now(), "\u{1}".repeat(1000));
+    let now = treering_eval::http::now();
+    let help = "\u{1}".repeat(1000);
     let mut batch = LogBatchBuilder::new(&Tenant::default().internal(METADATA));
     batch.stream(Metadata::stream().iter());
     for number in 0..10_000 {
@@ -440,7 +442,8 @@ async fn stop_slow_matchers(layout: Layout, operator: &str, end: &str) {
     let params = [("query", &*query), ("time", "600")];
     let mut request = pin!(client.post("query", &params));
     // A query is stopped only where it yields, and this thread runs nothing else meanwhile.
-    let (mut longest, began) = (Duration::ZERO, cpu_time::ThreadTime::now());
+    let mut longest = Duration::ZERO;
+    let began = cpu_time::ThreadTime::now();
     loop {
         let started = cpu_time::ThreadTime::now();
         let reply = futures::poll!(&mut request);
@@ -475,7 +478,8 @@ async fn times_and_durations_are_read_as_prometheus_reads_them() {
     let times = ["17e8", "-1.5", "1700000000000", "2023-11-14T22:13:20.5+01:00"];
     let others = ["now", "2023-11-14", "2023-11-14 22:13:20Z", "2023-11-14T22:13Z"];
     check("query", &[], "time", &times, &others).await;
-    let (durations, wrong) = (["90.5", "1m30s", "1d"], ["1.5m", "30s1m", "-1m", "500000us"]);
+    let durations = ["90.5", "1m30s", "1d"];
+    let wrong = ["1.5m", "30s1m", "-1m", "500000us"];
     check("query_range", &[("start", "0"), ("end", "600")], "step", &durations, &wrong).await;
     for name in ["timeout", "lookback_delta"] {
         check("query", &[], name, &durations, &wrong).await;

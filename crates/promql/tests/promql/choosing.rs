@@ -143,7 +143,8 @@ async fn a_quantile_of_more_points_than_fit_is_exact() {
 async fn a_quantile_answers_where_one_step_of_its_series_does_not_fit() {
     let value = |pod, at| if pod % 5 == 0 { 7 } else { (pod * 7919 + at * at) % 90_001 - 30_000 };
     let local = store(&pods(100_000, value), Layout::Flushed).await;
-    let (instant, range) = (Timing::instant(2_400_000), Timing::range(0, 3_000_000, 600_000));
+    let instant = Timing::instant(2_400_000);
+    let range = Timing::range(0, 3_000_000, 600_000);
     assert!(ask(&local, "m", instant, 8 << 20).await.contains("--query-memory"));
     for (text, timing) in [
         ("quantile(1, m)", instant),
@@ -272,7 +273,8 @@ async fn a_counted_quantile_settles_while_its_values_drift() {
     }
     let drifting = Drifting { states, scans: 0.into() };
     let limits = QueryLimits { memory_bytes: 8 << 20, ..Default::default() };
-    let (query, timing) = (Query::new(Tenant::default(), limits), Timing::instant(2_400_000));
+    let query = Query::new(Tenant::default(), limits);
+    let timing = Timing::instant(2_400_000);
     let answer = evaluate(&drifting, &query, "quantile(0.5, m)", timing).await.unwrap();
     let last = &drifting.states[(drifting.scans.load(Relaxed) - 1) % 3];
     assert_eq!(format!("{:?}", answer.data), ask(last, "quantile(0.5, m)", timing, 1 << 30).await);

@@ -44,11 +44,14 @@ async fn check_folder(folder: &Path) {
     let paths: Vec<_> =
         paths.filter(|path| path.extension().is_some_and(|end| end == "test")).collect();
     for layout in LAYOUTS {
-        let (mut passed, mut total, mut faults) = (0, 0, Vec::new());
+        let mut passed = 0;
+        let mut total = 0;
+        let mut faults = Vec::new();
         for path in &paths {
             let name = path.file_name().unwrap().to_str().unwrap();
             for (line, outcome) in run(&fs::read_to_string(path).unwrap(), layout).await {
-                (passed, total) = (passed + usize::from(outcome.is_ok()), total + 1);
+                passed = passed + usize::from(outcome.is_ok());
+                total = total + 1;
                 let is_excluded =
                     EXCLUDED.iter().any(|(script, lines)| *script == name && lines.contains(&line));
                 match (outcome, is_excluded) {
@@ -72,7 +75,9 @@ async fn run(text: &str, layout: Layout) -> Vec<(usize, Result<(), String>)> {
             Some("load" | "load_with_nhcb" | "clear" | "eval" | "eval_fail" | "eval_warn")
         )
     };
-    let (mut data, mut local, mut outcomes) = (Vec::new(), None, Vec::new());
+    let mut data = Vec::new();
+    let mut local = None;
+    let mut outcomes = Vec::new();
     for (index, command) in lines.iter().enumerate().filter(|line| is_command(line.1)) {
         let body = lines[index + 1..].iter().copied().take_while(|line| !is_command(line));
         let body: Vec<_> = body.filter(|line| !line.is_empty() && !line.starts_with('#')).collect();

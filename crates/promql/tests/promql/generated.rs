@@ -37,7 +37,8 @@ fn data(random: &mut StdRng, start: i64, native: bool) -> Data {
             own,
         ];
         let mut time = start + random.random_range(1..SPAN_MILLIS / 8);
-        let (mut count, mut samples) = (0.0, Vec::new());
+        let mut count = 0.0;
+        let mut samples = Vec::new();
         while time < start + SPAN_MILLIS {
             count = if random.random_ratio(1, 40) { 0.0 } else { count }
                 + random.random::<f64>() * (1 + index % 3) as f64;
@@ -128,12 +129,14 @@ async fn answer(local: &Local, text: &str, timing: Timing) -> Result<Rows> {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn answers_do_not_depend_on_epochs_flushes_or_compaction() {
-    let (mut random, start) = (StdRng::seed_from_u64(7), 1_700_000_000_000);
+    let mut random = StdRng::seed_from_u64(7);
+    let start = 1_700_000_000_000;
     let data = data(&mut random, start, true);
     let stores = futures::future::join_all(LAYOUTS.map(|layout| store(&data, layout))).await;
     let mut with_results = 0;
     for _ in 0..1500 {
-        let (text, timing) = (expand(&mut random, 'Q', 0), timing(&mut random, start));
+        let text = expand(&mut random, 'Q', 0);
+        let timing = timing(&mut random, start);
         let wanted = answer(&stores[0], &text, timing).await;
         with_results += usize::from(wanted.as_ref().is_ok_and(|rows| !rows.is_empty()));
         for (local, layout) in stores.iter().zip(LAYOUTS).skip(1) {
@@ -152,7 +155,8 @@ async fn answers_do_not_depend_on_epochs_flushes_or_compaction() {
 async fn kept_results_change_no_answer() {
     const STEP: i64 = 47_000;
     const ROUNDS: i64 = 12;
-    let (mut random, start) = (StdRng::seed_from_u64(13), 1_700_000_000_000);
+    let mut random = StdRng::seed_from_u64(13);
+    let start = 1_700_000_000_000;
     let mut data = data(&mut random, start, true);
     for (labels, samples) in &mut data {
         samples.retain(|_| random.random_ratio(9, 10));
@@ -181,8 +185,8 @@ async fn kept_results_change_no_answer() {
         }
     }
     let local = store(&rounds[0], Layout::Scattered).await;
-    let (reusing, texts) =
-        (local.reusing_results(), Vec::from_iter((0..250).map(|_| expand(&mut random, 'Q', 1))));
+    let reusing = local.reusing_results();
+    let texts = Vec::from_iter((0..250).map(|_| expand(&mut random, 'Q', 1)));
     let mut scanned = [0, 0];
     for round in 1..ROUNDS {
         write(&local, &rounds[round as usize], 0, 1).await;
@@ -222,7 +226,8 @@ async fn damaged_queries_are_answered_or_refused_with_a_position() {
         smoothed anchored step() fill(0) group_right info( sort( limitk( histogram_quantiles( [1ms:1y] '\\xff'";
     let mut random = StdRng::seed_from_u64(11);
     let local = store(&data(&mut random, 0, true), Layout::Head).await;
-    let (scraps, mut answered) = (SCRAPS.split(' ').collect::<Vec<_>>(), 0);
+    let scraps = SCRAPS.split(' ').collect::<Vec<_>>();
+    let mut answered = 0;
     for _ in 0..20_000 {
         let text = expand(&mut random, 'Q', 2);
         let mut words: Vec<_> =
@@ -280,7 +285,8 @@ async fn many_groups_are_exact_and_held_only_once() {
 async fn answers_equal_those_of_a_real_prometheus() {
     let Some(url) = treering_core::testing::peer_url("PROMETHEUS_URL") else { return };
     let start = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as i64 - SPAN_MILLIS;
-    let (mut random, client) = (StdRng::seed_from_u64(13), reqwest::Client::new());
+    let mut random = StdRng::seed_from_u64(13);
+    let client = reqwest::Client::new();
     let data = data(&mut random, start, false);
     let write_url = std::env::var("PROMETHEUS_WRITE_URL").unwrap_or(format!("{url}/api/v1/write"));
     let write = client.post(write_url).header("content-type", "application/x-protobuf");
@@ -292,11 +298,13 @@ async fn answers_equal_those_of_a_real_prometheus() {
         .unwrap()
         .error_for_status()
         .unwrap();
-    let (local, mut faults) = (store(&data, Layout::Scattered).await, Vec::new());
-    let (ignored_offset, mut explained) =
-        (Regex::new(r"timestamp\([^(]* @ start\(\) offset").unwrap(), [0, 0]);
+    let local = store(&data, Layout::Scattered).await;
+    let mut faults = Vec::new();
+    let ignored_offset = Regex::new(r"timestamp\([^(]* @ start\(\) offset").unwrap();
+    let mut explained = [0, 0];
     for _ in 0..5000 {
-        let (text, timing) = (expand(&mut random, 'Q', 0), timing(&mut random, start));
+        let text = expand(&mut random, 'Q', 0);
+        let timing = timing(&mut random, start);
         let times = [
             ("time", timing.start),
             ("start", timing.start),

@@ -38,8 +38,8 @@ fn expressions(document: &Json, found: &mut BTreeSet<String>) {
 fn scrapes(exposition: &str) -> Data {
     let lines = exposition.lines().filter(|line| !line.starts_with('#'));
     let series = lines.map(script::labels).map(|(labels, value)| {
-        let (value, grows): (f64, _) =
-            (value.trim().parse().unwrap(), labels.get("__name__").unwrap().ends_with("_total"));
+        let value: f64 = value.trim().parse().unwrap();
+        let grows = labels.get("__name__").unwrap().ends_with("_total");
         let samples =
             (0..40).map(|n| (n * 30_000, Sample::Float(value + f64::from(grows) * n as f64)));
         (

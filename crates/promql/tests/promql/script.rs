@@ -134,8 +134,8 @@ fn advance(sample: &mut Sample, step: &Sample, sign: f64) {
             if step.counter_reset_hint == CounterResetHint::Gauge {
                 h.counter_reset_hint = CounterResetHint::Gauge;
             }
-            let (positive, negative) =
-                (step.positive_spans[0].offset, step.negative_spans[0].offset);
+            let positive = step.positive_spans[0].offset;
+            let negative = step.negative_spans[0].offset;
             side(
                 &mut h.positive_spans[0],
                 &mut h.positive_buckets,

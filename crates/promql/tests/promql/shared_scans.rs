@@ -39,10 +39,8 @@ async fn ask(local: &Local, number: i64, memory_bytes: u64) -> (String, u64) {
         "sum(max_over_time(m_bucket[30s]))",
         "count by (le, zone) (m_bucket)",
     ][number as usize % 4];
-    let (query, end) = (
-        Query::new(Tenant::default(), QueryLimits { memory_bytes, ..QueryLimits::default() }),
-        450_000 + number * 1234,
-    );
+    let query = Query::new(Tenant::default(), QueryLimits { memory_bytes, ..QueryLimits::default() });
+    let end = 450_000 + number * 1234;
     let timing = if number % 3 == 0 {
         Timing::range(end - 30_000, end, 15_000)
     } else {
@@ -108,7 +106,8 @@ async fn queries_of_known_cost_share_a_scan_while_they_wait_for_a_core() {
     let local = empty().await;
     scrape(&local, 0..80).await;
     let budget = Budget::start(Default::default(), tokio::runtime::Handle::current()).unwrap();
-    let (starter, shared) = (budget.query(Rank::default()), local.reusing_results());
+    let starter = budget.query(Rank::default());
+    let shared = local.reusing_results();
     let start = move |local: &Local, number: i64| {
         let query = Query::default().on(Some(budget.query(Rank::default())));
         let text = "max by (le) (quantile_over_time(0.5, m_bucket[5m]))".into();

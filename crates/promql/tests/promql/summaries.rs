@@ -33,14 +33,14 @@ async fn stores() -> [Local; 2] {
     let engine = || Local::new(Arc::new(MetricsEngine::default()));
     let stores =
         [engine().await, engine().await].map(|own| own.unwrap().with_worker(treering_promql::work));
-    let (mut random, mut batches) =
-        (StdRng::seed_from_u64(1), [(); 2].map(|()| SampleBatch::new(&Tenant::default())));
+    let mut random = StdRng::seed_from_u64(1);
+    let mut batches = [(); 2].map(|()| SampleBatch::new(&Tenant::default()));
     for series in 0..SERIES {
         let labels =
             Labels::from_pairs([("__name__", "m_total"), ("job", "a"), ("n", &series.to_string())]);
         batches.iter_mut().for_each(|batch| batch.series(labels.iter()));
-        let (mut value, first) =
-            (0.0, if series % 5 == 0 { random.random_range(0..SCRAPES) } else { 0 });
+        let mut value = 0.0;
+        let first = if series % 5 == 0 { random.random_range(0..SCRAPES) } else { 0 };
         for scrape in first..SCRAPES {
             value = next_value(series, value, &mut random);
             let is_late = series % 7 == 0 && random.random_ratio(1, 5000);
@@ -68,7 +68,8 @@ async fn ask(local: &Local, text: &str, timing: Timing) -> (String, Stats) {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn summaries_change_no_bit_of_an_answer_and_save_most_of_the_work() {
-    let ([fresh, compacted], mut random) = (stores().await, StdRng::seed_from_u64(2));
+    let [fresh, compacted] = stores().await;
+    let mut random = StdRng::seed_from_u64(2);
     let over_time = ["avg", "count", "first", "last", "max", "min", "present", "sum", "stddev"];
     let over_time = over_time.map(|name| format!("{name}_over_time"));
     for function in ["rate", "increase", "delta", "resets", "changes"]
@@ -92,13 +93,14 @@ async fn summaries_change_no_bit_of_an_answer_and_save_most_of_the_work() {
         }
     }
 
-    let (text, timing) =
-        ("increase(m_total{n=~'8|9|16|24'}[70h])", Timing::instant(SCRAPES * SCRAPE_MS));
-    let (whole, thinned) =
-        (ask(&fresh, text, timing).await.1, ask(&compacted, text, timing).await.1);
+    let text = "increase(m_total{n=~'8|9|16|24'}[70h])";
+    let timing = Timing::instant(SCRAPES * SCRAPE_MS);
+    let whole = ask(&fresh, text, timing).await.1;
+    let thinned = ask(&compacted, text, timing).await.1;
     assert!(thinned.records_scanned * 50 < whole.records_scanned, "{thinned:?}");
 
-    let (query, matchers) = (Query::default(), [Matcher::equal("job", "a")]);
+    let query = Query::default();
+    let matchers = [Matcher::equal("job", "a")];
     let listed =
         treering_metrics::series(&compacted.cold().shard(&query), &matchers, TimeRange::ALL).await;
     let stored: u64 = compacted.list().iter().map(|file| file.size).sum();
@@ -109,7 +111,8 @@ async fn summaries_change_no_bit_of_an_answer_and_save_most_of_the_work() {
 #[tokio::test(flavor = "multi_thread")]
 async fn nor_do_hourly_summaries_whether_or_not_a_graph_has_their_edges() {
     const HOUR: i64 = 3_600_000;
-    let ([fresh, compacted], mut random) = (stores().await, StdRng::seed_from_u64(3));
+    let [fresh, compacted] = stores().await;
+    let mut random = StdRng::seed_from_u64(3);
     let over_time = ["avg", "count", "first", "last", "max", "min"];
     let over_time =
         over_time.map(|name| format!("{name}_over_time(m_total{{n!~'4|12|20|28|36|44'}}[$])"));
@@ -138,15 +141,16 @@ async fn nor_do_hourly_summaries_whether_or_not_a_graph_has_their_edges() {
     }
     for text in ["rate(m_total{n=~'8|9|16|24'}[1h15s])", "m_total{n=~'3|4|5|6'}"] {
         let timing = Timing::range(0, 70 * HOUR, HOUR);
-        let (whole, thinned) =
-            (ask(&fresh, text, timing).await.1, ask(&compacted, text, timing).await.1);
+        let whole = ask(&fresh, text, timing).await.1;
+        let thinned = ask(&compacted, text, timing).await.1;
         assert!(thinned.records_scanned * 25 < whole.records_scanned, "{text}: {thinned:?}");
     }
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_listing_inside_a_block_is_the_same_with_summaries() {
-    let (stores, mut random) = (stores().await, StdRng::seed_from_u64(4));
+    let stores = stores().await;
+    let mut random = StdRng::seed_from_u64(4);
     for width in [1, 3, 3000, 6000, 3_600_000].repeat(12) {
         let start = random.random_range(0..SCRAPES) * SCRAPE_MS + random.random_range(0..12);
         let time =

@@ -56,7 +56,8 @@ impl Announcer {
 
     pub fn resolve(&mut self, labels: &Labels, time: i64) {
         if let Some(Announced { notice, due_ms, .. }) = self.alerts.get_mut(labels) {
-            (notice.resolved_at, *due_ms) = (Some(time.max(notice.fired_at)), None);
+            notice.resolved_at = Some(time.max(notice.fired_at));
+            *due_ms = None;
         }
     }
 
@@ -90,7 +91,8 @@ impl Announcer {
         let mut all =
             Vec::from_iter(self.alerts.iter().filter(|own| own.1.notice.resolved_at.is_some()));
         all.sort_by_key(|own| Reverse(own.1.notice.resolved_at));
-        let (mut parts, mut bytes) = ([Resolved::new(), Resolved::new()], 0);
+        let mut parts = [Resolved::new(), Resolved::new()];
+        let mut bytes = 0;
         for (labels, Announced { notice, .. }) in all {
             bytes += alert::bytes(labels, &notice.annotations);
             let is_kept =

@@ -69,7 +69,9 @@ impl Checkpoint {
         let (rules, resolved): Lists = stream.read_overflow(backend, query, overflow).await?;
         for (id, settled, previewed) in rules {
             let rule = self.rules.entry(id).or_default();
-            (rule.settled, rule.previewed, rule.worst) = (settled, previewed, None);
+            rule.settled = settled;
+            rule.previewed = previewed;
+            rule.worst = None;
         }
         self.resolved = resolved;
         Ok(())
@@ -109,8 +111,8 @@ impl Checkpoint {
             (stored.clone(), ruler.recover(&stored.key.tenant, read).await.flatten())
         };
         let loads = Vec::from_iter(groups.into_values().map(load));
-        let (mut found, mut all) =
-            (stream::iter(loads).buffer_unordered(CONVERTED_AT_ONCE), Self::default());
+        let mut found = stream::iter(loads).buffer_unordered(CONVERTED_AT_ONCE);
+        let mut all = Self::default();
         while let Some((stored, legacy)) = found.next().await {
             let Some(Legacy { time_ms, rules, .. }) = legacy else { continue };
             let old_ids = stored.group.rule_ids();

@@ -86,7 +86,8 @@ pub struct Evaluator {
 
 impl Evaluator {
     pub async fn run(shared: Arc<Shared>, member: Member) {
-        let (Stored { key, group, .. }, ruler) = (&*member.stored, shared.ruler.clone());
+        let Stored { key, group, .. } = &*member.stored;
+        let ruler = shared.ruler.clone();
         // A rule that another version took may not compile in this one.
         let rule = match Rule::new(key.language, group, member.definition()) {
             Ok(rule) => Arc::new(rule),
@@ -156,7 +157,8 @@ impl Evaluator {
 
     /// `None` if there may be something to do now.
     fn idle_until(&self) -> Option<i64> {
-        let (state, now) = (self.shared.state(self.member.id), self.ruler.now_millis());
+        let state = self.shared.state(self.member.id);
+        let now = self.ruler.now_millis();
         let [unsettled, due] = self.next_times(&state, now);
         if due <= now {
             None
@@ -170,7 +172,8 @@ impl Evaluator {
 
     /// Returns when to go on, if it has to wait for its inputs.
     async fn step(&mut self) -> Result<Option<i64>> {
-        let (id, now) = (self.member.id, self.ruler.now_millis());
+        let id = self.member.id;
+        let now = self.ruler.now_millis();
         let [unsettled, due] = self.next_times(&self.shared.state(id), now);
         // Other groups are many, and are as a rule on time. They are asked only when it matters.
         let asks_all = self.is_changing || unsettled < due.max(self.time_at(now));
@@ -182,8 +185,8 @@ impl Evaluator {
         // It is read first, so that the queries see all that it stands for.
         let watermark = self.ruler.watermark();
         let progress = self.progress(asks_all, unsettled).await;
-        let (time, final_ms) =
-            (self.time_at(now.min(progress.recorded_ms)), watermark.min(progress.settled_ms));
+        let time = self.time_at(now.min(progress.recorded_ms));
+        let final_ms = watermark.min(progress.settled_ms);
         let mut newest = None;
         if time >= due {
             let Some(outcomes) = self.preview(unsettled, time, asks_all).await? else {
@@ -217,7 +220,8 @@ impl Evaluator {
     }
 
     async fn progress(&mut self, asks_all: bool, unsettled: i64) -> Progress {
-        let (inputs, now) = (self.inputs(asks_all), self.ruler.now_millis());
+        let inputs = self.inputs(asks_all);
+        let now = self.ruler.now_millis();
         let revision = self.ruler.catalog.revision();
         let stand_in = self.stand_in.take().filter(|stand_in| stand_in.revision == revision);
         let mut is_out = self.ruler.watermark() < now;
@@ -272,8 +276,10 @@ impl Evaluator {
         time: i64,
         has_all_inputs: bool,
     ) -> Result<Option<Vec<Outcome>>> {
-        let (id, turns) = (self.member.id, self.turns.clone());
-        let (turn, started) = (turns.acquire().await, Instant::now());
+        let id = self.member.id;
+        let turns = self.turns.clone();
+        let turn = turns.acquire().await;
+        let started = Instant::now();
         let found = self.ask(time, 1).await.map(|mut found| found.remove(0));
         let took = started.elapsed();
         drop(turn);
@@ -352,7 +358,8 @@ impl Evaluator {
         unsettled: i64,
         time: i64,
     ) -> Result<HashMap<Labels, i64>> {
-        let (interval, mut returns) = (self.interval_ms(), HashMap::default());
+        let interval = self.interval_ms();
+        let mut returns = HashMap::default();
         let mut next = unsettled.max(self.time_at(time - self.alerting.hold_ms));
         while next < time && !alerts.is_empty() && self.overruns <= 1 {
             let _turn = self.turns.acquire().await;
@@ -383,7 +390,8 @@ impl Evaluator {
         last: i64,
         newest: Option<(i64, Vec<Outcome>)>,
     ) -> Result<()> {
-        let (id, interval) = (self.member.id, self.interval_ms());
+        let id = self.member.id;
+        let interval = self.interval_ms();
         // A rule that is too slow for its interval skips times, as in Prometheus.
         let start = if self.overruns > 1 { last } else { first };
         let most = self.times_per_query();
@@ -410,7 +418,8 @@ impl Evaluator {
             }
         }
         let before = self.shared.state(id);
-        let (mut state, mut output) = (before.clone(), Output::new(&self.shared.name.tenant));
+        let mut state = before.clone();
+        let mut output = Output::new(&self.shared.name.tenant);
         for (time, found) in times {
             let old = state.clone();
             match found {
@@ -479,8 +488,8 @@ impl Evaluator {
         let Stored { key, author, .. } = &*self.member.stored;
         self.rule.check_right(&self.ruler.config, author.as_deref(), &key.tenant)?;
         let start = first - self.member.stored.group.query_offset_ms();
-        let (rule, times) =
-            (self.rule.clone(), Grid { start, step: self.interval_ms(), len: count as usize });
+        let rule = self.rule.clone();
+        let times = Grid { start, step: self.interval_ms(), len: count as usize };
         let stored = || self.ruler.config.backend.clone();
         let backend = self.stand_in.as_ref().map_or_else(stored, StandIn::backend);
         let unseen = self.unseen.clone();
@@ -520,8 +529,8 @@ impl Evaluator {
 
     /// As in Prometheus, a rule that is past its limit has no alerts, and sends nothing.
     async fn clear(&mut self, cause: String, time: i64) -> Result<()> {
-        let (before, mut output) =
-            (self.shared.state(self.member.id), Output::new(&self.shared.name.tenant));
+        let before = self.shared.state(self.member.id);
+        let mut output = Output::new(&self.shared.name.tenant);
         self.report(&before, &cause);
         let done = Some(time);
         let state = RuleState {
@@ -541,7 +550,8 @@ impl Evaluator {
         counter!("treering_rule_evaluations_total").increment(1);
         counter!("treering_rule_failures_total").increment(1);
         if before.error.is_none() {
-            let (tenant, group) = (&self.shared.name.tenant, &self.member.stored.key.name);
+            let tenant = &self.shared.name.tenant;
+            let group = &self.member.stored.key.name;
             tracing::warn!(%tenant, group, error, "a rule has begun to fail");
         }
     }

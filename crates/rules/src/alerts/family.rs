@@ -66,7 +66,8 @@ impl Family {
         now: i64,
         mut wanted: impl FnMut(&Name) -> bool,
     ) -> HashMap<Name, Self> {
-        let (mut families, mut copies) = (HashMap::<_, Self>::default(), HashMap::default());
+        let mut families = HashMap::<_, Self>::default();
+        let mut copies = HashMap::default();
         for stored in groups {
             let mut name_of = |rule: &Definition| {
                 let name = Name { tenant: stored.key.tenant.clone(), alert: rule.alert.clone() };
@@ -77,7 +78,8 @@ impl Family {
                 let Some(name) = name_of(rule) else { continue };
                 let first = first_id(&stored.group, rule);
                 let copy = copies.entry((name.id(), first)).and_modify(|n| *n += 1).or_insert(0);
-                let (id, is_awaited) = (first.wrapping_add(*copy), Some(place) < last_reader);
+                let id = first.wrapping_add(*copy);
+                let is_awaited = Some(place) < last_reader;
                 let member = Member { id, stored: stored.clone(), place, is_awaited };
                 families.entry(name).or_default().members.push(member);
             }

@@ -100,11 +100,15 @@ impl Inputs {
         rule: &Rule,
         groups: impl IntoIterator<Item = (&'a Arc<Stored>, &'a [Definition])>,
     ) -> Self {
-        let (may_select, mut producers, mut alerts) = (rule.may_select(), vec![], BTreeMap::new());
+        let may_select = rule.may_select();
+        let mut producers = vec![];
+        let mut alerts = BTreeMap::new();
         let reads_alerts = reads_alerts(&rule.expr);
         for (stored, others) in groups {
             let earlier = if stored.key == reader.stored.key { reader.place } else { 0 };
-            let (mut is_earlier, mut is_selected, mut records) = (false, false, Vec::new());
+            let mut is_earlier = false;
+            let mut is_selected = false;
+            let mut records = Vec::new();
             for (place, other) in others.iter().enumerate() {
                 if other.record.is_empty() {
                     let is_other = reads_alerts && other.alert != rule.name;
@@ -143,7 +147,8 @@ impl Inputs {
                     let Some(&(_, is_earlier)) = alerts.get(&(&stored.key, place)) else {
                         continue;
                     };
-                    let (alert, stream) = (Some(id), stream.clone());
+                    let alert = Some(id);
+                    let stream = stream.clone();
                     producers.push(Producer {
                         stored,
                         alert,
@@ -177,7 +182,8 @@ impl Inputs {
         rule: &Rule,
         time: i64,
     ) -> Option<i64> {
-        let (may_select, Stored { key, changed_ms, .. }) = (rule.may_select(), &*reader.stored);
+        let may_select = rule.may_select();
+        let Stored { key, changed_ms, .. } = &*reader.stored;
         let known =
             LazyCell::new(|| ruler.catalog.with_deleted(|own| own.key.tenant == key.tenant));
         let was_recorded = |metric: &str| {
@@ -230,7 +236,8 @@ impl Inputs {
     }
 
     pub async fn progress(self: Arc<Self>, ruler: Arc<Ruler>, query: Query) -> Result<Progress> {
-        let (backend, now) = (&*ruler.config.backend, ruler.now_millis());
+        let backend = &*ruler.config.backend;
+        let now = ruler.now_millis();
         let [groups, names] = [false, true].map(|of_alerts| {
             let own = self.0.iter().filter(|own| own.alert.is_some() == of_alerts);
             Vec::from_iter(own.map(|own| (&own.stored.key.tenant, &own.stream)))
@@ -266,8 +273,8 @@ impl Inputs {
 
 /// What a rule may select of its own alerts, and of the rules after it in its group.
 pub fn unseen(Member { stored, place, .. }: &Member, rule: &Rule) -> Arc<[Unseen]> {
-    let (may_select, mut all) =
-        (rule.may_select(), unseen_alerts(stored.group.alerts_from(*place), rule));
+    let may_select = rule.may_select();
+    let mut all = unseen_alerts(stored.group.alerts_from(*place), rule);
     for other in &stored.group.rules[*place..] {
         if !other.record.is_empty() && rule.may_read(&other.record) {
             let output = output(&other.record, [&stored.group.labels, &other.labels]);
@@ -294,7 +301,8 @@ pub fn unseen_alerts<'a>(later: impl Iterator<Item = &'a String>, rule: &Rule) -
 
 /// The reader's group, and those of the tenants that it reads.
 fn source_groups(ruler: &Ruler, reader: &Member, rule: &Rule) -> Vec<Arc<Stored>> {
-    let (own, tenants) = (&reader.stored.key, rule.tenants(&reader.stored.key.tenant));
+    let own = &reader.stored.key;
+    let tenants = rule.tenants(&reader.stored.key.tenant);
     ruler.catalog.groups(|other| tenants.contains(&other.key.tenant) || other.key == *own)
 }
 

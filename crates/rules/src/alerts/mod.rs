@@ -57,8 +57,8 @@ pub async fn follow(ruler: Arc<Ruler>, name: Name, mut family: watch::Receiver<F
 }
 
 async fn evaluate_members(shared: &Arc<Shared>, mut family: watch::Receiver<Family>) {
-    let (mut tasks, mut running) =
-        (JoinSet::new(), HashMap::<u64, (Member, AbortHandle)>::default());
+    let mut tasks = JoinSet::new();
+    let mut running = HashMap::<u64, (Member, AbortHandle)>::default();
     loop {
         let current = family.borrow_and_update().clone();
         let members = HashMap::from_iter(current.members.iter().map(|own| (own.id, own)));
@@ -107,9 +107,11 @@ async fn adopt_strays(shared: &Shared) {
 
 /// Ends the alerts of removed rules, and stores checkpoints.
 async fn keep_storing(shared: &Shared) {
-    let (ruler, mut dated) = (&shared.ruler, Timestamp::MIN);
+    let ruler = &shared.ruler;
+    let mut dated = Timestamp::MIN;
     while !shared.is_finished() {
-        let (started, interval) = (Instant::now(), shared.interval());
+        let started = Instant::now();
+        let interval = shared.interval();
         let mut pause = RETRY_AFTER;
         if ruler.writes_work() {
             let stored = async {
@@ -159,7 +161,8 @@ async fn end_removed_rules(shared: &Shared) {
 }
 
 async fn end_series(shared: &Shared) -> Result<()> {
-    let ((ended, millis), mut output) = (shared.take_ended(), Output::new(&shared.name.tenant));
+    let (ended, millis) = shared.take_ended();
+    let mut output = Output::new(&shared.name.tenant);
     let ungiven = ended.iter().filter(|(series, labels)| !shared.is_given(None, labels, series));
     ungiven.for_each(|(series, _)| output.end(series, millis));
     let stored = output.store(&*shared.ruler.config.sink).await;

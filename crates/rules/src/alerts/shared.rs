@@ -103,7 +103,8 @@ impl Shared {
     ) -> Self {
         let current = family.borrow().clone();
         let this = Self { ruler, name, changed: Notify::new(), family, inner: Mutex::default() };
-        let (mut inner, now) = (this.inner.lock(), this.ruler.now_millis());
+        let mut inner = this.inner.lock();
+        let now = this.ruler.now_millis();
         inner.restored_ms = (!checkpoint.resolved.is_empty()).then_some(now);
         inner.announcer.restore(checkpoint.resolved, &this.bare_source(0));
         inner.sources.extend(current.members.iter().map(|own| (own.id, this.source(own))));
@@ -116,7 +117,8 @@ impl Shared {
     }
 
     fn source(&self, member: &Member) -> Arc<Source> {
-        let (key, interval_ms) = (&member.stored.key, member.stored.group.interval_ms());
+        let key = &member.stored.key;
+        let interval_ms = member.stored.group.interval_ms();
         let expr = member.definition().expr.clone();
         Arc::new(Source::new(&self.name, key.language, expr, interval_ms))
     }
@@ -127,7 +129,8 @@ impl Shared {
     }
 
     pub fn set_family(&self, family: &Family) {
-        let (inner, now) = (&mut *self.inner.lock(), self.ruler.now_millis());
+        let inner = &mut *self.inner.lock();
+        let now = self.ruler.now_millis();
         let before = std::mem::replace(&mut inner.removed, inner.rules.keys().copied().collect());
         let stream = family.stream(&self.name);
         let mut is_news =
@@ -137,13 +140,14 @@ impl Shared {
         let replaced_ms = inner.removed.iter().filter_map(done).max();
         for member in &family.members {
             inner.sources.insert(member.id, self.source(member));
-            let (state, interval_ms) =
-                (inner.rules.entry(member.id).or_default(), member.stored.group.interval_ms());
+            let state = inner.rules.entry(member.id).or_default();
+            let interval_ms = member.stored.group.interval_ms();
             if state.settled_ms.max(state.skipped_ms).is_none() {
                 // A new rule goes on from the last time of those that it may replace.
                 let stored_ms = member.stored.created_ms.max(member.stored.changed_ms);
                 let start_ms = replaced_ms.unwrap_or(stored_ms - 1);
-                (state.skipped_ms, state.added_ms) = (Some(start_ms), Some(stored_ms));
+                state.skipped_ms = Some(start_ms);
+                state.added_ms = Some(stored_ms);
             } else if state.removed_ms.is_some() {
                 state.added_ms =
                     Some(member.stored.changed_ms).max(state.evaluated_ms.map(|own| own + 1));
@@ -154,14 +158,16 @@ impl Shared {
             {
                 *last = (member.stored.changed_ms.min(*last + state.interval_ms) - 1).max(*last);
             }
-            (state.interval_ms, state.removed_ms) = (interval_ms, None);
+            state.interval_ms = interval_ms;
+            state.removed_ms = None;
         }
         for (id, state) in inner.rules.iter_mut().filter(|own| inner.removed.contains(own.0)) {
             state.removed_ms = family.losses.get(id).copied().max(state.removed_ms).or(Some(now));
         }
         inner.has_had_several |= inner.rules.len() > 1 || !inner.removed.is_empty();
         is_news |= before != inner.removed;
-        (inner.family, inner.stream) = (family.clone(), Some(stream));
+        inner.family = family.clone();
+        inner.stream = Some(stream);
         if is_news {
             self.note_change(inner, true);
         }
@@ -189,7 +195,8 @@ impl Shared {
     /// Gives a rule the removed rules' alerts that it has found. A new rule also goes on from its
     /// namesakes' alerts, since it may be about to replace them.
     pub fn adopt(&self, id: u64, rule: &Rule, outcomes: &[Outcome]) {
-        let (inner, now) = (&mut *self.inner.lock(), self.ruler.now_millis());
+        let inner = &mut *self.inner.lock();
+        let now = self.ruler.now_millis();
         let Some(mut state) = inner.rules.get(&id).cloned() else { return };
         let is_new = state.added_ms.is_some();
         let keeps = is_new && rule.alerting.is_some_and(|own| own.keep_firing_ms > 0);
@@ -199,7 +206,8 @@ impl Shared {
         };
         let mut donors = Vec::new();
         for other_id in others {
-            let (other, is_removed) = (&inner.rules[&other_id], inner.removed.contains(&other_id));
+            let other = &inner.rules[&other_id];
+            let is_removed = inner.removed.contains(&other_id);
             if !is_removed && outcomes.iter().all(|own| state.get(&own.labels).is_some()) {
                 continue;
             }
@@ -224,7 +232,8 @@ impl Shared {
 
     /// Fails if the node has no room for what a rule's alerts would grow by.
     pub fn check_room(&self, before: &RuleState, after: &RuleState) -> Result<()> {
-        let (bytes, limit) = (after.bytes(), self.ruler.config.alert_bytes);
+        let bytes = after.bytes();
+        let limit = self.ruler.config.alert_bytes;
         let growth = bytes.saturating_sub(before.bytes());
         let used = self.ruler.alert_bytes.load(Relaxed);
         if growth == 0 || bytes <= SMALL_ALERTS_BYTES || used + growth <= limit {
@@ -240,7 +249,8 @@ impl Shared {
     pub fn commit(&self, id: u64, mut state: RuleState, time: i64) {
         let inner = &mut *self.inner.lock();
         let Some(old) = inner.rules.get(&id) else { return };
-        (state.interval_ms, state.removed_ms) = (old.interval_ms, old.removed_ms);
+        state.interval_ms = old.interval_ms;
+        state.removed_ms = old.removed_ms;
         state.added_ms = old.added_ms.filter(|&added| state.settled_ms < Some(added));
         let is_urgent = !old.looks_like(&state);
         *inner.unsaved.entry(id).or_default() |= is_urgent;
@@ -298,7 +308,8 @@ impl Shared {
         self.ruler.alert_bytes.fetch_add(new.map_or(0, RuleState::bytes), Relaxed);
         self.ruler.alert_bytes.fetch_sub(old.bytes(), Relaxed);
         if let Some(new) = new {
-            let (firing, source) = (new.alerts().filter(|own| own.1.is_announced()), source(&id));
+            let firing = new.alerts().filter(|own| own.1.is_announced());
+            let source = source(&id);
             firing.for_each(|(labels, alert)| announcer.fire(labels, alert, id, &source));
         }
         for (labels, _) in old.alerts().filter(|own| own.1.is_announced()) {
@@ -372,7 +383,8 @@ impl Shared {
     /// The removed rules whose alerts no other will take over, each with the end of its grace. Unless the
     /// catalog `is_whole`, a rule that is merely not in it does not count as removed.
     pub fn expired(&self, is_whole: bool) -> Vec<(u64, i64)> {
-        let (inner, now) = (self.inner.lock(), self.ruler.now_millis());
+        let inner = self.inner.lock();
+        let now = self.ruler.now_millis();
         if inner.removed.is_empty() || *self.family.borrow() != inner.family {
             return Vec::new();
         }
@@ -400,7 +412,8 @@ impl Shared {
     }
 
     pub fn drop_rules(&self, ids: &[u64]) {
-        let (inner, now) = (&mut *self.inner.lock(), self.ruler.now_millis());
+        let inner = &mut *self.inner.lock();
+        let now = self.ruler.now_millis();
         for id in ids {
             if inner.removed.remove(id) {
                 self.put(inner, *id, None, now);
@@ -412,7 +425,8 @@ impl Shared {
 
     /// It is `None` if no evaluation can have been left out of the checkpoint.
     pub fn source_of_strays(&self) -> Option<Arc<Source>> {
-        let (inner, now) = (self.inner.lock(), self.ruler.now_millis());
+        let inner = self.inner.lock();
+        let now = self.ruler.now_millis();
         let has_missed = |Member { id, stored, .. }: &Member| {
             let last = inner.rules[id].evaluated_ms.unwrap_or(stored.created_ms);
             last < stored.group.time_at(stored.key.id(), now)
@@ -460,7 +474,8 @@ impl Shared {
         let awaited = if is_old { inner.version } else { inner.urgent_version };
         (inner.stored_version < awaited).then(|| {
             let [resolved, dropped] = inner.announcer.resolved(date.millis());
-            let (evaluator, rules) = (self.ruler.config.address.clone(), inner.rules.clone());
+            let evaluator = self.ruler.config.address.clone();
+            let rules = inner.rules.clone();
             let checkpoint = Checkpoint { evaluator, rules, resolved, overflow: None };
             Unstored { stream, checkpoint, dropped, version: inner.version }
         })
@@ -471,8 +486,10 @@ impl Shared {
         Unstored { checkpoint, dropped, version, .. }: Unstored,
         date: Timestamp,
     ) {
-        let (mut inner, now) = (self.inner.lock(), self.ruler.now_millis());
-        (inner.stored_version, inner.stored_ms) = (version, date.millis());
+        let mut inner = self.inner.lock();
+        let now = self.ruler.now_millis();
+        inner.stored_version = version;
+        inner.stored_ms = date.millis();
         inner.announcer.release([checkpoint.resolved, dropped], &self.ruler.notifier, now);
     }
 

@@ -157,8 +157,10 @@ impl RuleState {
             previewed.insert(outcome.labels.clone(), Alert::found(before, rule, outcome, time));
         }
         self.previewed = Arc::new(previewed);
-        (self.evaluated_ms, self.failed_ms) = (Some(time), None);
-        (self.error, self.is_silent) = (None, false);
+        self.evaluated_ms = Some(time);
+        self.failed_ms = None;
+        self.error = None;
+        self.is_silent = false;
     }
 
     /// Takes the next settled time, whose alerts count as past until [`Self::finish_settling`].
@@ -188,7 +190,9 @@ impl RuleState {
         if !self.previewed.iter().all(|(labels, own)| is_open(labels, own)) {
             Arc::make_mut(&mut self.previewed).retain(|labels, own| is_open(labels, own));
         }
-        (self.settled, self.settled_ms, self.skipped_ms) = (Arc::new(settled), Some(time), None);
+        self.settled = Arc::new(settled);
+        self.settled_ms = Some(time);
+        self.skipped_ms = None;
     }
 
     /// Keeps back from Alertmanagers what has fired only in the past, given the state before those times.

@@ -146,7 +146,8 @@ async fn receive(body: Body) -> Result<(String, SemaphorePermit<'static>), Failu
     let busy = |_| Error::Unavailable("too many rule files are waiting to be read".into());
     let read = async {
         let mut kept = WAITING.try_acquire_many(0).map(|place| (Vec::new(), place));
-        let (mut chunks, mut length) = (body.into_data_stream(), 0);
+        let mut chunks = body.into_data_stream();
+        let mut length = 0;
         let broken = |error| Error::Unavailable(format!("cannot read the body: {error}"));
         while let Some(chunk) = chunks.try_next().await.map_err(broken)? {
             length += chunk.len();
@@ -193,8 +194,8 @@ async fn store(
             })?;
         }
     }
-    let (catalog, namespace) =
-        (&api.0.catalog, GroupKey { tenant, language, namespace, name: String::new() });
+    let catalog = &api.0.catalog;
+    let namespace = GroupKey { tenant, language, namespace, name: String::new() };
     catalog.prepare(|key| key.is_beside(&namespace)).await?;
     let is_replaced = |key: &GroupKey| {
         key.is_beside(&namespace) && (is_file || groups.iter().any(|own| own.name == key.name))

@@ -76,8 +76,10 @@ impl Alerting {
             groups.iter().flat_map(|own| &own.group.rules).map(|own| &own.alert),
         );
         let all = ruler.catalog.groups(|stored| stored.key.tenant == *query.tenant());
-        let (now, is_wanted) = (ruler.now_millis(), |name: &Name| names.contains(&name.alert));
-        let (mut rules, mut overflows) = (HashMap::default(), HashMap::default());
+        let now = ruler.now_millis();
+        let is_wanted = |name: &Name| names.contains(&name.alert);
+        let mut rules = HashMap::default();
+        let mut overflows = HashMap::default();
         for (name, family) in Family::of_groups(&all, now, is_wanted) {
             let stream = Arc::new(family.stream(&name));
             overflows.insert(stream.name.clone(), (family.members.len(), None));
@@ -121,8 +123,8 @@ async fn alerts(
     params: Params,
 ) -> Result<Response, Failure> {
     let groups = api.groups(&query, &params).await?;
-    let (mut alerting, mut list) =
-        (Alerting::read(&api.0, &query, &groups).await?, List::new("alerts"));
+    let mut alerting = Alerting::read(&api.0, &query, &groups).await?;
+    let mut list = List::new("alerts");
     for stored in &groups {
         let id = stored.key.id();
         for place in 0..stored.group.rules.len() {
@@ -160,7 +162,8 @@ async fn rules(
             && passes("rule_name", rule.name())
             && (selectors.is_empty() || selectors.iter().any(matches))
     };
-    let (ruler, mut groups) = (&api.0, api.groups(&query, &params).await?);
+    let ruler = &api.0;
+    let mut groups = api.groups(&query, &params).await?;
     groups.retain(|stored| {
         let Stored { key, group, .. } = &**stored;
         passes("file", &key.namespace)
@@ -188,12 +191,15 @@ async fn rules(
     let mut recorded: BTreeMap<_, recorder::Checkpoint> =
         Stream::last_known(streams.iter().collect(), ruler, &query).await?;
     for stored in &groups {
-        let (Stored { key, group, .. }, group_id) = (&**stored, stored.key.id());
+        let Stored { key, group, .. } = &**stored;
+        let group_id = stored.key.id();
         let recorded = recorded.remove(&recorder::stream(stored).name).unwrap_or_default();
         // As a tree, and then as text.
         let mut shown = Charge::new(&query);
         shown.add(3 * group.bytes())?;
-        let (mut rules, mut last, mut seconds) = (Vec::new(), recorded.time_ms, recorded.seconds);
+        let mut rules = Vec::new();
+        let mut last = recorded.time_ms;
+        let mut seconds = recorded.seconds;
         let mut evaluator = recorded.evaluator.clone();
         let expected = Expected {
             interval_ms: group.interval_ms(),
@@ -207,8 +213,9 @@ async fn rules(
                 alerting.take(ruler, &query, (group_id, place), has_alerts).await?
             } else {
                 recorded.rules.get(&id).map(|own| {
-                    let (seconds, error, evaluated_ms) =
-                        (own.seconds, own.error.clone(), recorded.time_ms);
+                    let seconds = own.seconds;
+                    let error = own.error.clone();
+                    let evaluated_ms = recorded.time_ms;
                     let state = RuleState { seconds, error, evaluated_ms, ..RuleState::default() };
                     (state, recorded.evaluator.clone())
                 })

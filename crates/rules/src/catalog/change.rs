@@ -96,7 +96,8 @@ impl Catalog {
         group: Option<&Group>,
         editor: Editor<'_>,
     ) -> Result<()> {
-        let (shard, nonce) = (shard_of(key), rand::random());
+        let shard = shard_of(key);
+        let nonce = rand::random();
         let edit = |next: &mut Shard| {
             (!next.decided.has(nonce)).then(|| {
                 let intent = self.plan(nonce, vec![(key.clone(), group.cloned())], editor);
@@ -131,7 +132,8 @@ impl Catalog {
         upload: &Upload,
         editor: Editor<'_>,
     ) -> Result<Option<Arc<Intent>>> {
-        let (home, nonce) = (shard_of(namespace), rand::random());
+        let home = shard_of(namespace);
+        let nonce = rand::random();
         let last_file = |shard: &Shard| {
             let nonce = shard.decided.last_of(namespace)?;
             Some((nonce, shard.intents.iter().any(|own| own.nonce == nonce)))
@@ -178,10 +180,12 @@ impl Catalog {
     ) -> Intent {
         let tenants = BTreeSet::from_iter(changes.iter().map(|own| &own.0.tenant));
         let known = self.with_deleted(|stored| tenants.contains(&stored.key.tenant));
-        let (now_ms, mut by_shard) = ((editor.now_ms)(), BTreeMap::<_, Vec<_>>::new());
+        let now_ms = (editor.now_ms)();
+        let mut by_shard = BTreeMap::<_, Vec<_>>::new();
         let starts = moved_starts(&known, &changes, now_ms);
         for ((key, group), moved) in changes.into_iter().zip(starts) {
-            let (replaces_ms, shard) = (self.get(&key).map(|own| own.changed_ms), shard_of(&key));
+            let replaces_ms = self.get(&key).map(|own| own.changed_ms);
+            let shard = shard_of(&key);
             by_shard.entry(shard).or_default().push(Change { key, group, moved, replaces_ms });
         }
         Intent { nonce, now_ms, author: editor.author.map(Into::into), by_shard }
@@ -218,7 +222,8 @@ impl Catalog {
 
     /// Carries out the intents that change some groups, in case their own nodes have failed.
     pub async fn finish_changes(&self, is_meant: impl Fn(&GroupKey) -> bool) -> Result<()> {
-        let (shards, mut outcome) = (self.known.lock().stored.clone(), Ok(()));
+        let shards = self.known.lock().stored.clone();
+        let mut outcome = Ok(());
         for (home, shard) in shards.iter().enumerate() {
             for intent in &shard.intents {
                 if intent.by_shard.values().flatten().any(|own| is_meant(&own.key)) {
@@ -248,7 +253,8 @@ impl Catalog {
     /// Whoever wins a race for it has written it after this node's changes too.
     async fn touch(&self) -> Result<()> {
         patiently(async {
-            let (path, nonce) = (changed_path(), rand::random::<u64>().to_string());
+            let path = changed_path();
+            let nonce = rand::random::<u64>().to_string();
             let version = self.bucket.get(&path).await?.map(|object| object.version);
             if version.is_none() {
                 self.check_folder().await?;
@@ -272,7 +278,8 @@ impl Catalog {
         shard: usize,
         edit: impl Fn(&mut Shard) -> Option<T>,
     ) -> Result<Option<T>> {
-        let (_turn, path) = (self.turns[shard].lock().await, path_of(shard));
+        let _turn = self.turns[shard].lock().await;
+        let path = path_of(shard);
         // A new object must not hide the loss of a former one.
         if self.shard(shard).version.is_none() {
             self.reload(shard).await?;
@@ -354,8 +361,8 @@ mod tests {
     #[test]
     fn a_tenant_that_keeps_changing_its_rules_has_only_the_newest_kept_as_former() {
         let key = json!({"tenant": "t", "language": "promql", "namespace": "n", "name": "g"});
-        let (key, mut groups): (GroupKey, _) =
-            (serde_json::from_value(key).unwrap(), Groups::new());
+        let key: GroupKey = serde_json::from_value(key).unwrap();
+        let mut groups = Groups::new();
         for now in 0..50 {
             let rules = json!([{"alert": "A", "expr": format!("{now}{}", " ".repeat(100_000))}]);
             let group = serde_json::from_value(json!({"name": "g", "rules": rules})).unwrap();

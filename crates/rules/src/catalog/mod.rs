@@ -94,13 +94,15 @@ pub struct Former {
 impl Stored {
     fn former_after(&self, next: &Group, now: i64) -> Vec<Former> {
         let group = self.group.rules_lost_to(next);
-        let (spans, author) = (Spans::ended(self, &group, now), self.author.clone());
+        let spans = Spans::ended(self, &group, now);
+        let author = self.author.clone();
         let lost = Former { until_ms: now, spans, group, author };
         self.former.iter().cloned().chain((!lost.group.rules.is_empty()).then_some(lost)).collect()
     }
 
     pub fn deleted(&self, now: i64) -> Self {
-        let (key, group) = (self.key.clone(), self.group.without_rules());
+        let key = self.key.clone();
+        let group = self.group.without_rules();
         let former = self.former_after(&group, now);
         Self {
             key,
@@ -236,7 +238,8 @@ impl Catalog {
     /// Like [`Self::refresh`], but trusts `rules/changed`, which costs a twelfth of a LIST.
     pub async fn check(&self) -> Result<()> {
         let changed = patiently(self.bucket.get(&changed_path())).await?;
-        let (tag, listed) = (changed.map(|object| object.bytes), self.listed.lock().clone());
+        let tag = changed.map(|object| object.bytes);
+        let listed = self.listed.lock().clone();
         if listed.is_none_or(|(old, at)| old != tag || at.elapsed() > LIST_EVERY) {
             self.refresh_even_unlisted().await?;
             *self.listed.lock() = Some((tag, Instant::now()));
@@ -317,7 +320,8 @@ impl Catalog {
     }
 
     async fn check_folder(&self) -> Result<()> {
-        let (folder, mark) = (folder(), folder_mark());
+        let folder = folder();
+        let mark = folder_mark();
         // A node that cannot list seldom gets to the third question.
         if self.bucket.get(&mark).await?.is_none()
             || self.bucket.get(&changed_path()).await?.is_some()
@@ -345,7 +349,8 @@ impl Catalog {
 
     /// `None` if it has never been made.
     async fn fetch(&self, shard: usize) -> Result<Option<Object>> {
-        let (path, mark) = (path_of(shard), mark_of(shard));
+        let path = path_of(shard);
+        let mark = mark_of(shard);
         let object = self.bucket.get(&path).await?;
         if object.is_some() {
             return Ok(object);
@@ -400,7 +405,8 @@ fn encode(Shard { groups, intents, decided, .. }: &Shard) -> Vec<u8> {
 
 /// Names each object of groups that has been made, and is gone.
 pub async fn missing_groups(store: Arc<dyn ObjectStore>) -> Result<Vec<String>> {
-    let (catalog, mut missing) = (Catalog::new(store), Vec::new());
+    let catalog = Catalog::new(store);
+    let mut missing = Vec::new();
     let fetches = (0..SHARDS).map(async |shard| patiently(catalog.fetch(shard)).await.map(drop));
     for outcome in join_all(fetches).await {
         match outcome {
@@ -483,7 +489,8 @@ mod tests {
         };
         let [a, b] = stored_annotations(["15a", "27b"].map(many));
         let places = |texts: &Texts| Vec::from_iter(texts.iter().map(|own| own.1.as_ptr()));
-        let (a, b) = (places(&a), places(&b));
+        let a = places(&a);
+        let b = places(&b);
         assert!(a.iter().filter(|own| b.contains(own)).count() > 2700);
     }
 

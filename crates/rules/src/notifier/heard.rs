@@ -75,7 +75,8 @@ impl Notifier {
 
 impl Receiver {
     async fn list(&self, config: &Config, source: &Source, filter: &str) -> Option<Alerts> {
-        let (_turn, mut url) = (self.listing_turn.acquire().await, self.url.clone());
+        let _turn = self.listing_turn.acquire().await;
+        let mut url = self.url.clone();
         url.query_pairs_mut().append_pair("filter", filter);
         let request = config.http.get(url).header("x-scope-orgid", source.tenant.as_str());
         let mut reply = request.timeout(TIMEOUT).send().await.ok()?.error_for_status().ok()?;

@@ -145,7 +145,8 @@ impl Receiver {
     async fn drain(&self, ruler: &Ruler) {
         let host = self.url.origin().ascii_serialization();
         let waiting = gauge!("treering_alerts_queued", "alertmanager" => host.clone());
-        let (mut was_failing, mut map_failures) = (false, 0);
+        let mut was_failing = false;
+        let mut map_failures = 0;
         loop {
             let tenants: Vec<_> = {
                 let mut queues = self.queues.lock();
@@ -157,7 +158,8 @@ impl Receiver {
                 self.filled.notified().await;
                 continue;
             }
-            let (mut is_failing, mut is_held) = (false, true);
+            let mut is_failing = false;
+            let mut is_held = true;
             for tenant in tenants {
                 let evaluators = evaluators(ruler, &mut map_failures).await;
                 let batch = self.take(ruler, &tenant, evaluators.as_deref());
@@ -184,7 +186,9 @@ impl Receiver {
         tenant: &Tenant,
         evaluators: Option<&[String]>,
     ) -> Vec<(Labels, Message)> {
-        let (mut queues, mut batch, now) = (self.queues.lock(), Vec::new(), ruler.now_millis());
+        let mut queues = self.queues.lock();
+        let mut batch = Vec::new();
+        let now = ruler.now_millis();
         let queue = queues.entry(tenant.clone()).or_default();
         for _ in 0..queue.len() {
             let Some((labels, message)) = queue.pop() else { break };

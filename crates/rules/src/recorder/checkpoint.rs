@@ -102,9 +102,11 @@ impl Checkpoint {
     /// The group's newest from `since_ms` on, or else one made from an earlier release's. Without
     /// either, a successor only has more to evaluate.
     pub(super) async fn recover(ruler: &Arc<Ruler>, stored: &Arc<Stored>, since_ms: i64) -> Self {
-        let (group, since_ms) = (stored.clone(), since_ms.max(stored.created_ms));
+        let group = stored.clone();
+        let since_ms = since_ms.max(stored.created_ms);
         let found = ruler.recover(&stored.key.tenant, move |ruler, query| {
-            let (stored, backend) = (group.clone(), ruler.config.backend.clone());
+            let stored = group.clone();
+            let backend = ruler.config.backend.clone();
             async move {
                 if let Some(own) = stream(&stored).newest(&*backend, &query, since_ms).await? {
                     return Ok(own);
@@ -124,7 +126,8 @@ impl Checkpoint {
     /// When the group lost its last rule, if its newest checkpoint of any age says so. That may lie
     /// in an old epoch, whose faults must not keep the group from the present.
     async fn emptied_ms(ruler: &Arc<Ruler>, stored: &Stored) -> Option<i64> {
-        let (stream, since_ms) = (stream(stored), stored.changed_ms);
+        let stream = stream(stored);
+        let since_ms = stored.changed_ms;
         let found = ruler.query(&stored.key.tenant, async move |ruler, query| {
             stream.newest::<Self>(&*ruler.config.backend, &query, since_ms).await
         });
@@ -163,7 +166,8 @@ impl Recording {
             return;
         }
         self.checkpoint.blocked = self.blocked();
-        let (ruler, Stored { key, group, changed_ms, .. }) = (&self.ruler, &*self.stored);
+        let ruler = &self.ruler;
+        let Stored { key, group, changed_ms, .. } = &*self.stored;
         let sample_ms = self.sample_ms(ruler.now_millis());
         let mut states = HashMap::default();
         for track in &mut self.tracks {

@@ -143,7 +143,8 @@ impl Recording {
 
     /// Follows an edit. A restored catalog may lack the rules that it ended.
     fn replace(&mut self, stored: Arc<Stored>) {
-        let (saved, now_ms) = (&self.checkpoint, self.ruler.now_millis());
+        let saved = &self.checkpoint;
+        let now_ms = self.ruler.now_millis();
         let mut old =
             HashMap::from_iter(self.tracks.drain(..).map(|own| (own.version.recorder.id, own)));
         let unended = saved.upgrade.unended.iter().map(|own| own.version(&stored));
@@ -163,7 +164,8 @@ impl Recording {
         }
         let end_ms = edited_ms(&self.stored, stored.changed_ms);
         self.tracks.extend(old.into_values().map(|track| {
-            let (version, span) = (Version::clone(&track.version), &track.version.span);
+            let version = Version::clone(&track.version);
+            let span = &track.version.span;
             let span = span.start.min(end_ms)..span.end.min(end_ms);
             track.with(Version { span, places: Vec::new(), ..version })
         }));
@@ -229,7 +231,8 @@ impl Recording {
         let offset_ms = self.stored.group.query_offset_ms();
         let next = |own: &Track| own.version.recorder.time_from(own.reached_ms + 1) + offset_ms;
         // A rule that does not compile has no track, but has an error to show.
-        let (group, id) = (&self.stored.group, self.stored.key.id());
+        let group = &self.stored.group;
+        let id = self.stored.key.id();
         let last_ms = self.checkpoint.time_ms.unwrap_or(0).max(self.stored.changed_ms - 1);
         let for_group = self.has_rules().then(|| group.time_at(id, last_ms) + group.interval_ms());
         // Checkpoints go on, since they tell a successor which late writes have been seen.
@@ -347,7 +350,8 @@ impl Recording {
         confirmed: &Arc<OnceLock<u64>>,
         look_timeout: Duration,
     ) -> Vec<(Result<Revisions>, Duration)> {
-        let (started, removals) = (Instant::now(), self.watch.removals.clone());
+        let started = Instant::now();
+        let removals = self.watch.removals.clone();
         let basis = Basis { confirmed: confirmed.clone(), ..Basis::default() };
         let evaluate = |&(at, times): &(usize, Grid)| {
             self.evaluate(at, times, Basis { removals: Some(removals.clone()), ..basis.clone() })

@@ -21,7 +21,8 @@ impl Recording {
     /// Lets each version that is over end its series, once the rules that may have taken them over
     /// have recorded. A rule that has moved then leaves no gap.
     pub(super) async fn allow_ends(&mut self, now_ms: i64) {
-        let (own, sample_ms) = (self.stored.clone(), self.sample_ms(now_ms));
+        let own = self.stored.clone();
+        let sample_ms = self.sample_ms(now_ms);
         let is_due = |track: &super::Track| {
             !track.may_end && track.end_ms().is_some_and(|own| own <= sample_ms)
         };
@@ -65,7 +66,8 @@ impl Recording {
             .iter_mut()
             .filter(|own| is_due(own) && metrics.contains(&own.version.metric))
         {
-            let (version, end_ms) = (&track.version, track.end_ms().unwrap_or_default());
+            let version = &track.version;
+            let end_ms = track.end_ms().unwrap_or_default();
             let has_recorded = |&(other, recorded_ms): &(&Arc<Stored>, Option<i64>)| {
                 let last_ms = recorded_ms.map(|own| own - other.group.query_offset_ms());
                 other.key == own.key && is_own_time(end_ms)

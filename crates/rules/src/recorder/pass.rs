@@ -58,7 +58,8 @@ impl Recording {
     /// Evaluates the present, and with it the last few times if they need that. A rule sees what
     /// those before it gave, and only one that may read it waits for the store.
     pub(super) async fn pass(&mut self) {
-        let (started, now_ms) = (Instant::now(), self.ruler.now_millis());
+        let started = Instant::now();
+        let now_ms = self.ruler.now_millis();
         let time_ms = self.stored.group.time_at(self.stored.key.id(), now_ms);
         let sample_ms = self.sample_ms(now_ms);
         _ = timeout(LOOK_TIMEOUT, self.look()).await;
@@ -91,7 +92,8 @@ impl Recording {
                 self.evaluate_batch(&mut pass).await;
             }
             self.await_earlier_alerts(&version, time_ms, &mut pass).await;
-            let (track, failed) = (&mut self.tracks[at], &mut pass.failed);
+            let track = &mut self.tracks[at];
+            let failed = &mut pass.failed;
             track.may_end &=
                 version.is_current() || !failed.contains(&version.metric) || track.has_ended();
             // Failures take time too. A round tries the rule again.
@@ -119,8 +121,8 @@ impl Recording {
             counter!("treering_rule_failures_total").increment(failures as u64);
             histogram!("treering_rule_group_duration_seconds").record(started.elapsed());
         }
-        (self.checkpoint.seconds, self.is_checkpoint_stored) =
-            (started.elapsed().as_secs_f64(), false);
+        self.checkpoint.seconds = started.elapsed().as_secs_f64();
+        self.is_checkpoint_stored = false;
     }
 
     /// Evaluates the rules only to learn what they read, so that a new evaluator's first look covers
@@ -154,7 +156,8 @@ impl Recording {
         pass.writes.store(&*self.ruler.config.sink, &mut self.tracks).await;
         let done = self.tracks.iter().filter(|own| own.missing_ms().is_none());
         self.checkpoint.begun = Some((time_ms, done.map(|own| own.version.recorder.id).collect()));
-        (self.is_checkpoint_stored, pass.confirmed) = (false, Arc::default());
+        self.is_checkpoint_stored = false;
+        pass.confirmed = Arc::default();
         self.store_checkpoint().await;
         let end_ms = time_ms + period_ms(&self.stored);
         while let now_ms = self.ruler.now_millis()

@@ -161,7 +161,9 @@ pub struct Reconciler<'a> {
 impl Reconciler<'_> {
     /// Several times fail as a whole if one of them does.
     pub async fn reconcile(&self, times: Grid, known: Known) -> Result<Revisions> {
-        let (version, mut out, mut pacer) = (self.version, Revisions::default(), Pacer::default());
+        let version = self.version;
+        let mut out = Revisions::default();
+        let mut pacer = Pacer::default();
         let last_ms = last_of(times);
         let (mut stored, times) =
             match self.read_back(times.start - known.look_back_ms, last_ms).await {
@@ -187,8 +189,8 @@ impl Reconciler<'_> {
         let mut living =
             stored.range(..times.start).next_back().map(|own| own.1.living()).unwrap_or(taken_over);
         for time_ms in (times.start..=last_ms).step_by(times.step as usize) {
-            let (stored, is_over) =
-                (stored.remove(&time_ms).unwrap_or_default(), time_ms >= version.span.end);
+            let stored = stored.remove(&time_ms).unwrap_or_default();
+            let is_over = time_ms >= version.span.end;
             let is_final = version.is_recursive
                 && !is_over
                 && !stored.own.is_empty()
@@ -242,8 +244,9 @@ impl Reconciler<'_> {
             if is_recorded && !is_over && !changes.is_empty() {
                 if eroded.as_ref().is_none_or(|own| own.contains(time_ms)) {
                     out.kept.add(time_ms..time_ms + times.step);
-                    (living, out.fault, out.is_deferred) =
-                        (stored.living(), None, eroded.is_none());
+                    living = stored.living();
+                    out.fault = None;
+                    out.is_deferred = eroded.is_none();
                     continue;
                 }
                 out.changed_ms.push(time_ms);
@@ -302,7 +305,8 @@ impl Reconciler<'_> {
 
     /// What is stored for the times from `first_ms` to `last_ms`.
     async fn read_back(&self, first_ms: i64, last_ms: i64) -> Result<BTreeMap<i64, Stored>> {
-        let (recorder, mut all) = (self.version.recorder, BTreeMap::<_, Stored>::new());
+        let recorder = self.version.recorder;
+        let mut all = BTreeMap::<_, Stored>::new();
         let own = Matcher::equal(RECORDED_BY, recorder.to_string());
         for Points { labels, points } in self.read(own, first_ms, last_ms).await? {
             let labels = labels.with(RECORDED_BY, "");
@@ -377,8 +381,8 @@ impl Reconciler<'_> {
         let selector =
             selector_text(&[Matcher::equal(METRIC_NAME, &self.version.metric), recorder]);
         let end_ms = last_ms + MAX_REVISIONS - 1;
-        let (text, timing) =
-            (format!("{selector}[{}ms]", end_ms - first_ms + 1), Timing::instant(end_ms));
+        let text = format!("{selector}[{}ms]", end_ms - first_ms + 1);
+        let timing = Timing::instant(end_ms);
         match treering_promql::evaluate(self.backend, self.query, &text, timing).await?.data {
             Data::Matrix(all) => Ok(all),
             _ => unreachable!("a range selector gives a matrix"),

@@ -89,12 +89,13 @@ impl Noticed {
 
     /// Returns the time before which this floor or an earlier one may have taken records.
     fn note_floor(&mut self, source: &Source, floor: Timestamp, now_ms: i64) -> Timestamp {
-        let (own, floor_ms) =
-            (self.retentions.entry(hash(source)).or_default(), floor.millis().max(0));
+        let own = self.retentions.entry(hash(source)).or_default();
+        let floor_ms = floor.millis().max(0);
         if floor_ms < own.floor_ms {
             own.highest_ms = own.highest_ms.max(own.floor_ms + (now_ms - own.seen_ms).max(0));
         }
-        (own.floor_ms, own.seen_ms) = (floor_ms, now_ms);
+        own.floor_ms = floor_ms;
+        own.seen_ms = now_ms;
         floor.max(Timestamp::from_millis(own.highest_ms))
     }
 }
@@ -131,14 +132,15 @@ impl Removals {
         readers: &BTreeSet<u32>,
         [oldest_ms, now_ms]: [i64; 2],
     ) -> Self {
-        let (mut noticed, mut floors) = (self.noticed.clone(), BTreeMap::new());
+        let mut noticed = self.noticed.clone();
+        let mut floors = BTreeMap::new();
         for (source @ (tenant, signal), survey) in surveys {
             if let version @ 1.. = policy.terms(tenant).erased_by {
                 noticed.note(tenant, version, now_ms);
                 noticed.date_deletions(tenant, &policy.terms(tenant).deletions, readers);
             }
-            let (expired, mut removed) =
-                (noticed.note_floor(source, survey.floor, now_ms), Timestamp::MIN);
+            let expired = noticed.note_floor(source, survey.floor, now_ms);
+            let mut removed = Timestamp::MIN;
             for (id, changes) in &survey.databases {
                 let loss = changes.last_loss();
                 let end = loss.map_or(changes.removed_below(), |_| Timestamp::MAX);
@@ -173,9 +175,11 @@ impl Removals {
         verified: &Times,
         now_ms: i64,
     ) -> Times {
-        let (selectors, all) = (LazyCell::new(|| rule.selectors()), Subject::default());
+        let selectors = LazyCell::new(|| rule.selectors());
+        let all = Subject::default();
         let before = |end| TimeRange::new(Timestamp::MIN, end);
-        let (mut ongoing, mut past) = (Times::default(), Times::default());
+        let mut ongoing = Times::default();
+        let mut past = Times::default();
         for (source @ (tenant, signal), reach) in inputs {
             let add = |times: &mut Times, subject: &Subject, time: TimeRange| {
                 if !time.is_empty() && selectors.iter().any(|own| may_share(subject, own)) {

@@ -104,8 +104,10 @@ impl Recording {
     /// A rule's next times. Recursive rules take theirs together as a pass does, or they would fall
     /// behind the passes, each of which builds on the wrong samples.
     pub(super) fn take_batch(&mut self, first: usize) -> Batch {
-        let (mut batch, time_ms) = (Batch::default(), self.tracks[first].round_ms());
-        let (is_ring, are_spent) = (is_in_ring(&self.tracks[first]), is_spent(&self.tracks[first]));
+        let mut batch = Batch::default();
+        let time_ms = self.tracks[first].round_ms();
+        let is_ring = is_in_ring(&self.tracks[first]);
+        let are_spent = is_spent(&self.tracks[first]);
         for (at, track) in self.tracks.iter_mut().enumerate().skip(first) {
             if are_spent && is_spent(track) && !batch.is_full() {
                 batch.rules.extend(track.take_past().map(|times| (at, times)));

@@ -248,7 +248,8 @@ impl Predecessor {
     /// Those whose series would otherwise end before those of `next` begin. A wrong guess would keep
     /// a removed rule's series on show, so only the likeliest count.
     fn awaiting(next: &Entry, namesakes: &[Entry]) -> Vec<Self> {
-        let (start_ms, first_ms) = (next.start_ms(), next.recorder().first_ms);
+        let start_ms = next.start_ms();
+        let first_ms = next.recorder().first_ms;
         let claims = namesakes.iter().filter_map(|own| {
             let end_ms = own.spans.end_ms?;
             let interval_ms = own.group.interval_ms().max(next.group.interval_ms());

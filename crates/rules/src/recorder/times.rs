@@ -71,8 +71,9 @@ mod tests {
 
     #[test]
     fn it_holds_what_a_set_would() {
-        let (mut random, mut times, mut set) =
-            (StdRng::seed_from_u64(1), Times::default(), BTreeSet::new());
+        let mut random = StdRng::seed_from_u64(1);
+        let mut times = Times::default();
+        let mut set = BTreeSet::new();
         let members = |times: &Times| Vec::from_iter(times.0.iter().cloned().flatten());
         for _ in 0..2000 {
             let start = random.random_range(0..100);

@@ -88,7 +88,8 @@ impl Track {
         if version.span != self.version.span {
             self.is_retired = false;
             self.next_ms = self.next_ms.min(version.span.end).min(self.version.span.end);
-            (self.reached_ms, self.may_end) = (self.reached_ms.min(self.next_ms - 1), false);
+            self.reached_ms = self.reached_ms.min(self.next_ms - 1);
+            self.may_end = false;
         }
         Self { version: Arc::new(version), ..self }
     }
@@ -222,7 +223,8 @@ impl Track {
 
     /// The times of a pass: the last that it has reached, and those that need it from `from_ms` on.
     pub fn take_present(&mut self, from_ms: i64) -> Option<Grid> {
-        let (step, last_ms) = (self.version.recorder.interval_ms, self.last_ms());
+        let step = self.version.recorder.interval_ms;
+        let last_ms = self.last_ms();
         let missing_ms = self.missing_ms()?;
         let most = self.times_at_once(from_ms) as i64;
         let from_ms = from_ms.clamp(last_ms - (most - 1) * step, last_ms);
@@ -260,10 +262,8 @@ impl Track {
 
     /// The next times of the round under way.
     pub fn take_past(&mut self) -> Option<Grid> {
-        let (step, start) = (
-            self.version.recorder.interval_ms,
-            self.version.recorder.time_from(self.round.first()?.start),
-        );
+        let step = self.version.recorder.interval_ms;
+        let start = self.version.recorder.time_from(self.round.first()?.start);
         let limit_ms = (self.last_ms() + 1).min(start + self.times_at_once(start) as i64 * step);
         let mut end_ms = start;
         while let Some(next) =

@@ -78,8 +78,8 @@ impl Unended {
     pub fn version(&self, stored: &Stored) -> Version {
         let Self { metric, sampled_ms, interval_ms } = self.clone();
         let text = crate::lines::to_json(&(stored.key.id(), self));
-        let (id, first_ms) =
-            (xxhash_rust::xxh3::xxh3_64(text.as_bytes()), sampled_ms.rem_euclid(interval_ms));
+        let id = xxhash_rust::xxh3::xxh3_64(text.as_bytes());
+        let first_ms = sampled_ms.rem_euclid(interval_ms);
         Version {
             author: None,
             recorder: Recorder { id, interval_ms, first_ms },

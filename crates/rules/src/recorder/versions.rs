@@ -117,9 +117,10 @@ pub struct Beginning {
 
 impl Beginning {
     pub fn of(stored: &Stored, rule: &Definition) -> Self {
-        let (group, recipe) = (&stored.group, stored.group.recipe(rule));
-        let (sample_ms, made_ms) =
-            (stored.spans.start_ms(recipe), stored.created_ms.max(stored.revived_ms));
+        let group = &stored.group;
+        let recipe = stored.group.recipe(rule);
+        let sample_ms = stored.spans.start_ms(recipe);
+        let made_ms = stored.created_ms.max(stored.revived_ms);
         let is_predecessor = |own: &Former| {
             own.spans.end_ms == Some(sample_ms)
                 && own.group.rules.iter().any(|own| own.record == rule.record)
@@ -197,8 +198,10 @@ pub fn versions(stored: &Stored, upgraded_ms: i64) -> Vec<Version> {
         .former
         .iter()
         .filter_map(|own| Some((&own.group, &own.spans, own.spans.end_ms?, &own.author)));
-    let (mut all, mut positions) = (Vec::<Version>::new(), HashMap::default());
-    let (ranks, mut order) = (ranks(stored), Vec::new());
+    let mut all = Vec::<Version>::new();
+    let mut positions = HashMap::default();
+    let ranks = ranks(stored);
+    let mut order = Vec::new();
     let present = (&stored.group, &stored.spans, i64::MAX, &stored.author);
     for (group, spans, end_ms, author) in former.chain([present]) {
         let author = author.as_deref().map(Arc::from);
@@ -290,12 +293,14 @@ fn mark_inputs(all: &mut [Version], order: &[Option<usize>]) {
         inputs
     };
     let unseen = |reader: usize| {
-        let (span, selected) = (&all[reader].span, selected(reader));
+        let span = &all[reader].span;
+        let selected = selected(reader);
         let is_beside = |&own: &usize| {
             own == reader || all[own].span.start.max(span.start) < all[own].span.end.min(span.end)
         };
         let is_later = |own: usize| order[reader].is_some() && order[own] >= order[reader];
-        let (mut metrics, mut labelled) = (HashMap::default(), HashMap::default());
+        let mut metrics = HashMap::default();
+        let mut labelled = HashMap::default();
         for own in selected.iter().copied().filter(is_beside) {
             *metrics.entry(&all[own].metric).or_insert(true) &= is_later(own);
             *labelled.entry(&outputs[own]).or_insert(true) &= is_later(own);
@@ -328,6 +333,7 @@ fn mark_inputs(all: &mut [Version], order: &[Option<usize>]) {
     }
     let is_ordered = order.iter().all(Option::is_some);
     for (version, unseen) in all.iter_mut().zip(unseen) {
-        (version.unseen, version.is_ordered) = (unseen, is_ordered);
+        version.unseen = unseen;
+        version.is_ordered = is_ordered;
     }
 }

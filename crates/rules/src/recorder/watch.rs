@@ -139,7 +139,9 @@ impl Watch {
         let watched = self.signals.entry(source).or_default();
         watched.reach.widen(reach);
         if watched.keys.intersect(&keys) != keys {
-            (watched.keys, self.due_ms, self.distant_due_ms) = (watched.keys.union(&keys), 0, 0);
+            watched.keys = watched.keys.union(&keys);
+            self.due_ms = 0;
+            self.distant_due_ms = 0;
         }
     }
 
@@ -167,9 +169,10 @@ impl Watch {
                 scopes.iter().map(|(query, scope)| ruler.config.host.changes(query, scope));
             futures::future::try_join_all(Vec::from_iter(surveys)).await
         });
-        let (mut written, surveys) = (Vec::new(), surveys.await?);
-        let (policy, surveyed) =
-            (ruler.config.host.policy().await?, self.signals.keys().zip(&surveys));
+        let mut written = Vec::new();
+        let surveys = surveys.await?;
+        let policy = ruler.config.host.policy().await?;
+        let surveyed = self.signals.keys().zip(&surveys);
         self.removals = Arc::new(self.removals.after(
             surveyed,
             policy,
@@ -227,7 +230,8 @@ impl Pace {
         sample_ms: i64,
         is_stale: impl Fn(&Range<i64>) -> bool,
     ) -> Vec<Range<i64>> {
-        let (mut stretches, mut end_ms) = (Vec::new(), i64::MAX);
+        let mut stretches = Vec::new();
+        let mut end_ms = i64::MAX;
         for level in 0..LEVELS {
             let wait_ms = self.wait_ms(level);
             // All times that are revised as seldom as any make one level.

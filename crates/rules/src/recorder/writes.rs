@@ -40,7 +40,8 @@ pub struct Writes {
 impl Writes {
     /// The `fence` must be from before any of its rules was evaluated.
     pub fn new(tenant: &Tenant, fence: u64) -> Self {
-        let ((shares, metrics), mut batch) = (Default::default(), SampleBatch::new(tenant));
+        let (shares, metrics) = Default::default();
+        let mut batch = SampleBatch::new(tenant);
         batch.fence = Some(Fence { queriers: Some(fence), ..Fence::default() });
         Self { tenant: tenant.clone(), fence, batch, shares, metrics, is_chained: false }
     }
@@ -62,8 +63,10 @@ impl Writes {
         (times, is_right): (Grid, bool),
         series: impl IntoIterator<Item = (Labels, Vec<(i64, Sample)>)>,
     ) {
-        let (recorder, first_row) = (track.version.recorder, self.batch.len() as u32);
-        let (label, mut revised) = (recorder.to_string(), 0);
+        let recorder = track.version.recorder;
+        let first_row = self.batch.len() as u32;
+        let label = recorder.to_string();
+        let mut revised = 0;
         for (labels, samples) in series {
             if !fits(&labels) {
                 track.state.error = Some(too_large());

@@ -100,7 +100,8 @@ unsafe fn copy(event: &yaml_event_t) -> Option<Event> {
             YAML_SCALAR_EVENT => {
                 let scalar = &event.data.scalar;
                 let bytes = std::slice::from_raw_parts(scalar.value, scalar.length as usize);
-                let (text, tag) = (String::from_utf8_lossy(bytes).into(), copy_text(scalar.tag));
+                let text = String::from_utf8_lossy(bytes).into();
+                let tag = copy_text(scalar.tag);
                 let is_plain = scalar.style == YAML_PLAIN_SCALAR_STYLE;
                 (Kind::Scalar { text, tag, is_plain }, copy_text(scalar.anchor))
             }

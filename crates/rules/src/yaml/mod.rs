@@ -78,7 +78,8 @@ impl<'a> Reader<'a> {
 
     /// `None` at the end of what holds it.
     fn node(&mut self, depth: usize) -> Result<Option<Node>, Error> {
-        let (Event { kind, anchor, line }, before) = (self.events.next()?, self.size);
+        let Event { kind, anchor, line } = self.events.next()?;
+        let before = self.size;
         let Some(value) = self.value(kind, depth).map_err(|error| error.at(line))? else {
             return Ok(None);
         };
@@ -127,7 +128,8 @@ impl<'a> Reader<'a> {
 
     /// A map's own entries go before merged ones, and those of an earlier map before a later's.
     fn map(&mut self, depth: usize) -> Result<Value, Error> {
-        let (mut entries, mut merged) = (BTreeMap::new(), Vec::new());
+        let mut entries = BTreeMap::new();
+        let mut merged = Vec::new();
         while let Some(key) = self.node(depth)? {
             let (Value::Scalar(name, meaning), Some(node)) = (key.value, self.node(depth)?) else {
                 return Err(Error::new("a key must be text").at(key.line));

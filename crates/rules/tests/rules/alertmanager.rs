@@ -40,9 +40,11 @@ impl Alertmanager {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let url = format!("http://{}", listener.local_addr().unwrap()).parse().unwrap();
         let this = Self { url, state: Arc::default(), host: host.clone() };
-        let (state, clock) = (this.state.clone(), host.clone());
+        let state = this.state.clone();
+        let clock = host.clone();
         let list = async move || {
-            let (state, now) = (state.lock(), clock.time().millis());
+            let state = state.lock();
+            let now = clock.time().millis();
             let firing = state.last_words.iter().filter(|word| state.ends[word.0] > now);
             let list = Json(Vec::from_iter(firing.map(|word| word.1.clone())));
             if state.refuses_lists { Err(StatusCode::SERVICE_UNAVAILABLE) } else { Ok(list) }
@@ -51,13 +53,15 @@ impl Alertmanager {
         let hear = async move |Json(alerts): Json<Vec<Value>>| {
             let delay = state.lock().delay;
             sleep(delay).await;
-            let (mut state, now) = (state.lock(), host.time().millis());
+            let mut state = state.lock();
+            let now = host.time().millis();
             if state.is_down {
                 return StatusCode::SERVICE_UNAVAILABLE;
             }
             for alert in alerts {
                 let end: jiff::Timestamp = alert["endsAt"].as_str().unwrap().parse().unwrap();
-                let (labels, end) = (alert["labels"].to_string(), end.as_millisecond());
+                let labels = alert["labels"].to_string();
+                let end = end.as_millisecond();
                 state.fired.extend((end > now).then(|| labels.clone()));
                 state.starts.insert(alert["startsAt"].to_string());
                 let before = state.ends.insert(labels.clone(), end);
@@ -98,7 +102,8 @@ impl Alertmanager {
 
     /// What would still fire so much later, if nothing more were sent.
     pub fn firing_after(&self, millis: i64) -> Vec<String> {
-        let (state, now) = (self.state.lock(), self.host.time().millis() + millis);
+        let state = self.state.lock();
+        let now = self.host.time().millis() + millis;
         state.ends.iter().filter(|alert| *alert.1 > now).map(|alert| alert.0.clone()).collect()
     }
 

@@ -304,7 +304,8 @@ async fn a_renamed_rule_takes_no_alerts_of_its_namesake() {
         cluster.wait(30).await;
         cluster.store("ns", &groups("new")).await;
         cluster.wait(50).await;
-        let (firing, ended) = (cluster.alertmanager.firing(), cluster.alertmanager.ended());
+        let firing = cluster.alertmanager.firing();
+        let ended = cluster.alertmanager.ended();
         assert_eq!((firing.len(), ended), (2, vec![]), "{is_by_group}");
     }
 }
@@ -425,7 +426,8 @@ async fn alerts_go_on_from_the_groups_checkpoints_of_earlier_releases() {
         let key = ["tenant", "language", "namespace", "name"].map(|name| &stored["key"][name]);
         let stream = format!("{:016x}", hash(json!(key)) ^ stored["created_ms"].as_u64().unwrap());
 
-        let (last, ago) = (START_MS, |secs: i64| START_MS - 1000 * secs);
+        let last = START_MS;
+        let ago = |secs: i64| START_MS - 1000 * secs;
         let states = [
             ("Fired", json!({"active_at": ago(4000), "fired_at": ago(400), "resolved_at": null})),
             ("Pending", json!({"active_at": ago(3550), "fired_at": null, "resolved_at": null})),

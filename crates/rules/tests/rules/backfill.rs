@@ -35,7 +35,8 @@ async fn after_a_long_stop(before: String, secs: u64, after: String) -> Cluster 
 
 #[tokio::test(start_paused = true)]
 async fn no_rule_records_the_hole_that_an_edit_leaves_in_its_input() {
-    let (y, z) = (record("y", "x"), record("z", "y or vector(0)"));
+    let y = record("y", "x");
+    let z = record("z", "y or vector(0)");
     let together = |x| file([group("g", "1s", json!([record("x", x), y, z]))]);
     let apart = |x| {
         let rules = [record("x", x), y.clone(), z.clone()].into_iter().enumerate();
@@ -243,7 +244,8 @@ async fn a_new_namesake_of_its_input_leaves_a_rule_no_hole() {
 #[tokio::test(start_paused = true)]
 async fn nor_does_one_that_fails() {
     let part = |n: &str, expr| json!({"record": "x", "expr": expr, "labels": {"n": n}});
-    let (failing, sound) = (part("2", "rate(none[2d]) or vector(1)"), part("1", "time()"));
+    let failing = part("2", "rate(none[2d]) or vector(1)");
+    let sound = part("1", "time()");
     let rules = json!([failing, sound, record("y", "x{n!='2'}"), record("both", "count(x)")]);
     let mut cluster = Cluster::start(1).await;
     cluster.store("ns", &file([group("g", "2s", rules)])).await;
@@ -438,10 +440,8 @@ async fn so_does_a_move_in_two_requests_in_either_order_whatever_its_offsets() {
 
 #[tokio::test(start_paused = true)]
 async fn a_rule_that_gets_new_labels_and_other_times_at_once_never_shows_both_series() {
-    let (labelled, relabelled) = (
-        json!({"record": "x", "expr": "absent(none{a='1'})", "labels": {"b": "1"}}),
-        record("x", "absent(none{a='2'})"),
-    );
+    let labelled = json!({"record": "x", "expr": "absent(none{a='1'})", "labels": {"b": "1"}});
+    let relabelled = record("x", "absent(none{a='2'})");
     for (name, rule) in [("g", &labelled), ("g", &relabelled), ("h", &labelled), ("h", &relabelled)]
     {
         let cluster = Cluster::start(2).await;

@@ -191,7 +191,8 @@ impl Sink for World {
             let secs = self.faults.paused_write_secs.swap(0, Relaxed);
             if secs > 0 {
                 // What has been sent arrives, even if its evaluator has been stopped meanwhile.
-                let (metrics, fence) = (self.metrics.clone(), self.fence.clone());
+                let metrics = self.metrics.clone();
+                let fence = self.fence.clone();
                 return tokio::spawn(async move {
                     tokio::time::sleep(Duration::from_secs(secs as u64)).await;
                     if batch
@@ -350,8 +351,8 @@ impl Cluster {
 
     /// Copies the objects of groups now, and puts the copies back once it is awaited again.
     pub async fn back_up_rules(&self) -> impl Future<Output = ()> + use<> {
-        let (store, mut copies) =
-            (self.store.clone(), vec![("rules/changed".into(), Bytes::new())]);
+        let store = self.store.clone();
+        let mut copies = vec![("rules/changed".into(), Bytes::new())];
         for object in store.list_with_delimiter(Some(&"rules/groups".into())).await.unwrap().objects
         {
             let bytes = store.get(&object.location).await.unwrap().bytes().await.unwrap();
@@ -505,8 +506,8 @@ impl Cluster {
 
     /// Makes the objects of groups as release 0.4.0 would have, and returns their groups.
     pub async fn date_back_rules(&self) -> Vec<Value> {
-        let (listed, mut all) =
-            (self.store.list_with_delimiter(Some(&"rules/groups".into())).await, Vec::new());
+        let listed = self.store.list_with_delimiter(Some(&"rules/groups".into())).await;
+        let mut all = Vec::new();
         for object in listed.unwrap().objects {
             let bytes = self.store.get(&object.location).await.unwrap().bytes().await.unwrap();
             let mut contents: Value =
@@ -530,7 +531,8 @@ impl Cluster {
     ) -> Vec<Option<Vec<(Labels, f64)>>> {
         let mut all = Vec::new();
         for millis in (0..times.len as i64).map(|step| times.start + step * times.step) {
-            let (query, nanos) = (query(self.tenant.clone()), Timestamp::from_millis(millis).0);
+            let query = query(self.tenant.clone());
+            let nanos = Timestamp::from_millis(millis).0;
             if text.contains("{app=") {
                 let found =
                     treering_logql::steps(&*self.world, &query, text, Grid::instant(nanos)).await;
@@ -553,8 +555,8 @@ impl Cluster {
     }
 
     async fn ask(&self, text: &str) -> Data {
-        let (query, timing) =
-            (query(Tenant::default()), Timing::instant(self.world.time().millis()));
+        let query = query(Tenant::default());
+        let timing = Timing::instant(self.world.time().millis());
         treering_promql::evaluate(&*self.world, &query, text, timing).await.unwrap().data
     }
 

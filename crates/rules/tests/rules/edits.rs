@@ -92,7 +92,8 @@ async fn and_the_place_of_an_alert_that_they_read() {
     let [count, edited] =
         ["", " * 1"].map(|more| record("n", &format!("count(ALERTS) or vector(0){more}")));
     let usual = json!([count, alert]);
-    let (moved, edited) = (json!([alert, count]), json!([edited, alert]));
+    let moved = json!([alert, count]);
+    let edited = json!([edited, alert]);
     for (old, new) in
         [(&usual, &moved), (&moved, &usual), (&usual, &json!([count])), (&usual, &edited)]
     {
@@ -167,7 +168,8 @@ async fn running_totals_of_one_metric_count_on_through_a_rename() {
 
 #[tokio::test(start_paused = true)]
 async fn so_does_one_whose_input_passes_it() {
-    let (one, other) = (record("one", "vector(1)"), record("other", "vector(2)"));
+    let one = record("one", "vector(1)");
+    let other = record("other", "vector(2)");
     let reader = record("reader", "(sum(reader) or vector(0)) + sum(one)");
     for moved in [one.clone(), record("one", "vector(1) + 0")] {
         let cluster = Cluster::start(1).await;
@@ -213,7 +215,8 @@ async fn two_rules_that_read_each_other_are_revised_in_time_after_an_edit_of_one
 async fn so_are_they_after_many_reorderings() {
     let cluster = Cluster::start(1).await;
     let total = record("total", "(sum(last) or vector(0)) + (count(raw) or vector(0))");
-    let (last, other) = (record("last", "total"), record("other", "vector(1)"));
+    let last = record("last", "total");
+    let other = record("other", "vector(1)");
     for rules in [json!([total, last, other]), json!([other, total, last])].iter().cycle().take(9) {
         cluster.store("ns", &group("g", "5s", rules.clone()).to_string()).await;
         cluster.wait(20).await;
@@ -271,13 +274,15 @@ async fn an_edit_begins_by_its_own_offset_though_another_group_had_its_expressio
 async fn a_former_rule_gains_no_right_from_the_author_of_its_successor() {
     let mut cluster = Cluster::start(1).await;
     let mut rules = group("g", "2s", json!([record("total", "vector(1)")]));
-    (rules["source_tenants"], cluster.author) = (json!(["shop"]), "guest");
+    rules["source_tenants"] = json!(["shop"]);
+    cluster.author = "guest";
     cluster.store("ns", &rules.to_string()).await;
     cluster.wait(20).await;
     cluster.faults.revoked_guest.store(true, Relaxed);
     cluster.wait(40).await;
     let before = cluster.samples("total").await;
-    (rules["source_tenants"], cluster.author) = (json!(["other"]), "operator");
+    rules["source_tenants"] = json!(["other"]);
+    cluster.author = "operator";
     rules["rules"][0]["record"] = json!("later");
     cluster.store("ns", &rules.to_string()).await;
     cluster.restart("a", 0).await;
@@ -291,7 +296,8 @@ async fn the_times_that_a_rule_had_no_right_to_are_recorded_once_it_has() {
     for author in ["guest", "operator"] {
         let mut cluster = Cluster::start(1).await;
         let mut rules = group("g", "2s", json!([record("total", "vector(1)")]));
-        (rules["source_tenants"], cluster.author) = (json!(["shop"]), "guest");
+        rules["source_tenants"] = json!(["shop"]);
+        cluster.author = "guest";
         cluster.store("ns", &rules.to_string()).await;
         cluster.wait(400).await;
         cluster.faults.revoked_guest.store(true, Relaxed);
@@ -306,7 +312,8 @@ async fn the_times_that_a_rule_had_no_right_to_are_recorded_once_it_has() {
 
 #[tokio::test(start_paused = true)]
 async fn an_edited_running_total_ends_its_former_series_although_its_node_learns_late() {
-    let (cluster, mut edited_ms) = (Cluster::start(3).await, 0);
+    let cluster = Cluster::start(3).await;
+    let mut edited_ms = 0;
     for team in ["a", "b", "c"] {
         let groups = (0..9).map(|at| {
             let mut rule = record(&format!("t{at}"), &format!("(max(t{at}) or vector(0)) + 1"));
@@ -342,7 +349,8 @@ async fn an_edit_and_a_rename_within_one_interval_end_no_series() {
 
 #[tokio::test(start_paused = true)]
 async fn nor_do_two_renames_that_each_take_two_requests() {
-    let (cluster, mut last) = (Cluster::start(1).await, None);
+    let cluster = Cluster::start(1).await;
+    let mut last = None;
     for (name, secs) in [("first", 300), ("second", 20), ("third", 300)] {
         for at in 0..40 {
             let rule = record(&format!("t{at}"), &format!("(sum(t{at}) or vector(0)) + 1"));

@@ -90,7 +90,8 @@ async fn samples_stay_as_they_are_once_their_input_is_gone() {
             cluster.wait(if is_running { 30 } else { 0 }).await;
             cluster.restart("a", 0).await;
             cluster.wait(120).await;
-            let (total, silent) = (cluster.samples("total").await, cluster.samples("silent").await);
+            let total = cluster.samples("total").await;
+            let silent = cluster.samples("silent").await;
             assert!(before.len() >= 30 && total.starts_with(&before), "{removal:?}: {total:?}");
             assert_eq!(steps(&[total, silent].concat()), [2000], "{removal:?}");
             assert_eq!(cluster.now("total").await, 0, "{removal:?}: the series has no end");

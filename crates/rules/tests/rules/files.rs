@@ -51,8 +51,10 @@ async fn a_file_that_multiplies_is_refused_and_one_that_shares_is_not() {
         let rules = format!("- {{alert: A, expr: up, {rule}}}\n").repeat(300);
         format!("name: g\n{head}\nrules:\n{rules}").replace("TEXT", text)
     };
-    let (long, mut faults) = ("x".repeat(500_000), Vec::new());
-    let (anchor, alias) = ("partial_response_strategy: &text TEXT", "annotations: {a: *text}");
+    let long = "x".repeat(500_000);
+    let mut faults = Vec::new();
+    let anchor = "partial_response_strategy: &text TEXT";
+    let alias = "annotations: {a: *text}";
     for (body, message) in [
         (file(anchor, &long, alias), "budget"),
         (file("", "", "for: soon"), "in `rules[0].for`"),

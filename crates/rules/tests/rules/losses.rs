@@ -305,7 +305,8 @@ async fn backfilled_by_a_deleted_group(secs: u64, is_running: bool) -> usize {
     let restore = cluster.back_up_rules().await;
     cluster.call("DELETE", "/config/v1/rules/ns/g", "").await;
     cluster.wait(secs).await;
-    let (before, restored_ms) = (cluster.samples("r").await, cluster.now_ms());
+    let before = cluster.samples("r").await;
+    let restored_ms = cluster.now_ms();
     restore.await;
     if !is_running {
         cluster.restart("a", 0).await;

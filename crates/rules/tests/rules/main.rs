@@ -73,7 +73,8 @@ async fn a_group_moves_with_no_sample_lost_or_doubled_and_its_alert_still_pendin
         assert_eq!(cluster.alerts().await[0]["activeAt"], pending[0]["activeAt"]);
     }
     cluster.wait(30).await;
-    let (clock, twice) = (cluster.samples("clock").await, cluster.samples("twice").await);
+    let clock = cluster.samples("clock").await;
+    let twice = cluster.samples("twice").await;
     assert!(clock.len() >= 15 && steps(&clock) == [10_000], "{clock:?}");
     assert!(twice.iter().all(|&(millis, value)| value == millis as f64 / 500.0), "{twice:?}");
     assert_eq!(twice.len(), clock.len());

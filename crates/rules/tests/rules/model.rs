@@ -43,10 +43,11 @@ struct Alert {
 
 impl Alert {
     fn random(input: Input, random: &mut StdRng) -> Self {
-        let (hold, keep) =
-            (*[0, 20, 70].choose(random).unwrap(), *[0, 0, 30].choose(random).unwrap());
+        let hold = *[0, 20, 70].choose(random).unwrap();
+        let keep = *[0, 0, 30].choose(random).unwrap();
         let spells = [(); PODS].map(|()| {
-            let (mut spells, mut start) = (Vec::new(), random.random_range(20..100));
+            let mut spells = Vec::new();
+            let mut start = random.random_range(20..100);
             while start < LAST_EVENT {
                 let end = start + random.random_range(5..250);
                 spells.push(start..if end < LAST_EVENT { end } else { i64::MAX / 2 });
@@ -150,13 +151,15 @@ impl Shown {
         is_firing: bool,
         history: &History,
     ) -> Result<(), &'static str> {
-        let (now, spells) = (history.is_out.len() as i64, &alert.spells[pod]);
+        let now = history.is_out.len() as i64;
+        let spells = &alert.spells[pod];
         let has_changed = std::mem::replace(&mut self.is_firing, is_firing) != is_firing;
         self.changes.extend(has_changed.then_some(now));
         let Some(last) = spells.iter().rposition(|spell| spell.start <= now) else {
             return if is_firing { Err("it fires before its condition") } else { Ok(()) };
         };
-        let (spell, gone) = (&spells[last], spells[last].end + WINDOW + alert.keep);
+        let spell = &spells[last];
+        let gone = spells[last].end + WINDOW + alert.keep;
         if has_changed && is_firing {
             // A gap that nobody could see does not begin `for` anew.
             let gap_is_unseen =
@@ -199,10 +202,16 @@ impl Shown {
 async fn run(seed: u64, inputs: &[Input]) {
     let random = &mut StdRng::seed_from_u64(seed);
     let alerts = Vec::from_iter(inputs.iter().map(|&input| Alert::random(input, random)));
-    let (mut cluster, mut history) = (Cluster::start(3).await, History::default());
-    let (mut spellings, mut shown) = (vec![0; alerts.len()], BTreeMap::<_, Shown>::new());
-    let (mut outage, mut back_off, mut sent) = (None::<(Outage, i64)>, 0, 0);
-    let (mut down, mut namespace, mut store_at) = (None::<(&str, i64)>, 0, Some(0));
+    let mut cluster = Cluster::start(3).await;
+    let mut history = History::default();
+    let mut spellings = vec![0; alerts.len()];
+    let mut shown = BTreeMap::<_, Shown>::new();
+    let mut outage = None::<(Outage, i64)>;
+    let mut back_off = 0;
+    let mut sent = 0;
+    let mut down = None::<(&str, i64)>;
+    let mut namespace = 0;
+    let mut store_at = Some(0);
     let outage_every = *[60, 150, 1000].choose(random).unwrap();
     for second in 0..END {
         let may_begin = (20..LAST_EVENT).contains(&second);
@@ -257,8 +266,8 @@ async fn run(seed: u64, inputs: &[Input]) {
                     0 => {
                         note("delete".into());
                         assert_eq!(cluster.call("DELETE", &path, "").await.0, 202);
-                        (namespace, store_at) =
-                            (1 - namespace, Some(second + random.random_range(1..5)));
+                        namespace = 1 - namespace;
+                        store_at = Some(second + random.random_range(1..5));
                     }
                     1 => {
                         spellings.iter_mut().for_each(|own| *own = random.random_range(0..4));
@@ -293,10 +302,11 @@ async fn run(seed: u64, inputs: &[Input]) {
         {
             let labels =
                 json!({"alertname": format!("A{number}"), "pod": pod.to_string()}).to_string();
-            let (is_firing, shown) =
-                (firing.contains(&labels), shown.entry(labels.clone()).or_default());
+            let is_firing = firing.contains(&labels);
+            let shown = shown.entry(labels.clone()).or_default();
             if let Err(fault) = shown.judge(alert, pod, is_firing, &history) {
-                let (changes, events) = (&shown.changes, &history.events);
+                let changes = &shown.changes;
+                let events = &history.events;
                 panic!(
                     "seed {seed}, second {second}: {fault}\n{labels} {changes:?}\n{alert:?}\n{events:?}"
                 );

@@ -258,7 +258,8 @@ async fn a_rename_at_any_point_of_an_outage_loses_no_time_and_no_start() {
         let cluster = Cluster::start(1).await;
         let groups = |name| {
             file((0..5).map(|n| {
-                let (expr, labels) = ("max_over_time(up[10s])", json!({"n": n.to_string()}));
+                let expr = "max_over_time(up[10s])";
+                let labels = json!({"n": n.to_string()});
                 let rules = json!([
                     {"record": "seen", "expr": expr, "labels": labels},
                     {"alert": "Up", "expr": expr, "for": "1m", "labels": labels},

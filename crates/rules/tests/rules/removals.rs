@@ -123,7 +123,8 @@ async fn firing_after_replacement(expr: &str, next: (&str, &str, &str)) -> Vec<S
 
 #[tokio::test(start_paused = true)]
 async fn an_alert_that_was_never_stored_ends_after_any_change_of_its_rule() {
-    let (brief, never) = (&*between(25, 40), &*between(0, 0));
+    let brief = &*between(25, 40);
+    let never = &*between(0, 0);
     for next in [("new", "Over", brief), ("g", "Other", brief), ("g", "Over", never)] {
         assert_eq!(firing_after_replacement(brief, next).await, NONE, "{next:?}");
     }
@@ -392,7 +393,8 @@ async fn seeking_the_unstored_alerts_of_edited_rules_holds_back_no_new_alert() {
 
 #[tokio::test(start_paused = true)]
 async fn an_alert_of_logql_that_was_never_stored_is_resolved_with_its_group() {
-    let (mut cluster, path) = (Cluster::start(1).await, "/loki/api/v1/rules/ns");
+    let mut cluster = Cluster::start(1).await;
+    let path = "/loki/api/v1/rules/ns";
     let rules = json!([{"alert": "On", "expr": "absent_over_time({app=\"a\"}[5s])"}]);
     cluster.faults.writes.store(true, Relaxed);
     assert_eq!(cluster.call("POST", path, &file([group("g", "2s", rules)])).await.0, 202);
@@ -444,7 +446,8 @@ async fn an_alert_that_ended_after_its_removal_goes_although_outages_leave_no_wh
         {"alert": "Over", "expr": format!("({}) unless up", between(0, 30))},
         {"alert": "On", "expr": "max_over_time(beat[10s])"},
     ]);
-    let (mut backlog, mut was_down) = (Vec::new(), false);
+    let mut backlog = Vec::new();
+    let mut was_down = false;
     for second in 0..200 {
         let is_down = second >= 22 && (second - 22) % 80 < 40;
         backlog.push((cluster.now_ms(), 1.0));
@@ -565,7 +568,8 @@ async fn an_alert_that_ended_outages_before_its_rule_moves_waits_no_further_minu
         let mut cluster = Cluster::start(1).await;
         let rule =
             |name, to| json!({"alert": name, "expr": format!("({}) unless up", between(0, to))});
-        let (moving, stays) = (json!([rule("Over", 40), rule("On", 9999)]), rule("Never", 0));
+        let moving = json!([rule("Over", 40), rule("On", 9999)]);
+        let stays = rule("Never", 0);
         let rules = json!([moving[0], moving[1], stays]);
         cluster.store("ns", &file([group("old", "2s", rules)])).await;
         cluster.wait(30).await;

@@ -81,7 +81,8 @@ async fn assert_right(
         all.sort_by(|a, b| a.0.cmp(&b.0));
         Some(all)
     };
-    let (wanted, at) = (ask(expr, LOOKBACK_MS).await, millis - START_MS);
+    let wanted = ask(expr, LOOKBACK_MS).await;
+    let at = millis - START_MS;
     assert_eq!(
         ask(name, 1).await.unwrap(),
         wanted.clone().unwrap_or_default(),
@@ -93,7 +94,8 @@ async fn assert_right(
 }
 
 async fn run(seed: u64) {
-    let (mut random, case) = (StdRng::seed_from_u64(seed), format!("seed {seed}"));
+    let mut random = StdRng::seed_from_u64(seed);
+    let case = format!("seed {seed}");
     // Two nodes with one address both evaluate its groups.
     let addresses = [["a", "b"], ["a", "a"]][seed as usize % 2];
     let mut cluster = Cluster::start_with(&addresses).await;
@@ -108,11 +110,14 @@ async fn run(seed: u64) {
     cluster.store("ns", &editions[0].file()).await;
     let lines = group("lines", "3s", json!([record("lines", LINES)])).to_string();
     assert_eq!(cluster.call("POST", "/loki/api/v1/rules/ns", &lines).await.0, 202);
-    let (faults, mut senders) = (cluster.faults.clone(), [(); SENDERS].map(|()| Sender::default()));
-    let (mut trouble_until, busy_secs) = (0, 240);
+    let faults = cluster.faults.clone();
+    let mut senders = [(); SENDERS].map(|()| Sender::default());
+    let mut trouble_until = 0;
+    let busy_secs = 240;
     // Each of two groups in a chain may wait five minutes for its turn.
     for second in 0..busy_secs + 600 {
-        let (now, is_busy) = (cluster.now_ms(), second < busy_secs);
+        let now = cluster.now_ms();
+        let is_busy = second < busy_secs;
         for (number, sender) in senders.iter_mut().enumerate() {
             if second % 2 == 0 && !(second / 20 + number as u64).is_multiple_of(4) {
                 sender.backlog.push((now, f64::from(random.random_range(0..10))));
@@ -209,7 +214,8 @@ async fn run(seed: u64) {
     let starts = editions.iter().scan(0, |offset_secs, own| {
         Some((own.since_ms - 1000 * std::mem::replace(offset_secs, own.offset_secs), *own))
     });
-    let (starts, clock) = (BTreeMap::from_iter(starts), times("clock").await);
+    let starts = BTreeMap::from_iter(starts);
+    let clock = times("clock").await;
     for ((&start_ms, edition), until_ms) in
         starts.iter().zip(starts.keys().skip(1).chain([&end_ms]))
     {
@@ -262,7 +268,8 @@ async fn send(cluster: &Cluster, sender: &str, late_secs: i64) {
 
 #[tokio::test(start_paused = true)]
 async fn a_backlog_of_an_hour_is_in_chained_sums_within_three_times() {
-    let (mut cluster, mut backlog) = (Cluster::start(2).await, Vec::new());
+    let mut cluster = Cluster::start(2).await;
+    let mut backlog = Vec::new();
     let groups = [("first", "sum(load)"), ("second", "first * 10")];
     cluster
         .store("ns", &file(groups.map(|own| group(own.0, "1m", json!([record(own.0, own.1)])))))
@@ -285,7 +292,8 @@ async fn a_backlog_of_an_hour_is_in_chained_sums_within_three_times() {
 async fn a_sender_that_is_always_late_costs_few_queries() {
     let mut costs = Vec::new();
     for late_secs in [5, 120, 600, 1800, 3300] {
-        let (cluster, mut before) = (Cluster::start(1).await, (0, 0));
+        let cluster = Cluster::start(1).await;
+        let mut before = (0, 0);
         cluster
             .store("ns", &group("g", "1m", json!([record("sum", "sum(load)")])).to_string())
             .await;
@@ -399,8 +407,8 @@ async fn a_late_time_is_evaluated_as_an_instant_and_a_right_one_is_not_written_a
         .await;
     let mut batch = SampleBatch::new(&cluster.tenant);
     batch.series(Labels::from_pairs([("__name__", "latency")]).iter());
-    let (positive_spans, positive_buckets) =
-        (vec![Span { offset: 1, length: 3 }], vec![1.0, 0.0, 2.0]);
+    let positive_spans = vec![Span { offset: 1, length: 3 }];
+    let positive_buckets = vec![1.0, 0.0, 2.0];
     batch.histogram(
         START_MS,
         &Histogram {
@@ -483,7 +491,8 @@ async fn many_recursive_rules_catch_up_and_keep_back_no_other_revision() {
     cluster.wait(60).await;
     send(&cluster, "late", 60).await;
     cluster.wait(200).await;
-    let (plain, last) = (cluster.samples("plain").await, cluster.samples("t9").await);
+    let plain = cluster.samples("plain").await;
+    let last = cluster.samples("t9").await;
     assert!(plain.len() > 30 && plain.iter().all(|own| own.1 == 2.0), "{plain:?}");
     assert!(
         last.len() > 30 && last.iter().zip(1..).all(|(own, at)| own.1 == f64::from(2 * at)),

@@ -25,7 +25,9 @@ struct Row {
 impl Row {
     /// The seconds at which the alert fired and was resolved, in turn.
     async fn changes(&self) -> Vec<u32> {
-        let (mut cluster, mut sent, mut changes) = (Cluster::start(1).await, 0, Vec::new());
+        let mut cluster = Cluster::start(1).await;
+        let mut sent = 0;
+        let mut changes = Vec::new();
         let (path, expr) = match self.is_logql {
             true => ("/loki/api/v1/rules/ns", r#"sum(count_over_time({app="a"} |= "1" [10s]))"#),
             false => ("/config/v1/rules/ns", "last_over_time(level[10s]) > 0"),

@@ -42,7 +42,8 @@ pub fn correction(value: f64, integer: i64, digits: usize) -> i64 {
 #[inline]
 fn scale(value: f64, digits: usize) -> Option<(i64, bool)> {
     let integer = (value * POWERS_OF_TEN[digits] + 0.5f64.copysign(value)) as i64;
-    let (steps, size) = (correction(value, integer, digits).unsigned_abs(), integer.unsigned_abs());
+    let steps = correction(value, integer, digits).unsigned_abs();
+    let size = integer.unsigned_abs();
     let fits =
         (steps == 0 && size < MAX_INTEGER) || (steps <= NEAR_STEPS && size < MAX_NEAR_INTEGER);
     fits.then_some((integer, steps == 0))
@@ -58,17 +59,22 @@ pub fn to_integers(values: &[f64], integers: &mut Vec<i64>) -> (usize, bool) {
         integers.extend(values.iter().map(|&value| value as i64));
         return (0, true);
     }
-    let (mut digits, mut exact, mut misfits) = (0, true, 0);
+    let mut digits = 0;
+    let mut exact = true;
+    let mut misfits = 0;
     while let Some(&value) = values.get(integers.len()) {
         if let Some((integer, is_exact)) = scale(value, digits) {
             integers.push(integer);
             exact &= is_exact;
         } else if let Some(more) = (digits + 1..BITS).find(|&more| scale(value, more).is_some()) {
-            (digits, exact, misfits) = (more, true, 0);
+            digits = more;
+            exact = true;
+            misfits = 0;
             integers.clear();
         } else if misfits <= integers.len() / 8 && values.len() > 1 {
             integers.push(integers.last().copied().unwrap_or(0));
-            (exact, misfits) = (false, misfits + 1);
+            exact = false;
+            misfits = misfits + 1;
         } else {
             integers.clear();
             integers.extend(values.iter().map(|value| value.to_bits() as i64));

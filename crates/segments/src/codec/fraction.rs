@@ -20,8 +20,11 @@ impl Fraction {
         let bits = value.abs().to_bits();
         let shift = (1023 + MANTISSA_BITS).wrapping_sub((bits >> MANTISSA_BITS) as u32);
         let mantissa = bits & ((1 << MANTISSA_BITS) - 1) | 1 << MANTISSA_BITS;
-        let (mut above, mut below) = (u128::from(mantissa), 1u128.checked_shl(shift)?);
-        let (mut last, mut before, mut best) = ((1, 0), (0, 1), None::<Self>);
+        let mut above = u128::from(mantissa);
+        let mut below = 1u128.checked_shl(shift)?;
+        let mut last = (1, 0);
+        let mut before = (0, 1);
+        let mut best = None::<Self>;
         while let Some(term) = above.checked_div(below) {
             (above, below) = (below, above - term * below);
             (before, last) = (last, (term * last.0 + before.0, term * last.1 + before.1));

@@ -56,15 +56,19 @@ impl Value for Flat {
     }
 
     fn encode(runs: &[Run<'_, Self>], effort: Effort, out: &mut Encoded) {
-        let (mut plain, mut series, mut last_id) = (Vec::new(), Vec::new(), Id::MIN);
+        let mut plain = Vec::new();
+        let mut series = Vec::new();
+        let mut last_id = Id::MIN;
         for run in runs {
             series.clear();
             series.put_varint(run.times.len() as u64);
-            let (mut last_ms, mut last) = (0, &[][..]);
+            let mut last_ms = 0;
+            let mut last = &[][..];
             for (&time_ms, flat) in run.times.iter().zip(run.values) {
                 series.put_signed(time_ms.wrapping_sub(last_ms));
                 put(&mut series, last, flat);
-                (last_ms, last) = (time_ms, flat);
+                last_ms = time_ms;
+                last = flat;
             }
             series.extend(PADDING);
             ids::put(&mut plain, &mut last_id, run.id);
@@ -74,8 +78,11 @@ impl Value for Flat {
     }
 
     fn open(block: Bytes, format: Format, window: Millis) -> Result<Inflated> {
-        let (plain, mut ids, mut spans) = (inflate(&block)?, Vec::new(), Vec::new());
-        let (mut cursor, mut id) = (Cursor(&plain), Id::MIN);
+        let plain = inflate(&block)?;
+        let mut ids = Vec::new();
+        let mut spans = Vec::new();
+        let mut cursor = Cursor(&plain);
+        let mut id = Id::MIN;
         while !cursor.0.is_empty() {
             ids.push(ids::take(&mut cursor, &mut id, format)?);
             let length = cursor.bytes()?.len();
@@ -104,7 +111,8 @@ impl Opened<Flat> for Inflated {
 
     fn append(&mut self, row: usize, out: &mut Pieces<Flat>) -> Result<()> {
         let mut series = Cursor(&self.plain[self.spans[row].clone()]);
-        let (mut time_ms, mut flat) = (0i64, Flat::default());
+        let mut time_ms = 0i64;
+        let mut flat = Flat::default();
         for _ in 0..series.count()? {
             time_ms = time_ms.wrapping_add(series.signed()?);
             if time_ms > self.window.last {

@@ -53,7 +53,9 @@ pub fn put_all(out: &mut Vec<u8>, ids: impl ExactSizeIterator<Item = Id>) {
 
 #[inline]
 pub fn take_all(cursor: &mut Cursor<'_>) -> Result<Vec<Id>> {
-    let (mut ids, mut last, mut own) = (vec![Id::MIN; cursor.count()?], Id::MIN, *cursor);
+    let mut ids = vec![Id::MIN; cursor.count()?];
+    let mut last = Id::MIN;
+    let mut own = *cursor;
     for id in &mut ids {
         *id = take(&mut own, &mut last, Format::Two)?;
     }

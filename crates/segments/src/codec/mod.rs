@@ -112,7 +112,8 @@ pub trait Opened<V>: Send + Sync {
 
     /// The first row whose id is not below this one, or the end.
     fn seek(&mut self, id: Id) -> Result<usize> {
-        let (mut start, mut end) = (0, self.rows());
+        let mut start = 0;
+        let mut end = self.rows();
         while start < end {
             let middle = start.midpoint(end);
             (start, end) = if self.id(middle)? < id { (middle + 1, end) } else { (start, middle) };

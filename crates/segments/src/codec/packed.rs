@@ -49,7 +49,8 @@ const TRIAL_SAMPLES: usize = 48;
 /// Whether a series moves with the one before it, as a histogram's cumulative buckets do.
 fn follows(integers: &[i64], before: &[i64]) -> bool {
     let bends = |w: &[i64]| w[2].wrapping_sub(w[1]).wrapping_sub(w[1].wrapping_sub(w[0]));
-    let (mut alone, mut relative) = (0u64, 0u64);
+    let mut alone = 0u64;
+    let mut relative = 0u64;
     for (own, other) in integers.windows(3).zip(before.windows(3)).take(TRIAL_SAMPLES) {
         alone = alone.wrapping_add(bends(own).unsigned_abs());
         relative = relative.wrapping_add(bends(own).wrapping_sub(bends(other)).unsigned_abs());
@@ -80,11 +81,14 @@ fn suits_pool(values: &[f64], integers: &[i64], (digits, exact): (usize, bool)) 
 
 pub fn encode(runs: &[Run<'_, f64>], out: &mut Vec<u8>) {
     let mut streams = StreamWriter::new(STREAMS);
-    let (mut times, mut values) = (SequenceWriter::new(true), SequenceWriter::new(false));
+    let mut times = SequenceWriter::new(true);
+    let mut values = SequenceWriter::new(false);
     let mut columns = HashMap::<&[i64], usize>::with_capacity(runs.len());
     let mut last_column = None;
     ids::put_all(out, runs.iter().map(|run| run.id));
-    let (mut integers, mut before, mut pooled) = (Vec::new(), Vec::new(), Vec::new());
+    let mut integers = Vec::new();
+    let mut before = Vec::new();
+    let mut pooled = Vec::new();
     for run in runs {
         let known = columns.len();
         let column = *columns.entry(run.times).or_insert(known);
@@ -168,8 +172,11 @@ impl Packed {
         let count = ids.len();
         let heads = streams.exactly(SCALE, count)?.into_iter().zip(streams.exactly(COLUMN, count)?);
 
-        let (mut members, mut counts) = (Vec::with_capacity(count), Vec::with_capacity(count));
-        let (mut known, mut corrections, mut pooled) = (0usize, 0u32, Vec::new());
+        let mut members = Vec::with_capacity(count);
+        let mut counts = Vec::with_capacity(count);
+        let mut known = 0usize;
+        let mut corrections = 0u32;
+        let mut pooled = Vec::new();
         for (scale, back) in heads {
             let column = known.wrapping_sub(back as usize);
             known += usize::from(back == 0);
@@ -201,8 +208,8 @@ impl Opened<f64> for Packed {
     }
 
     fn append(&mut self, row: usize, out: &mut Pieces<f64>) -> Result<()> {
-        let (member, Last { column, times, kept, next, integers, scratch }) =
-            (&self.members[row], &mut self.last);
+        let member = &self.members[row];
+        let Last { column, times, kept, next, integers, scratch } = &mut self.last;
         if column.replace(member.column) != Some(member.column) {
             let column = member.column as usize;
             self.times.read(column, self.times.count(column).unwrap_or(1), times)?;

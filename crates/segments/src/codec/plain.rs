@@ -53,7 +53,8 @@ fn put_numbers(out: &mut Vec<u8>, numbers: &[i64], base: i64) {
     if width == 0 {
         return;
     }
-    let (mut word, mut filled) = (0u64, 0);
+    let mut word = 0u64;
+    let mut filled = 0;
     for excess in excesses().map(|excess| excess >> shift) {
         word |= excess << filled;
         filled += width;
@@ -83,7 +84,8 @@ impl<'a> Numbers<'a> {
         let first = cursor.signed()?.wrapping_add(base);
         let (least, head) = if count > 1 { (cursor.signed()?, cursor.byte()?) } else { (0, 0) };
         let shift = if head & SHIFTED == 0 { 0 } else { cursor.byte()? % 64 };
-        let (width, packed) = (usize::from(head & !SHIFTED), cursor.0);
+        let width = usize::from(head & !SHIFTED);
+        let packed = cursor.0;
         cursor.take((width * (count - 1)).div_ceil(8))?;
         if cursor.0.len() < PADDING.len() || width > 64 {
             return Err(damaged("a series without padding"));
@@ -95,7 +97,8 @@ impl<'a> Numbers<'a> {
     #[inline(always)]
     fn at<const IS_SHIFTED: bool>(self, positions: Range<usize>) -> impl Iterator<Item = i64> {
         let Self { first, least, width, shift, count, packed } = self;
-        let (mask, end) = (!u64::MAX.unbounded_shl(width as u32), positions.end.min(count));
+        let mask = !u64::MAX.unbounded_shl(width as u32);
+        let end = positions.end.min(count);
         let step = move |position: usize| {
             let bit = position * width;
             // SAFETY: the position is below `count`, and `take` saw a word after `count - 1` steps.
@@ -113,15 +116,23 @@ impl<'a> Numbers<'a> {
 }
 
 pub fn encode(runs: &[Run<'_, f64>], out: &mut Vec<u8>) {
-    let (base_ms, mut last_times, mut last_id, mut timed) = (runs[0].times[0], &[][..], Id::MIN, 0);
-    let (mut records, mut integers) = (Vec::with_capacity(32 << 10), Vec::new());
-    let (mut landmarks, mut directory) = (Vec::new(), Vec::with_capacity(4 * runs.len()));
+    let base_ms = runs[0].times[0];
+    let mut last_times = &[][..];
+    let mut last_id = Id::MIN;
+    let mut timed = 0;
+    let mut records = Vec::with_capacity(32 << 10);
+    let mut integers = Vec::new();
+    let mut landmarks = Vec::new();
+    let mut directory = Vec::with_capacity(4 * runs.len());
     for (row, run) in runs.iter().enumerate() {
-        let (start, has_times, id) = (records.len(), run.times != last_times, run.id);
+        let start = records.len();
+        let has_times = run.times != last_times;
+        let id = run.id;
         if has_times {
             records.put_varint(run.times.len() as u64);
             put_numbers(&mut records, run.times, base_ms);
-            (last_times, timed) = (run.times, start);
+            last_times = run.times;
+            timed = start;
         }
         records.push(to_exact_integers(run.values, &mut integers) as u8);
         put_numbers(&mut records, &integers, 0);
@@ -165,7 +176,8 @@ pub struct Plain {
 impl Plain {
     /// `cursor` is the rest of `block`, after the byte that names the encoding.
     pub fn open(block: &Bytes, mut cursor: Cursor<'_>, window: Millis) -> Result<Self> {
-        let (rows, base_ms) = (cursor.count()?, cursor.signed()?);
+        let rows = cursor.count()?;
+        let base_ms = cursor.signed()?;
         let landmarks = block.len() - cursor.0.len();
         cursor.take(rows.saturating_sub(1) / LANDMARK_ROWS * size_of::<Landmark>())?;
         let directory_bytes = cursor.bytes()?.len();
@@ -201,8 +213,8 @@ impl Plain {
 
     fn enter(&mut self, landmark: usize) -> Result<()> {
         let own = landmark.checked_sub(1).map_or(Landmark::default(), |own| self.landmarks()[own]);
-        let (mut id, [.., entry, mut start, mut timed]) =
-            (id_of(&own), own.map(u32::from_le_bytes));
+        let mut id = id_of(&own);
+        let [.., entry, mut start, mut timed] = own.map(u32::from_le_bytes);
         let mut cursor =
             Cursor(self.block.get(self.directory + entry as usize..).unwrap_or_default());
         for entry in self.entries.iter_mut().take(self.rows - landmark * LANDMARK_ROWS) {
@@ -235,7 +247,8 @@ impl Opened<f64> for Plain {
     }
 
     fn seek(&mut self, id: Id) -> Result<usize> {
-        let (landmarks, entered) = (self.landmarks(), self.entered);
+        let landmarks = self.landmarks();
+        let entered = self.entered;
         let is_entered = entered <= landmarks.len()
             && self.entries[0].0 <= id
             && landmarks.get(entered).is_none_or(|next| id < id_of(next));
@@ -249,7 +262,8 @@ impl Opened<f64> for Plain {
 
     #[inline]
     fn append(&mut self, row: usize, out: &mut Pieces<f64>) -> Result<()> {
-        let ((_, start, timed), records) = (self.entry(row)?, &self.block[self.records..]);
+        let (_, start, timed) = self.entry(row)?;
+        let records = &self.block[self.records..];
         let from = |start: usize| Cursor(records.get(start..).unwrap_or_default());
         let after_times = match self.timed {
             Some((known, after_times)) if known == timed => after_times,

@@ -128,16 +128,18 @@ pub struct Pool {
 impl Pool {
     /// Takes the length of each of its series.
     pub fn open(streams: &StreamReader, lengths: &[usize]) -> Result<Self> {
-        let (singles, classes) =
-            (streams.exactly(SINGLES, lengths.len())?, streams.exactly(CLASS, lengths.len())?);
-        let (entry_count, mut starts, mut members) =
-            (streams.count(DENOMINATOR), [0; CLASSES], Vec::new());
+        let singles = streams.exactly(SINGLES, lengths.len())?;
+        let classes = streams.exactly(CLASS, lengths.len())?;
+        let entry_count = streams.count(DENOMINATOR);
+        let mut starts = [0; CLASSES];
+        let mut members = Vec::new();
         let mut next =
             singles.iter().fold(entry_count, |left, &own| left.wrapping_sub(own as usize));
         for ((singles, class), length) in singles.into_iter().zip(classes).zip(lengths) {
             let start = starts.get_mut(class as usize).ok_or_else(bad)?;
             members.push(Member { class: class as usize, codes: *start, singles: next });
-            (*start, next) = (*start + length, next.wrapping_add(singles as usize));
+            *start = *start + length;
+            next = next.wrapping_add(singles as usize);
         }
         Ok(Self { members, entry_count, ..Self::default() })
     }
@@ -157,8 +159,8 @@ impl Pool {
         if self.entries.is_empty() {
             self.entries = take_entries(streams)?;
         }
-        let (Member { class, codes, singles: mut next }, mut entry) =
-            (self.members[member], usize::MAX);
+        let Member { class, codes, singles: mut next } = self.members[member];
+        let mut entry = usize::MAX;
         self.codes.clear();
         streams.append(CODES + class, codes, kept.end, &mut self.codes)?;
         for (at, &code) in self.codes.iter().enumerate() {

@@ -206,7 +206,9 @@ impl SequenceWriter {
     }
 
     pub fn push(&mut self, numbers: &[i64]) {
-        let (streams, scaled, first) = (&mut self.streams, &mut self.scratch, numbers[0]);
+        let streams = &mut self.streams;
+        let scaled = &mut self.scratch;
+        let first = numbers[0];
         if self.are_times {
             streams.push(COUNT, numbers.len() as i64);
             streams.push(FIRST, first.wrapping_sub(self.last_first));
@@ -273,7 +275,9 @@ impl SequenceReader {
         let bad = || damaged("a bad sequence header");
 
         let mut heads = Vec::with_capacity(counts.len());
-        let (mut starts, mut total, mut last_first) = ([0; CLASSES + 1], 0usize, 0i64);
+        let mut starts = [0; CLASSES + 1];
+        let mut total = 0usize;
+        let mut last_first = 0i64;
         for ((count, first), unit) in counts.into_iter().zip(firsts).zip(units) {
             total = total.saturating_add(count as usize);
             if count < 1 || total > MAX_NUMBERS {

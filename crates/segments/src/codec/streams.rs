@@ -110,10 +110,12 @@ impl StreamReader {
     pub fn new(block: &Bytes, cursor: &mut Cursor<'_>, streams: usize) -> Result<Self> {
         let mut all: Vec<_> = (0..streams).map(|_| Stream::default()).collect();
         for _ in 0..cursor.count()? {
-            let (head, count) = (cursor.byte()?, cursor.varint()? as usize);
+            let head = cursor.byte()?;
+            let count = cursor.varint()? as usize;
             let stream = all.get_mut(usize::from(head >> 2)).filter(|_| count <= MAX_NUMBERS);
             let stream = stream.ok_or_else(|| damaged("a bad stream header"))?;
-            (stream.count, stream.width) = (count, 1 << (head & 3));
+            stream.count = count;
+            stream.width = 1 << (head & 3);
             stream.coded = block.slice_ref(cursor.bytes()?);
         }
         Ok(Self(all))

@@ -62,7 +62,8 @@ impl Grain {
     fn stretches(self, times: &[i64]) -> impl Iterator<Item = Range<usize>> {
         let mut end = 0;
         std::iter::from_fn(move || {
-            let (start, &first_ms) = (end, times.get(end)?);
+            let start = end;
+            let &first_ms = times.get(end)?;
             let edge_ms = if let Self::Hour = self { hours::next_edge(first_ms) } else { i64::MAX };
             end += times[start..].iter().take_while(|&&time| time <= edge_ms).count();
             Some(start..end)
@@ -77,7 +78,9 @@ impl Grain {
 
 /// Lists the positions of the samples to keep.
 fn thin(values: &[f64], kept: &mut Vec<usize>) -> Fidelity {
-    let (mut stale, mut falls, mut is_tame) = (Vec::new(), Vec::new(), true);
+    let mut stale = Vec::new();
+    let mut falls = Vec::new();
+    let mut is_tame = true;
     let most_events = FREE_EVENTS + values.len() / SAMPLES_PER_EVENT;
     let mut seen: Option<[usize; 4]> = None;
     for (position, &value) in values.iter().enumerate() {
@@ -150,9 +153,13 @@ fn take_totals(totals: &mut Cursor<'_>, time_ms: i64) -> Result<Skipped> {
 }
 
 pub fn encode(runs: &[Run<'_, f64>], grain: Grain, out: &mut Vec<u8>) {
-    let (mut thinned, mut kept, mut all_totals) = (Samples::default(), Vec::new(), Vec::new());
+    let mut thinned = Samples::default();
+    let mut kept = Vec::new();
+    let mut all_totals = Vec::new();
     for run in runs {
-        let (mut times, mut values, mut totals) = (Vec::new(), Vec::new(), Vec::new());
+        let mut times = Vec::new();
+        let mut values = Vec::new();
+        let mut totals = Vec::new();
         for stretch in grain.stretches(run.times) {
             let own = &run.values[stretch.clone()];
             let fidelity = thin(own, &mut kept);
@@ -185,7 +192,8 @@ impl Summary {
     pub fn open(block: &Bytes, mut cursor: Cursor<'_>, grain: Grain) -> Result<Self> {
         let totals = block.slice_ref(cursor.bytes()?);
         let thinned = Plain::open(block, cursor, Millis::ALL)?;
-        let (mut rest, mut starts) = (Cursor(&totals), Vec::with_capacity(thinned.rows()));
+        let mut rest = Cursor(&totals);
+        let mut starts = Vec::with_capacity(thinned.rows());
         for _ in 0..thinned.rows() {
             let mut left = rest.0.len();
             match grain {

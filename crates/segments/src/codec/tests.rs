@@ -11,11 +11,14 @@ fn samples<V: Value>(
     max_length: usize,
     mut value: impl FnMut(&mut StdRng, u32) -> V,
 ) -> Samples<V> {
-    let (mut samples, mut id) = (Samples::default(), Id::MIN);
+    let mut samples = Samples::default();
+    let mut id = Id::MIN;
     for _ in 0..random.random_range(1..40) {
-        let (style, max_step) = (random.random_range(0..64), 1i64 << random.random_range(0..56));
+        let style = random.random_range(0..64);
+        let max_step = 1i64 << random.random_range(0..56);
         let mut time = *[i64::MIN, -7, 0, 1 << 41].choose(random).unwrap();
-        let (mut times, mut values) = (Vec::new(), Vec::new());
+        let mut times = Vec::new();
+        let mut values = Vec::new();
         for _ in 0..random.random_range(1..=max_length) {
             times.push(time);
             values.push(value(random, style));
@@ -51,7 +54,8 @@ fn open<V: Value>(block: &[u8], format: Format, window: Millis) -> Result<V::Ope
 }
 
 fn decode<V: Value>(block: &[u8], format: Format) -> Result<Samples<V>> {
-    let (mut opened, mut samples) = (open::<V>(block, format, Millis::ALL)?, Samples::default());
+    let mut opened = open::<V>(block, format, Millis::ALL)?;
+    let mut samples = Samples::default();
     for row in 0..opened.rows() {
         let mut pieces = Pieces::default();
         opened.append(row, &mut pieces)?;
@@ -103,9 +107,11 @@ fn floats_round_trip_and_survive_damage() {
 fn any_series_of_a_block_is_read_alone_in_any_order_and_any_window() {
     let mut random = StdRng::seed_from_u64(4);
     for round in 0..400 {
-        let (mut samples, mut before) = (Samples::default(), Vec::new());
+        let mut samples = Samples::default();
+        let mut before = Vec::new();
         for ordinal in 0..random.random_range(1..100) {
-            let (scrape, style) = (i64::from(ordinal / 7), random.random_range(0..64));
+            let scrape = i64::from(ordinal / 7);
+            let style = random.random_range(0..64);
             let times: Vec<_> = (0..=scrape % 4 * 9).map(|tick| scrape + tick * 10).collect();
             // Some follow the series before, as a histogram's buckets do.
             let follows = random.random() && before.len() == times.len();
@@ -117,9 +123,11 @@ fn any_series_of_a_block_is_read_alone_in_any_order_and_any_window() {
         let block = encode(&samples, [Effort::Quick, Effort::Packed][round % 2]).block;
         let window =
             Millis { first: random.random_range(-50..150), last: random.random_range(0..400) };
-        let (mut opened, mut next) = (open::<f64>(&block, Format::Two, window).unwrap(), 0);
+        let mut opened = open::<f64>(&block, Format::Two, window).unwrap();
+        let mut next = 0;
         for row in (0..200).map(|_| random.random_range(0..samples.ids.len())) {
-            let (run, mut pieces) = (samples.run(row), Pieces::default());
+            let run = samples.run(row);
+            let mut pieces = Pieces::default();
             assert_eq!(opened.find(run.id, &mut next).unwrap(), Some(row));
             assert_eq!(
                 opened.find(Id { ordinal: run.id.ordinal - 1, ..run.id }, &mut next).unwrap(),
@@ -165,9 +173,11 @@ fn gauges_that_return_to_their_values_or_are_fractions_take_few_bytes() {
     let quantiles = Vec::from_iter((0..4000).map(|_| *levels.choose(random).unwrap()));
     let rate =
         |_| f64::from(random.random_range(0..50_000)) / f64::from(random.random_range(1..999));
-    let (rates, times) = (Vec::from_iter((0..4000).map(rate)), Vec::from_iter(0..400));
+    let rates = Vec::from_iter((0..4000).map(rate));
+    let times = Vec::from_iter(0..400);
     for (values, most_bytes) in [(quantiles, 3000), (rates, 14_000)] {
-        let (mut samples, mut encoded) = (Samples::default(), Encoded::default());
+        let mut samples = Samples::default();
+        let mut encoded = Encoded::default();
         for (ordinal, own) in (0..).zip(values.chunks(times.len())) {
             samples.push(Id { ordinal, ..Id::MIN }, &times, own);
         }

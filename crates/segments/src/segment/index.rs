@@ -67,7 +67,9 @@ impl Index {
             // A first count of 0 announces hourly summaries, so it has their offset too.
             return vec![0; 5];
         }
-        let (mut out, mut last_id, mut last_ms) = (Vec::new(), Id::MIN, 0);
+        let mut out = Vec::new();
+        let mut last_id = Id::MIN;
+        let mut last_ms = 0;
         let has_hourly = blocks.iter().any(|block| block.hourly.length > 0);
         if has_hourly {
             out.put_varint(0);
@@ -100,13 +102,17 @@ impl Index {
         if format == Format::One {
             return format1::index(cursor);
         }
-        let (mut count, mut hourly_offset) = (cursor.count()?, None);
+        let mut count = cursor.count()?;
+        let mut hourly_offset = None;
         if count == 0 {
-            (hourly_offset, count) = (Some(cursor.varint()? as u32), cursor.count()?);
+            hourly_offset = Some(cursor.varint()? as u32);
+            count = cursor.count()?;
         }
         let mut offsets = [cursor.varint()? as u32, cursor.varint()? as u32];
-        let (mut blocks, mut first) = (Vec::with_capacity(count), 0i64);
-        let (mut first_id, mut last_id) = (Id::MIN, Id::MIN);
+        let mut blocks = Vec::with_capacity(count);
+        let mut first = 0i64;
+        let mut first_id = Id::MIN;
+        let mut last_id = Id::MIN;
         for _ in 0..count {
             let head = cursor.varint()?;
             if head & 1 == 1 {
@@ -115,9 +121,10 @@ impl Index {
             }
             first = first.wrapping_add(cursor.signed()?);
             let time = Millis { first, last: first.wrapping_add(cursor.signed()?) };
-            let (series, weight) = ((head >> 1) as u32, cursor.varint()? as u32);
-            let (extent, summary) =
-                (next(cursor, &mut offsets[0])?, next(cursor, &mut offsets[1])?);
+            let series = (head >> 1) as u32;
+            let weight = cursor.varint()? as u32;
+            let extent = next(cursor, &mut offsets[0])?;
+            let summary = next(cursor, &mut offsets[1])?;
             let hourly = hourly_offset.as_mut().map(|offset| next(cursor, offset));
             let hourly = hourly.transpose()?.unwrap_or_default();
             blocks.push(Block { first_id, last_id, time, series, weight, extent, summary, hourly });
@@ -160,8 +167,10 @@ impl Notes {
         if Format::of(file) == Format::One {
             return Ok((Self { series, has_ungrouped: true, ..Self::default() }, cursor));
         }
-        let (head, terms) = (cursor.varint()?, Terms::decode(&mut cursor)?);
-        let (highest_ordinal, has_ungrouped) = (Some((head >> 1) as u32), head & 1 == 1);
+        let head = cursor.varint()?;
+        let terms = Terms::decode(&mut cursor)?;
+        let highest_ordinal = Some((head >> 1) as u32);
+        let has_ungrouped = head & 1 == 1;
         Ok((Self { series, highest_ordinal, has_ungrouped, terms }, cursor))
     }
 
@@ -201,7 +210,8 @@ impl Pages {
         if count == 0 {
             return Ok(Self::Inline(Arc::new(Index::decode(cursor, format)?)));
         }
-        let (mut offset, mut last) = (cursor.varint()? as u32, 0u64);
+        let mut offset = cursor.varint()? as u32;
+        let mut last = 0u64;
         let mut page = || {
             let mut prefixes = KeyRange::ALL;
             if format == Format::Two {

@@ -54,7 +54,8 @@ impl Writer {
             last.summary = [&last.summary[..], &self.plain].concat().into();
             return Ok(run);
         }
-        let (mut block, mut file) = (Vec::new(), FileBuilder::default());
+        let mut block = Vec::new();
+        let mut file = FileBuilder::default();
         deflate(&self.plain, Effort::Quick, &mut block);
         file.push(&block);
         let summary = Notes::default().encode(&[], usize::MAX, &mut file).into();
@@ -91,7 +92,8 @@ async fn read(files: &Files, file: &FileMeta) -> Result<Vec<u8>> {
 }
 
 fn compare(mut cursor: Cursor<'_>, points: &[(Id, i64)]) -> Result<Vec<bool>> {
-    let (mut entry, mut held) = (None::<(Id, i64)>, Vec::with_capacity(points.len()));
+    let mut entry = None::<(Id, i64)>;
+    let mut held = Vec::with_capacity(points.len());
     for &(id, time_ms) in points {
         while entry.is_none_or(|own| own.0 < id) && !cursor.0.is_empty() {
             let (id, last_ms) = entry.get_or_insert((Id::MIN, 0));

@@ -18,7 +18,8 @@ pub async fn fetch_some(
     most_bytes: usize,
     window: Millis,
 ) -> Result<Fetched> {
-    let (mut some, mut bytes) = (Vec::new(), 0);
+    let mut some = Vec::new();
+    let mut bytes = 0;
     while bytes < most_bytes
         && let Some(block) = blocks.pop_front()
     {
@@ -84,7 +85,8 @@ impl<V: Value> LongSeries<V> {
                     (fetch_some(segment, unfetched, self.request_bytes, self.window).await?, 0)
                 }
             };
-            let (mut opened, blame) = (fetched.open::<V>(at)?, |error| fetched.blame(error));
+            let mut opened = fetched.open::<V>(at)?;
+            let blame = |error| fetched.blame(error);
             if let Some(row) = opened.find(self.id, &mut 0).map_err(blame)? {
                 let start = source.decoded.values.len();
                 opened.append(row, &mut source.decoded).map_err(blame)?;

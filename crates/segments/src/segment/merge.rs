@@ -46,7 +46,8 @@ impl<V: Value> Input<V> {
 
     /// Fetches about `most_bytes`, and never parts the blocks of one series.
     async fn refill(&mut self, most_bytes: usize, window: Millis) -> Result<()> {
-        let (mut blocks, mut bytes) = (Vec::<Block>::new(), 0);
+        let mut blocks = Vec::<Block>::new();
+        let mut bytes = 0;
         while bytes < most_bytes
             && let Some(slab) = self.unfetched.chunk_by(|a, b| a.last_id == b.last_id).next_back()
         {
@@ -62,8 +63,8 @@ impl<V: Value> Input<V> {
                 return self.advance(Some(Id::MIN), window);
             }
         }
-        (self.fetched, self.reader) =
-            (Fetched::plan(&self.segment, blocks, window), Reader::default());
+        self.fetched = Fetched::plan(&self.segment, blocks, window);
+        self.reader = Reader::default();
         self.fetched.fetch().await?;
         self.advance(Some(Id::MIN), window)
     }
@@ -98,8 +99,8 @@ impl<V: Value> Input<V> {
             None => None,
         };
         if self.next_id.is_none() {
-            (self.fetched, self.reader) =
-                (Fetched::plan(&self.segment, Vec::new(), window), Reader::default());
+            self.fetched = Fetched::plan(&self.segment, Vec::new(), window);
+            self.reader = Reader::default();
             self.heavy.clear();
         }
         Ok(())
@@ -168,7 +169,8 @@ impl<V: Value> Merge<V> {
         loop {
             self.pieces.clear();
             let (id, is_piece) = if let Some(mut long) = self.long.take() {
-                let (id, goes_on) = (long.id, long.next(&mut self.pieces).await?);
+                let id = long.id;
+                let goes_on = long.next(&mut self.pieces).await?;
                 self.long = goes_on.then_some(long);
                 (id, true)
             } else {
@@ -202,7 +204,8 @@ impl<V: Value> Merge<V> {
     /// Reads a series whole, or finds that it is long and leaves it to be read in pieces.
     fn read(&mut self, id: Id) -> Result<()> {
         let has_it = |input: &&mut Input<V>| input.next_id == Some(id);
-        let (mut weight, mut is_long) = (0, false);
+        let mut weight = 0;
+        let mut is_long = false;
         for Input { fetched, reader, heavy, .. } in self.inputs.iter_mut().filter(has_it) {
             is_long |= !heavy.is_empty();
             if !is_long {
@@ -248,11 +251,12 @@ mod tests {
     async fn a_slab_with_a_long_series_among_others_is_merged_in_pieces() {
         let files = Files::new(Arc::new(InMemory::new()), Cache::new(0), "db".into());
         let id = |ordinal| Id { family: 1, group: 1, ordinal };
-        let (mut list, long) = (Vec::new(), MAX_OPEN_WEIGHT as i64 + 9);
+        let mut list = Vec::new();
+        let long = MAX_OPEN_WEIGHT as i64 + 9;
         // The newer file repeats every third time of the older, with another value.
         for (sequence, step, value) in [(1, 1, 1.0), (2, 3, 2.0)] {
-            let (out, template) =
-                (files.writer(sequence.to_string()), FileMeta { sequence, ..FileMeta::default() });
+            let out = files.writer(sequence.to_string());
+            let template = FileMeta { sequence, ..FileMeta::default() };
             let mut writer = SegmentWriter::new(&out, &template, Effort::Quick, 0);
             for (ordinal, count) in [(1, 5), (2, 5), (3, long), (4, 5)] {
                 let times = Vec::from_iter((0..count).step_by(step));
@@ -260,7 +264,8 @@ mod tests {
             }
             list.extend(writer.finish().await.unwrap());
         }
-        let (mut merge, mut ends) = (Merge::<f64>::open(&files, &list).await.unwrap(), [0; 5]);
+        let mut merge = Merge::<f64>::open(&files, &list).await.unwrap();
+        let mut ends = [0; 5];
         let mut last = Id::MIN;
         while let Some(Run { id, times, values }) = merge.next().await.unwrap() {
             let end = &mut ends[id.ordinal as usize];

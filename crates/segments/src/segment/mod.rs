@@ -128,7 +128,8 @@ impl Segment {
     /// Visits the blocks that may hold one of some rising ids, each with those that it may hold.
     pub fn visit_blocks(&self, ids: &[Id], mut visit: impl FnMut(&Block, &[Id])) {
         for page in &self.0.pages {
-            let (mut blocks, mut ids) = (&page.0[..], ids);
+            let mut blocks = &page.0[..];
+            let mut ids = ids;
             while let (Some(block), Some(&id)) = (blocks.first(), ids.first()) {
                 if block.last_id < id {
                     // A hot name has thousands of blocks, and one service is in few of them.
@@ -182,7 +183,8 @@ impl Segment {
         blocks: Vec<(Extent, Bytes)>,
         decode: fn(&[u8], Format) -> Result<T>,
     ) -> Result<Vec<Arc<T>>> {
-        let (Inner { files, file, .. }, mut values) = (&*self.0, Vec::new());
+        let Inner { files, file, .. } = &*self.0;
+        let mut values = Vec::new();
         for (rank, (extent, block)) in (1..).zip(blocks) {
             // A reader that shared the GET may have decoded it already.
             values.push(match files.derived(file, extent, 0) {

@@ -108,7 +108,8 @@ impl<V: Value> Reader<V> {
         self.at = blocks.partition_point(|block| block.last_id < id);
         if self.at < self.first_slot {
             self.slots.splice(0..0, (0..self.first_slot).map(|_| None));
-            (self.first_slot, self.closes_passed) = (0, false);
+            self.first_slot = 0;
+            self.closes_passed = false;
         } else if self.closes_passed {
             let kept = blocks[..self.at].partition_point(|b| b.last_id.prefix() < id.prefix());
             self.close_before(kept);
@@ -132,7 +133,8 @@ impl<V: Value> Reader<V> {
     }
 
     fn open(&mut self, fetched: &Fetched, position: usize) -> Result<&mut Box<Slot<V>>> {
-        let (opened, at) = (fetched.open::<V>(position)?, position - self.first_slot);
+        let opened = fetched.open::<V>(position)?;
+        let at = position - self.first_slot;
         self.opened_bytes += opened.weight_bytes();
         if self.slots.len() <= at {
             self.slots.resize_with(at + 1, || None);

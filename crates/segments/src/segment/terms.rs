@@ -120,7 +120,8 @@ pub struct Wanted(pub Vec<Vec<u64>>);
 
 impl Wanted {
     pub fn new(tenant: &Tenant, matchers: &[Matcher]) -> Self {
-        let (mut lists, mut is_named) = (Vec::new(), false);
+        let mut lists = Vec::new();
+        let mut is_named = false;
         for matcher in matchers.iter().filter(|m| matches!(m.op(), MatchOp::Equal | MatchOp::Regex))
         {
             let Some(values) = matcher.literals().filter(|own| !own.contains(&"")) else {

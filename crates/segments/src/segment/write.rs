@@ -82,7 +82,8 @@ impl<'a, V: Value> SegmentWriter<'a, V> {
     /// Adds a series whose id is above all so far, and whose times rise.
     #[inline]
     pub fn push(&mut self, id: Id, times: &[i64], values: &[V]) {
-        let (target, weight) = (V::block_weight(self.effort), self.slab_weight);
+        let target = V::block_weight(self.effort);
+        let weight = self.slab_weight;
         if weight * SERVICE_SHARES >= target
             && let Some(last) = self.slab.ids.last()
         {
@@ -132,11 +133,12 @@ impl<'a, V: Value> SegmentWriter<'a, V> {
         else {
             return;
         };
-        let (Draft { file, blocks, summaries, postings, notes, records }, encoded) =
-            (&mut self.draft, &mut self.encoded);
+        let Draft { file, blocks, summaries, postings, notes, records } = &mut self.draft;
+        let encoded = &mut self.encoded;
         let mut pending = vec![self.slab.runs().collect::<Vec<_>>()];
         while let Some(runs) = pending.pop() {
-            let (mut time, mut weight) = (Millis::EMPTY, 0);
+            let mut time = Millis::EMPTY;
+            let mut weight = 0;
             for run in &runs {
                 let span = V::span(run.times);
                 time = time.include(span.first).include(span.last);
@@ -152,8 +154,10 @@ impl<'a, V: Value> SegmentWriter<'a, V> {
             V::encode(&runs, self.effort, encoded);
             postings.extend(encoded.terms.drain(..).map(|hash| (hash, blocks.len() as u16)));
             summaries.push([&mut encoded.summary, &mut encoded.hourly].map(mem::take));
-            let (series, weight) = (runs.len() as u32, weight as u32);
-            let (extent, (summary, hourly)) = (file.push(&encoded.block), Default::default());
+            let series = runs.len() as u32;
+            let weight = weight as u32;
+            let extent = file.push(&encoded.block);
+            let (summary, hourly) = Default::default();
             blocks.push(Block { first_id, last_id, time, series, weight, extent, summary, hourly });
             notes.series += u64::from(series);
         }
@@ -162,7 +166,8 @@ impl<'a, V: Value> SegmentWriter<'a, V> {
         notes.has_ungrouped |= ids.clone().any(|id| id.group == 0);
         *records += self.slab.times.len() as u64;
         self.slab.clear();
-        (self.slab_weight, self.has_worked) = (0, true);
+        self.slab_weight = 0;
+        self.has_worked = true;
         if file.size() >= self.out.workspace().scaled(FILE_BYTES)
             || (!postings.is_empty() && blocks.len() == terms::EVERY_BLOCK)
         {
@@ -200,7 +205,8 @@ impl<'a, V: Value> SegmentWriter<'a, V> {
 
 /// Parts the samples up to a time from those after it.
 fn split<V>(runs: Vec<Run<'_, V>>, last_ms: i64) -> (Vec<Run<'_, V>>, Vec<Run<'_, V>>) {
-    let (mut early, mut late) = (Vec::new(), Vec::new());
+    let mut early = Vec::new();
+    let mut late = Vec::new();
     for Run { id, times, values } in runs {
         let at = times.partition_point(|&time| time <= last_ms);
         for (side, span) in [(&mut early, 0..at), (&mut late, at..times.len())] {

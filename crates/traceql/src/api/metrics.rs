@@ -87,7 +87,8 @@ pub async fn range(querier: Querier, params: Params) -> Reply {
             _ = write!(out, "{{\"labels\":{},\"samples\":", labels(&series.labels));
             let points = steps.grid.times().zip(series.values).filter(|point| !is_absent(point.1));
             push_list(out, ["[", "]"], points, |out, (time, value)| {
-                let (millis, value) = (Timestamp(time).millis(), float(value));
+                let millis = Timestamp(time).millis();
+                let value = float(value);
                 _ = write!(out, "{{\"timestampMs\":\"{millis}\",\"value\":{value}}}");
             });
             out.push_str(",\"exemplars\":");

@@ -35,7 +35,8 @@ pub async fn push_batches(
     traces: &[Bytes],
     mut push: impl FnMut(&mut String, &ResourceSpans) -> Result<()>,
 ) -> Result<()> {
-    let (mut counted, mut separator) = (out.len(), "");
+    let mut counted = out.len();
+    let mut separator = "";
     out.push('[');
     for batch in traces.iter().flat_map(|trace| Fields(trace).repeated(1)).collect_vec() {
         let batch = ResourceSpans::decode(batch?)

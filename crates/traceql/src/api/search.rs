@@ -74,7 +74,8 @@ pub fn duration_bounds(params: &Params, names: [&str; 2], of: Intrinsic) -> Resu
 
 /// Reads `key=value key="a value"`.
 fn parse_tags(text: &str) -> Result<Vec<(String, String)>> {
-    let (mut tags, mut rest) = (Vec::new(), text.trim_start());
+    let mut tags = Vec::new();
+    let mut rest = text.trim_start();
     while !rest.is_empty() {
         let (key, tail) = rest.split_at(rest.find(['=', ' ']).unwrap_or(rest.len()));
         let tail = tail.strip_prefix('=').unwrap_or(tail);

@@ -36,7 +36,9 @@ async fn names(querier: &Querier, params: &Params) -> Result<Vec<(&'static str, 
             vec![AttributeScope::named(name).ok_or_else(unknown)?]
         }
     };
-    let (limit, time, mut names) = (limit(params)?, optional_time_range(params)?, Vec::new());
+    let limit = limit(params)?;
+    let time = optional_time_range(params)?;
+    let mut names = Vec::new();
     if !scopes.is_empty() {
         let pipeline = pipeline(querier, params)?;
         let fields = querier.tag_names(pipeline, time).await?;
@@ -84,7 +86,8 @@ async fn values(
     params: &Params,
     limit: usize,
 ) -> Result<Vec<Datum>> {
-    let (pipeline, time) = (pipeline(querier, params)?, optional_time_range(params)?);
+    let pipeline = pipeline(querier, params)?;
+    let time = optional_time_range(params)?;
     let keywords = |names: &[&str]| names.iter().map(|&name| Datum::Keyword(name.into())).collect();
     match field {
         Field::Intrinsic(Intrinsic::Status) => Ok(keywords(&STATUSES)),
@@ -99,7 +102,8 @@ async fn values(
 }
 
 pub async fn values_v1(querier: Querier, Path(path): Path<String>, params: Params) -> Reply {
-    let (field, limit) = (tag_field(tag_of(&path)?), limit(&params)?);
+    let field = tag_field(tag_of(&path)?);
+    let limit = limit(&params)?;
     // Without types, a text and one other value may read alike.
     let values = values(&querier, field, &params, limit.saturating_mul(2)).await?;
     let values: BTreeSet<_> = values.iter().map(Datum::to_string).collect();

@@ -56,7 +56,8 @@ impl Node {
 
     /// Binds an expression by which spans are grouped, or which is summed.
     pub fn aggregated(expr: &Expr, projection: &mut Projection, is_summed: bool) -> Result<Self> {
-        let (node, mut sources) = (Self::new(expr, projection)?, Vec::new());
+        let node = Self::new(expr, projection)?;
+        let mut sources = Vec::new();
         node.sources(&mut sources);
         sources.into_iter().flatten().for_each(|own| _ = projection.aggregate(own, is_summed));
         Ok(node)
@@ -182,7 +183,8 @@ impl Condition {
             Test::Any(list) => {
                 let mut failing = rows.clone();
                 for condition in list.iter().take_while(|_| !frame.is_abandoned()) {
-                    let (mut passing, mut own) = (failing.clone(), Notes::default());
+                    let mut passing = failing.clone();
+                    let mut own = Notes::default();
                     condition.narrow(frame, &mut passing, &mut own);
                     notes.add(&own, &passing);
                     remove_sorted(&mut failing, &passing);
@@ -216,7 +218,8 @@ impl Condition {
     /// Whether each row of the batch passes, and through what.
     pub fn mask(&self, frame: &Frame) -> (Vec<bool>, Notes) {
         let mut rows: Vec<Row> = frame.all_rows().collect();
-        let (mut mask, mut notes) = (vec![false; rows.len()], Notes::default());
+        let mut mask = vec![false; rows.len()];
+        let mut notes = Notes::default();
         self.narrow(frame, &mut rows, &mut notes);
         rows.into_iter().for_each(|row| mask[row as usize] = true);
         (mask, notes)

@@ -165,7 +165,8 @@ impl Projection {
     }
 
     pub fn need_tree(&mut self) {
-        (self.whole_traces, self.every_span) = (true, true);
+        self.whole_traces = true;
+        self.every_span = true;
         self.kind = Some(self.slot(Place::Kind.into()));
     }
 

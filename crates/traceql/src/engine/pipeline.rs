@@ -132,8 +132,10 @@ impl Program {
 
     /// What to ask of the reader, once every field is bound.
     pub fn search(&self, time: TimeRange) -> Search {
-        let (filter, fields) = (self.prefilter.clone(), self.projection.fields().to_vec());
-        let (whole_traces, required) = (self.projection.whole_traces, self.required.clone());
+        let filter = self.prefilter.clone();
+        let fields = self.projection.fields().to_vec();
+        let whole_traces = self.projection.whole_traces;
+        let required = self.required.clone();
         let reads_all = self.projection.every_span || self.projection.parent_ids;
         Search {
             time,
@@ -162,8 +164,8 @@ impl Program {
     pub fn rows(&self, frame: &Frame, time: TimeRange) -> Vec<Row> {
         let in_time = |row: &Row| time.contains(frame.spans.starts[*row as usize]);
         if self.steps.is_none() {
-            let (mut rows, mut notes) =
-                (frame.all_rows().filter(in_time).collect(), Notes::default());
+            let mut rows = frame.all_rows().filter(in_time).collect();
+            let mut notes = Notes::default();
             self.filters[0].narrow(frame, &mut rows, &mut notes);
             frame.keep_notes(&notes, &rows);
             return rows;
@@ -175,10 +177,8 @@ impl Program {
     pub fn sets(&self, frame: &Frame) -> impl Iterator<Item = (usize, Vec<SpanSet>)> {
         let masks: Vec<_> = self.filters.iter().map(|filter| filter.mask(frame)).collect();
         (0..frame.spans.traces.len()).filter_map(move |trace| {
-            let (run, steps) = (
-                Run { frame, masks: &masks, trace, held: RefCell::default() },
-                self.steps.as_ref()?,
-            );
+            let run = Run { frame, masks: &masks, trace, held: RefCell::default() };
+            let steps = self.steps.as_ref()?;
             if !run.may_pass(steps) {
                 return None;
             }
@@ -323,7 +323,8 @@ impl Run<'_> {
             SetOp::Structural(relation, yields) => (relation, yields),
         };
         self.frame.with_tree(self.trace, |tree| {
-            let (spans, is_related) = (self.frame.spans, yields != Yield::Unrelated);
+            let spans = self.frame.spans;
+            let is_related = yields != Yield::Unrelated;
             let rows = tree.related(spans, &right.rows, relation, &left.rows, is_related);
             if yields != Yield::Both {
                 return Side { rows, ..right };
@@ -342,7 +343,8 @@ impl Run<'_> {
     }
 
     fn group(&self, name: &Arc<str>, node: &Node, set: &SpanSet, notes: &Notes) -> Vec<SpanSet> {
-        let (mut groups, mut positions) = (Vec::new(), HashMap::<Datum, usize>::default());
+        let mut groups = Vec::new();
+        let mut positions = HashMap::<Datum, usize>::default();
         for &row in set.rows.iter().take_while(|_| !self.frame.is_abandoned()) {
             let mut copied_bytes = 0;
             let key = node.value(self.frame, self.frame.of_one_item(notes.at(row))).into();

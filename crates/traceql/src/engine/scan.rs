@@ -56,7 +56,8 @@ pub struct Evaluations<T> {
 
 impl<T: Send + 'static> Evaluations<T> {
     pub fn new(query: &Query, program: Program) -> Self {
-        let (program, query) = (Arc::new(program), query.clone());
+        let program = Arc::new(program);
+        let query = query.clone();
         Self { tasks: FuturesUnordered::new(), program, query, wanted: Arc::default() }
     }
 
@@ -66,11 +67,13 @@ impl<T: Send + 'static> Evaluations<T> {
         read: impl Future<Output = Result<(Spans, Extra)>> + Send + 'static,
         digest: impl FnOnce(&Program, &Frame, Extra) -> Result<T> + Send + 'static,
     ) {
-        let (program, query) = (self.program.clone(), self.query.clone());
+        let program = self.program.clone();
+        let query = self.query.clone();
         let wanted = Arc::downgrade(&self.wanted);
         self.tasks.push(budget::spawn(async move {
             let (spans, extra) = read.await?;
-            let (rows, mut held) = (spans.span_ids.len(), Charge::new(&query));
+            let rows = spans.span_ids.len();
+            let mut held = Charge::new(&query);
             held.add(rows * program.bytes_per_span())?;
             let frame = Frame::new(&spans, &query, &program.projection, wanted);
             let result = digest(&program, &frame, extra)?;
@@ -96,8 +99,11 @@ pub async fn scan<T: Send + 'static, F: Fold<T>>(
     let columns = program.projection.fields().len();
     let span_bytes = READ_SPAN_BYTES + columns * READ_VALUE_BYTES + program.bytes_per_span();
     let budget_spans = shard.query.limits().memory_bytes as usize / MEMORY_SHARES / span_bytes;
-    let (digest, mut running) = (Arc::new(digest), Evaluations::new(&shard.query, program));
-    let (mut newest, mut unplanned, mut largest_batch) = (fold.newest_spans(), time, None);
+    let digest = Arc::new(digest);
+    let mut running = Evaluations::new(&shard.query, program);
+    let mut newest = fold.newest_spans();
+    let mut unplanned = time;
+    let mut largest_batch = None;
     let mut width = if newest.is_some() { FIRST_WIDTH } else { MAX_WIDTH };
     // Once a unit was not enough, many are split at once, which takes little memory.
     let mut goes_far = false;
@@ -105,7 +111,8 @@ pub async fn scan<T: Send + 'static, F: Fold<T>>(
     let mut until_index = (least_nanos >= LEAST_LONG_NANOS).then_some(0);
     if until_index.is_some() && newest.is_some() {
         let bytes = reader.long_search_bytes().await?;
-        (until_index, width) = (Some((1 + bytes / QUICK_INDEX_BYTES).ilog2()), 1);
+        until_index = Some((1 + bytes / QUICK_INDEX_BYTES).ilog2());
+        width = 1;
     }
     while !unplanned.intersect(fold.wanted()).is_empty() {
         let search = running.program.search(unplanned.intersect(fold.wanted()));
@@ -118,8 +125,10 @@ pub async fn scan<T: Send + 'static, F: Fold<T>>(
             (_, Some(count)) => reader.search_newest(search, count).await?,
             (_, None) => (time.start, reader.search(search).await?),
         };
-        let (mut queue, progress) = (Queue::default(), Progress::new(&shard.query));
-        let (share, mut done) = (1.0 / units.len() as f64, 0.0);
+        let mut queue = Queue::default();
+        let progress = Progress::new(&shard.query);
+        let share = 1.0 / units.len() as f64;
+        let mut done = 0.0;
         let reads_all = fold.needs_all() && running.program.counts.is_none();
         units.into_iter().for_each(|unit| queue.push(Step { unit, share, state: State::Planned }));
         loop {
@@ -165,7 +174,8 @@ pub async fn scan<T: Send + 'static, F: Fold<T>>(
                 }
             }
             if until_index == Some(0) {
-                (planned_from, width) = (unplanned.end, FIRST_WIDTH);
+                planned_from = unplanned.end;
+                width = FIRST_WIDTH;
                 running.tasks.clear();
                 break;
             }

@@ -103,7 +103,8 @@ impl Forest {
             above.children += 1;
             let next_sibling = std::mem::replace(&mut above.first_child, row);
             let node = &mut nodes[row as usize];
-            (node.parent, node.next_sibling) = (parent, next_sibling);
+            node.parent = parent;
+            node.next_sibling = next_sibling;
         }
     }
 
@@ -116,7 +117,8 @@ impl Forest {
             let child = self.node(row).first_child;
             if child == NONE {
                 let node = &mut self.nodes[row as usize];
-                (node.right, node.rooted) = (take(), rooted);
+                node.right = take();
+                node.rooted = rooted;
                 row = node.parent;
                 continue;
             }

@@ -159,7 +159,8 @@ impl Expr {
     pub const TRUE: Self = Self::Literal(Literal::Bool(true));
 
     pub fn compare(field: impl Into<Field>, comparison: Comparison, value: Literal) -> Self {
-        let (field, value) = (Self::Field(field.into()), Self::Literal(value));
+        let field = Self::Field(field.into());
+        let value = Self::Literal(value);
         Self::Compare(comparison, Box::new(field), Box::new(value))
     }
 

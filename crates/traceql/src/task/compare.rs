@@ -69,7 +69,8 @@ impl Counter {
     }
 
     pub fn tally(&self, frame: &Frame, rows: Vec<Row>) -> Result<Tally> {
-        let (mask, (after, until)) = (self.selection.mask(frame).0, self.window);
+        let mask = self.selection.mask(frame).0;
+        let (after, until) = self.window;
         let (selected, baseline): (Vec<Row>, Vec<Row>) = rows.into_iter().partition(|&row| {
             let start = frame.spans.starts[row as usize].0;
             mask[row as usize] && after < start && start <= until
@@ -82,7 +83,8 @@ impl Counter {
                 let prefix = vec![field.clone(), Datum::Text(side.into())];
                 let count = |by, rows: &[Row]| {
                     let grouper = Grouper { by, operand: None, buckets: false, steps: self.steps };
-                    let (mut values, mut held) = (Tally::default(), Charge::new(frame.query));
+                    let mut values = Tally::default();
+                    let mut held = Charge::new(frame.query);
                     for (key, step, cell) in grouper.tally(frame, rows, |bytes| held.add(bytes))? {
                         values.add(key, [(step, cell)]);
                         if values.groups.len() > MAX_COUNTED_VALUES {

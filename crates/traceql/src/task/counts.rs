@@ -104,7 +104,8 @@ impl Counts {
     ) -> Result<()> {
         let Grouped { counts, mut groups, of_series, by_duration } = part;
         let step_of = counts.times().map(|time| steps.index(time));
-        let (step_of, mut numbers) = (step_of.collect_vec(), vec![None; groups.len()]);
+        let step_of = step_of.collect_vec();
+        let mut numbers = vec![None; groups.len()];
         // A group with no span in the wanted minutes must not appear.
         let mut place = |all: &mut Self, series: usize, nanos| {
             let at = of_series[series]? as usize;
@@ -114,7 +115,8 @@ impl Counts {
         };
         for (series, nanos, own) in counts.runs() {
             let Some((group, bucket)) = place(self, series, nanos) else { continue };
-            let (before, cells) = (self.bytes, self.cells(group, bucket));
+            let before = self.bytes;
+            let cells = self.cells(group, bucket);
             for &(minute, count) in own {
                 let cell = &mut cells[step_of[minute as usize]];
                 *cell = (*cell + (u64::from(count) << 1)) | UNLISTED;

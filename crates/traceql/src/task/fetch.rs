@@ -16,7 +16,8 @@ impl Querier {
             return Ok(Vec::new());
         }
         let scope = Scope { signal: Signal::Traces, keys: self.keys_of(ids), time: TimeRange::ALL };
-        let (task, mut found) = (wire::encode(&Task::Fetch(ids.to_vec())), HashMap::default());
+        let task = wire::encode(&Task::Fetch(ids.to_vec()));
+        let mut found = HashMap::default();
         // Unlike other replies, these are no larger when decoded.
         for reply in self.backend.scatter(&self.query, scope, task).await? {
             self.query.charge(reply.len())?;

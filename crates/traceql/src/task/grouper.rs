@@ -80,7 +80,8 @@ impl Grouper {
             numbers.refine(Numbers::new(frame.identity_of_each(source, rows)));
         }
         numbers.compact();
-        let (ids, mut groups) = (&frame.spans.span_ids, Vec::new());
+        let ids = &frame.spans.span_ids;
+        let mut groups = Vec::new();
         let mut of_series = vec![None; ids.len()];
         for (&row, number) in rows.iter().zip(numbers.each) {
             if number as usize == groups.len() {
@@ -88,8 +89,8 @@ impl Grouper {
                 groups.push((key.collect(), u64::MAX));
             }
             let least = &mut groups[number as usize].1;
-            (*least, of_series[row as usize]) =
-                (ids[row as usize].min(*least), Some(number as u32));
+            *least = ids[row as usize].min(*least);
+            of_series[row as usize] = Some(number as u32);
         }
         Some(Grouped { counts, groups, of_series, by_duration: self.buckets })
     }
@@ -101,7 +102,10 @@ impl Grouper {
         rows: &[Row],
         mut hold: impl FnMut(usize) -> Result<()>,
     ) -> Result<Vec<Entry>> {
-        let (spans, mut measured, mut values, mut buckets) = (frame.spans, vec![], vec![], vec![]);
+        let spans = frame.spans;
+        let mut measured = vec![];
+        let mut values = vec![];
+        let mut buckets = vec![];
         if let Some(source) = self.operand {
             for &row in rows {
                 let operand = frame.value(source, frame.at(row));
@@ -130,10 +134,12 @@ impl Grouper {
         let exemplar = |index: usize| {
             let row = rows[index] as usize;
             let trace = spans.traces.partition_point(|(_, rows)| rows.end <= row);
-            let (span_id, time) = (spans.span_ids[row], spans.starts[row]);
+            let span_id = spans.span_ids[row];
+            let time = spans.starts[row];
             Exemplar { span_id, trace_id: spans.traces[trace].0, time, value: value(index) }
         };
-        let (mut cells, mut firsts) = (Vec::<Cell>::new(), Vec::new());
+        let mut cells = Vec::<Cell>::new();
+        let mut firsts = Vec::new();
         for (index, (&row, group)) in rows.iter().zip(groups.each).enumerate() {
             if group as usize == cells.len() {
                 cells.push(Cell::new(exemplar(index)));

@@ -67,7 +67,8 @@ impl Steps {
 
     /// [`Self::index`] of each time. Neighbours usually share a step, which spares a division.
     pub fn indexes(&self, times: impl Iterator<Item = Timestamp>) -> Vec<u64> {
-        let (mut index, mut same) = (0, TimeRange::EMPTY);
+        let mut index = 0;
+        let mut same = TimeRange::EMPTY;
         let each = times.map(|time| {
             if !same.contains(time) {
                 index = self.index(time) as u64;
@@ -135,7 +136,8 @@ impl Fold<Either<Vec<Entry>, Grouped>> for Totals {
 
 impl Measure {
     fn new(pipeline: Vec<Stage>, metrics: Metrics, steps: Steps) -> Self {
-        let (Grid { start, step, len }, minute) = (steps.grid, Timestamp::from_minutes(1).0);
+        let Grid { start, step, len } = steps.grid;
+        let minute = Timestamp::from_minutes(1).0;
         let by_duration = match &metrics.function {
             Function::Quantiles(..) | Function::Histogram(_) => {
                 (metrics.function.operand() == Some(&Intrinsic::Duration.into())).then_some(true)
@@ -167,7 +169,8 @@ impl Measure {
         let total = Total { tally: Tally::default(), held: Charge::new(&shard.query) };
         if let Function::Compare { selection, window, .. } = &metrics.function {
             let counter = compare::Counter::new(shard, &mut program, selection, *window, steps);
-            let (counter, mut total) = (counter.await?, compare::Bounded::new(total));
+            let counter = counter.await?;
+            let mut total = compare::Bounded::new(total);
             let digest = move |frame: &Frame, rows| counter.tally(frame, rows);
             scan(shard, program, steps.time, digest, &mut total).await?;
             return Ok((total.into_tally(), counts));
@@ -186,7 +189,8 @@ impl Measure {
             Some(grouped) => Ok(Either::Right(grouped)),
             None => grouper.tally(frame, &rows, |bytes| frame.hold(bytes)).map(Either::Left),
         };
-        let (held, wanted) = (Charge::new(&shard.query), (steps, kept_exemplars));
+        let held = Charge::new(&shard.query);
+        let wanted = (steps, kept_exemplars);
         let mut totals = Totals { tallied: total, counts, held, wanted };
         scan(shard, program, steps.time, digest, &mut totals).await?;
         Ok((totals.tallied.tally, totals.counts))
@@ -196,7 +200,8 @@ impl Measure {
 /// Estimates a quantile from rising buckets and their counts, as Tempo does.
 fn quantile_of(quantile: f64, buckets: &[(f64, u64)]) -> f64 {
     let total: u64 = buckets.iter().map(|bucket| bucket.1).sum();
-    let (mut wanted, mut below) = (((quantile * total as f64).ceil() as u64).max(1), 0.0);
+    let mut wanted = ((quantile * total as f64).ceil() as u64).max(1);
+    let mut below = 0.0;
     for &(top, count) in buckets {
         if wanted == count || (wanted < count && top == 0.0) {
             return top;
@@ -205,7 +210,8 @@ fn quantile_of(quantile: f64, buckets: &[(f64, u64)]) -> f64 {
             let bottom = if below > 0.0 { below } else { top / 2.0 };
             return bottom * (top / bottom).powf(wanted as f64 / count as f64);
         }
-        (wanted, below) = (wanted - count, top);
+        wanted = wanted - count;
+        below = top;
     }
     0.0
 }
@@ -236,7 +242,8 @@ impl Querier {
             // Only a lower id says that some of those were dropped.
             task.kept_exemplars = usize::MAX;
             if id >= LEAST_COUNTED_ID {
-                (task.counts, task.kept_exemplars) = (None, 0);
+                task.counts = None;
+                task.kept_exemplars = 0;
             }
         }
     }
@@ -244,7 +251,8 @@ impl Querier {
     /// Also returns how many bytes they count for in the query's memory.
     async fn series_of(&self, task: Measure, exemplars: usize) -> Result<(Vec<Series>, usize)> {
         let keys = trace_keys(self.query.tenant(), &task.pipeline);
-        let (metrics, steps) = (task.metrics.clone(), task.steps);
+        let metrics = task.metrics.clone();
+        let steps = task.steps;
         let scope = Scope { signal: Signal::Traces, keys, time: steps.time };
         let replies = match scope.keys.is_empty() {
             true => Vec::new(),
@@ -253,8 +261,8 @@ impl Querier {
             }
         };
         let [held, mut counted, mut decoded] = [(); 3].map(|()| Charge::new(&self.query));
-        let (mut total, mut counts) =
-            (Total { tally: Tally::default(), held }, Counts::new(steps.grid.len));
+        let mut total = Total { tally: Tally::default(), held };
+        let mut counts = Counts::new(steps.grid.len);
         // Each shard has every group, so only one reply is decoded at a time.
         for reply in replies {
             decoded.raise_to(DECODED_PER_REPLY_BYTE * reply.len())?;
@@ -331,7 +339,8 @@ impl SeriesWriter<'_> {
     }
 
     fn write(&mut self, metrics: &Metrics, mut counts: Counts, exemplars: usize) -> Result<()> {
-        let (Metrics { function, by, then }, grid) = (metrics, self.grid);
+        let Metrics { function, by, then } = metrics;
+        let grid = self.grid;
         if by.is_empty() && function.operand().is_none() {
             counts.group(Vec::new(), u64::MAX);
         }
@@ -341,9 +350,11 @@ impl SeriesWriter<'_> {
         let is_drawn = |id| drawn.is_none_or(|end| id < end);
         let scale =
             if *function == Function::Rate { NANOS_PER_SECOND / grid.step as f64 } else { 1.0 };
-        let (mut exemplars_of, mut filled) = (counts.exemplars(), Vec::new());
+        let mut exemplars_of = counts.exemplars();
+        let mut filled = Vec::new();
         for (key, group) in counts.groups.iter().sorted_unstable_by_key(|own| own.0) {
-            let (buckets, first) = (counts.buckets(group), self.series.len());
+            let buckets = counts.buckets(group);
+            let first = self.series.len();
             if let Function::Quantiles(_, quantiles) = function {
                 for &quantile in quantiles.iter().unique_by(|quantile| quantile.to_bits()) {
                     let series = self.push(labels_of(metrics, key, Some(("p", quantile))), 0.0)?;
@@ -372,8 +383,8 @@ impl SeriesWriter<'_> {
             {
                 // If one of these is shown, the query is run again.
                 exemplars.extend(counts.doubtful_steps(group, top).map(|step| {
-                    let (span_id, time) =
-                        (group.least_unlisted, Timestamp(grid.start + step as i64 * grid.step));
+                    let span_id = group.least_unlisted;
+                    let time = Timestamp(grid.start + step as i64 * grid.step);
                     (
                         top,
                         step,

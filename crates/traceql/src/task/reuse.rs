@@ -95,7 +95,8 @@ impl Stepped for Measure {
     }
 
     fn splice(&self, pieces: &[Piece]) -> Result<Option<Bytes>> {
-        let (mut all, mut counts) = (Tally::default(), Counts::new(self.steps.grid.len));
+        let mut all = Tally::default();
+        let mut counts = Counts::new(self.steps.grid.len);
         for piece in pieces {
             let ((groups, _), own): (Listed, _) = wire::decode(&piece.reply)?;
             counts.merge(own, piece.kept.clone(), piece.place);

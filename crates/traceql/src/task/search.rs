@@ -101,7 +101,8 @@ impl Querier {
         // A shard whose whole share is among the winners may have more of them.
         let may_win = |reply: &&Found| reply.ranked.first() > newest.threshold();
         let cut_short = replies.iter().filter(may_win).flat_map(|reply| reply.cut_short.ranges());
-        let (keys, time) = (cut_short.copied().collect(), time.intersect(newest.wanted()));
+        let keys = cut_short.copied().collect();
+        let time = time.intersect(newest.wanted());
         for reply in self.scatter::<Found>(keys, time, task(time, false)).await? {
             newest.add(reply.ranked)?;
         }
@@ -254,7 +255,8 @@ impl Describe {
             status: projection.bind(&Intrinsic::Status.into()),
             service: projection.bind(&Field::service_name()),
         };
-        let (reader, fields) = (Reader::new(shard.clone()), projection.fields().to_vec());
+        let reader = Reader::new(shard.clone());
+        let fields = projection.fields().to_vec();
         let read = async move { Ok((reader.trace_columns(&self.ids, &fields).await?, ())) };
         let mut running = Evaluations::new(&shard.query, program);
         running.spawn(read, move |program, frame, ()| {

@@ -71,7 +71,8 @@ impl Family {
 
     /// The name and `le` of each of a group's series, and what it reads.
     fn series(self) -> Vec<(String, String, Reading)> {
-        let ([counter, histogram], all) = (self.names(), Reading::UpTo(u8::MAX));
+        let [counter, histogram] = self.names();
+        let all = Reading::UpTo(u8::MAX);
         let mut series = Vec::from_iter(counter.map(|name| (name.into(), String::new(), all)));
         if let Some(name) = histogram {
             let bounds =
@@ -242,7 +243,8 @@ fn steps_between(edges: &[Timestamp]) -> Option<Steps> {
 /// Storage's counts in the order of their rows, each after its edge and bucket.
 fn cells_of(counts: &SpanCounts, edges: &[Timestamp]) -> Vec<(Row, (u32, u8), u64)> {
     let edge_of = |time| edges.partition_point(|&edge| edge < time) as u32;
-    let (of_minute, mut cells) = (Vec::from_iter(counts.times().map(edge_of)), Vec::new());
+    let of_minute = Vec::from_iter(counts.times().map(edge_of));
+    let mut cells = Vec::new();
     for (row, nanos, own) in counts.runs() {
         for own in own.chunk_by(|a, b| of_minute[a.0 as usize] == of_minute[b.0 as usize]) {
             let cell = (of_minute[own[0].0 as usize], Family::Spans.bucket_of(nanos));
@@ -286,8 +288,8 @@ impl Derive {
             let counts = frame.spans.counts.as_ref().map(|own| cells_of(own, &edges));
             for row in rows {
                 if let Some(counts) = &counts {
-                    let (counted, from) =
-                        (Counted::Span(row), counts.partition_point(|own| own.0 < row));
+                    let counted = Counted::Span(row);
+                    let from = counts.partition_point(|own| own.0 < row);
                     let mut own = counts[from..].iter().take_while(|own| own.0 == row).peekable();
                     if own.peek().is_some() {
                         let (_, cells) = groups
@@ -366,7 +368,8 @@ pub async fn span_metrics(
     held: &mut Charge,
 ) -> Result<Vec<SpanSeries>> {
     let mut found = Vec::new();
-    let (querier, mut pacer) = (Querier { backend, query: query.clone() }, MatchPacer::default());
+    let querier = Querier { backend, query: query.clone() };
+    let mut pacer = MatchPacer::default();
     for family in Family::ALL {
         let mut series = family.series();
         series.retain(|(name, ..)| {
@@ -421,7 +424,8 @@ fn is_only_text(name: &str) -> bool {
 }
 
 fn counter(cells: &Cells, reading: Reading, edges: usize) -> Vec<f64> {
-    let (mut cells, mut sum) = (cells.iter().peekable(), 0);
+    let mut cells = cells.iter().peekable();
+    let mut sum = 0;
     let values = (0..edges as u32).map(|edge| {
         while let Some((&(_, bucket), &(count, nanos))) = cells.next_if(|own| own.0.0 <= edge) {
             sum += match reading {

@@ -185,7 +185,8 @@ async fn a_search_finds_the_newest_matches_behind_thousands_of_near_misses() {
 /// With one core, the task that would drop the evaluation cannot run beside it.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_slow_pattern_gives_up_its_only_core_when_the_client_leaves() {
-    let (server, mut random) = (Server::new().await, StdRng::seed_from_u64(1));
+    let server = Server::new().await;
+    let mut random = StdRng::seed_from_u64(1);
     let mut spans = |key: &str, ids: std::ops::Range<u64>, bytes| {
         let each = ids.map(|id| {
             let text: String =

@@ -20,7 +20,8 @@ fn pick<T: Copy>(rng: &mut StdRng, choices: &[T]) -> T {
 /// Whole traces of up to 12 spans, each spread over up to 20 s.
 pub fn traces(rng: &mut StdRng, count: usize, start_seconds: u64) -> Vec<Vec<Span>> {
     let mut trace = |_| {
-        let (trace, mut spans) = (rng.random(), Vec::<Span>::new());
+        let trace = rng.random();
+        let mut spans = Vec::<Span>::new();
         let start = (start_seconds + rng.random_range(0..DURATION_SECONDS - 20)) * SECOND;
         for _ in 0..rng.random_range(1..=12) {
             let event =
@@ -53,7 +54,9 @@ pub fn traces(rng: &mut StdRng, count: usize, start_seconds: u64) -> Vec<Vec<Spa
 type Test = Box<dyn Fn(&[Span], &Span) -> bool>;
 
 fn condition(rng: &mut StdRng, depth: u32) -> (String, Test) {
-    let (service, name, colour) = (pick(rng, &SERVICES), pick(rng, &NAMES), pick(rng, &COLOURS));
+    let service = pick(rng, &SERVICES);
+    let name = pick(rng, &NAMES);
+    let colour = pick(rng, &COLOURS);
     let n: i64 = rng.random_range(1..10);
     let (symbol, holds) = pick::<(_, fn(&f64, &f64) -> bool)>(
         rng,
@@ -97,7 +100,8 @@ fn condition(rng: &mut StdRng, depth: u32) -> (String, Test) {
         12 => (format!("rootName = `{name}`"), Box::new(move |trace, _| trace[0].name == name)),
         13 => ("true".into(), Box::new(|_, _| true)),
         choice => {
-            let ((left, a), (right, b)) = (condition(rng, depth - 1), condition(rng, depth - 1));
+            let (left, a) = condition(rng, depth - 1);
+            let (right, b) = condition(rng, depth - 1);
             match choice {
                 ..17 => (format!("({left} && {right})"), Box::new(move |t, s| a(t, s) && b(t, s))),
                 _ => (format!("({left} || {right})"), Box::new(move |t, s| a(t, s) || b(t, s))),
@@ -137,13 +141,15 @@ fn sets(rng: &mut StdRng, depth: u32) -> (String, Meaning) {
     if depth == 0 || rng.random_ratio(1, 3) {
         return filter(rng);
     }
-    let ((left_text, left), (right_text, right)) = (sets(rng, depth - 1), sets(rng, depth - 1));
+    let (left_text, left) = sets(rng, depth - 1);
+    let (right_text, right) = sets(rng, depth - 1);
     let (prefix, relation) = match rng.random_ratio(1, 4) {
         true => pick(rng, &[("&&", ""), ("||", "")]),
         false => (pick(rng, &["", "!", "&"]), pick(rng, &[">", "<", ">>", "<<", "~"])),
     };
     let meaning = move |trace: &[Span]| {
-        let (left, right) = (left(trace), right(trace));
+        let left = left(trace);
+        let right = right(trace);
         let pairs = itertools::iproduct!(&left, &right);
         let pairs = pairs.filter(|&(&left, &right)| related(trace, relation, left, right));
         let (lefts, rights): (BTreeSet<u64>, BTreeSet<u64>) = pairs.unzip();

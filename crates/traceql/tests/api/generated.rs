@@ -31,7 +31,8 @@ async fn scattered(rng: &mut StdRng, mut spans: Vec<Span>) -> Server {
 async fn answers_are_right_on_one_epoch_and_the_same_on_many() {
     let rng = &mut StdRng::seed_from_u64(7);
     let traces = generate::traces(rng, 200, T0);
-    let (plain, mut matched) = (Server::new().await, 0);
+    let plain = Server::new().await;
+    let mut matched = 0;
     plain.write(&traces.concat()).await;
     let scattered = scattered(rng, traces.concat()).await;
     let helped = Server { local: scattered.local.helped(), ..scattered.clone() };
@@ -45,12 +46,14 @@ async fn answers_are_right_on_one_epoch_and_the_same_on_many() {
         let (query, meaning) = generate::query(rng, 2);
         let first = T0 + rng.random_range(0..DURATION_SECONDS / 2);
         let last = first + rng.random_range(1..DURATION_SECONDS / 2);
-        let (start, end) = (first.to_string(), last.to_string());
+        let start = first.to_string();
+        let end = last.to_string();
         let params =
             |query, extra| [("q", query), ("start", &*start), ("end", &*end), ("spss", "0"), extra];
 
         // Each trace's results, after the start of its newest one within the range.
-        let (mut ranked, mut count) = (Vec::new(), 0);
+        let mut ranked = Vec::new();
+        let mut count = 0;
         for trace in &traces {
             let ids = meaning(trace);
             let starts = trace.iter().filter(|span| ids.contains(&span.id)).map(|s| s.start_nanos);

@@ -48,7 +48,8 @@ fn flattened(traces: &[&Json]) -> Vec<Json> {
 async fn jaegers_fixtures_are_found_by_its_queries_and_come_back_unchanged() {
     let Some(folder) = corpus("jaeger-fixtures") else { return };
     let files = fs::read_dir(folder.join("traces")).unwrap();
-    let (server, mut fixtures) = (Server::new().await, BTreeMap::<String, Json>::new());
+    let server = Server::new().await;
+    let mut fixtures = BTreeMap::<String, Json>::new();
     for path in files.map(|file| file.unwrap().path()) {
         let text = fs::read_to_string(&path).unwrap();
         server
@@ -341,7 +342,8 @@ async fn an_array_or_a_map_is_found_by_the_text_that_it_is_shown_as() {
     let server = Server::new().await;
     let values = [json!(["a"]), json!(["a", "b"]), json!([]), json!({ "k": [1, 2.5] })];
     let spans = (1..).zip(&values).flat_map(|(id, value)| {
-        let (span, tag) = (span(id.into(), id, 0, "web", "get"), |key: &str| json!({ key: value }));
+        let span = span(id.into(), id, 0, "web", "get");
+        let tag = |key: &str| json!({ key: value });
         let events = vec![("e", tag("event.tag"))];
         [Span { attributes: tag("span.tag"), resource: tag("resource.tag"), events, ..span }]
     });

@@ -176,7 +176,8 @@ async fn pipelines_group_and_aggregate_within_a_trace() {
 
 /// Each series as `label values: samples`, at steps of 4 ms from [`T0`].
 pub async fn series(server: &Server, query: &str) -> Vec<String> {
-    let (start, end) = (T0.to_string(), format!("{T0}.007"));
+    let start = T0.to_string();
+    let end = format!("{T0}.007");
     let params = [("q", query), ("start", &start), ("end", &end), ("step", "4ms")];
     let show = |series: &Json| {
         let value = |label: &Json| label["value"].as_object().unwrap().values().next().cloned();
@@ -253,7 +254,8 @@ async fn a_span_that_meets_several_filters_is_grouped_by_the_event_that_brought_
     let events = vec![("retry", json!({})), ("exception", json!({}))];
     let parent = Span { events: events[..1].into(), ..span(1, 1, 0, "a", "parent") };
     server.write(&[parent, Span { events, ..span(1, 2, 1, "a", "child") }]).await;
-    let (one_each, child) = (["exception: 0 1 0", "retry: 0 1 0"], ["exception: 0 1 0"]);
+    let one_each = ["exception: 0 1 0", "retry: 0 1 0"];
+    let child = ["exception: 0 1 0"];
     for (pipeline, expected) in [
         ("RETRY &> EXCEPTION", &one_each[..]),
         ("EXCEPTION &< RETRY", &one_each),

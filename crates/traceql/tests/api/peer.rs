@@ -40,13 +40,15 @@ async fn generated_queries_are_compared_with_tempo() {
     // Tempo takes only recent spans, and leaves the last 30 s out of its answers.
     let first = treering_eval::http::now().millis() as u64 / 1_000 - DURATION_SECONDS;
     let spans = generate::traces(rng, 100, first).concat();
-    let (server, client) = (Server::new().await, reqwest::Client::new());
+    let server = Server::new().await;
+    let client = reqwest::Client::new();
     server.write(&spans).await;
     let push = client.post(otlp_url).header("Content-Type", "application/x-protobuf");
     push.body(encode(&spans)).send().await.unwrap().error_for_status().unwrap();
     tokio::time::sleep(Duration::from_secs(60)).await;
 
-    let (start, end) = ((first - 10).to_string(), (first + DURATION_SECONDS).to_string());
+    let start = (first - 10).to_string();
+    let end = (first + DURATION_SECONDS).to_string();
     let both = async |path: &str, query: &str| {
         let params = [
             ("q", query),
@@ -61,8 +63,8 @@ async fn generated_queries_are_compared_with_tempo() {
     };
     let mut outcomes = BTreeMap::<_, usize>::new();
     for round in 0..500 {
-        let ((query, _), function) =
-            (generate::query(rng, round % 2), generate::metrics_function(rng));
+        let (query, _) = generate::query(rng, round % 2);
+        let function = generate::metrics_function(rng);
         let mut record = |is_equal: bool, function: &str| {
             let outcome = if is_equal { Some("equal") } else { known_cause(&query, function) };
             let outcome =

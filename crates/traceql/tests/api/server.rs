@@ -78,7 +78,8 @@ impl Server {
 
     /// The value of a metrics query with one series, over a day from [`T0`].
     pub async fn instant(&self, query: &str) -> f64 {
-        let (start, end) = (T0.to_string(), (T0 + 86_400).to_string());
+        let start = T0.to_string();
+        let end = (T0 + 86_400).to_string();
         let params = [("q", query), ("start", &start), ("end", &end)];
         let reply = self.json("/api/metrics/query", &params).await;
         assert_eq!(items(&reply["series"]).len(), 1, "{query}: {reply}");
@@ -127,7 +128,8 @@ pub struct Span {
 
 /// A span of one millisecond, which starts `id` milliseconds after [`T0`].
 pub fn span(trace: u128, id: u64, parent: u64, service: &'static str, name: &'static str) -> Span {
-    let (start_nanos, duration_nanos) = (T0 * SECOND + id * MILLISECOND, MILLISECOND);
+    let start_nanos = T0 * SECOND + id * MILLISECOND;
+    let duration_nanos = MILLISECOND;
     Span { trace, id, parent, service, name, start_nanos, duration_nanos, ..Span::default() }
 }
 

@@ -268,7 +268,8 @@ async fn a_prefilter_passes_every_span_that_its_condition_does() {
         let server = stored(rng, seed, spans).await;
         for _ in 0..1_500 {
             let operator = ["=", "=", "!=", "<", "<=", ">", ">=", "=~", "!~"].choose(rng).unwrap();
-            let (field, literal) = (fields.choose(rng).unwrap(), literals.choose(rng).unwrap());
+            let field = fields.choose(rng).unwrap();
+            let literal = literals.choose(rng).unwrap();
             let condition = format!("{field} {operator} {literal}");
             let [pushed, plain] =
                 [format!("{{ {condition} }}"), format!("{{ ({condition}) = true }}")];
@@ -331,7 +332,8 @@ async fn a_search_for_a_rare_span_reads_small_files_together() {
     let round_trip = Duration::from_millis(200);
     let config = ThrottleConfig { wait_get_per_call: round_trip, ..Default::default() };
     let store = ThrottledStore::new(server.local.store().clone(), config);
-    (server.local, server.limits.memory_bytes) = (server.local.through(Arc::new(store)), 200 << 20);
+    server.local = server.local.through(Arc::new(store));
+    server.limits.memory_bytes = 200 << 20;
     let began = tokio::time::Instant::now();
     assert_eq!(span_ids(&server.json("/api/search", &[("q", "{ span.n = 7 }")]).await), [7]);
     assert!(began.elapsed() <= 10 * round_trip, "{:?}", began.elapsed());

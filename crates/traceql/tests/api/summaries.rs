@@ -46,7 +46,8 @@ fn random_span(rng: &mut StdRng, round: u64, pace: u64) -> Span {
 async fn servers(rng: &mut StdRng, disorder: f64, pace: u64) -> [Server; 2] {
     let engine = SpanEngine { settled_bytes: rng.random_range(1..40_000), ..SpanEngine::default() };
     let local = Local::new(Arc::new(engine)).await.unwrap().with_worker(treering_traceql::work);
-    let (plain, stored) = (Server::new().await, Server { local, ..Server::new().await });
+    let plain = Server::new().await;
+    let stored = Server { local, ..Server::new().await };
     for (round, ranges) in [(50, 2), (70, 3)] {
         stored
             .local
@@ -58,7 +59,8 @@ async fn servers(rng: &mut StdRng, disorder: f64, pace: u64) -> [Server; 2] {
     for round in 0..ROUNDS {
         let mut spans = Vec::from_iter((0..100).map(|_| random_span(rng, round, pace)));
         if rng.random_bool(disorder) {
-            let (earlier, recent) = (rng.random_range(0..=round), rng.random_range(1..2000));
+            let earlier = rng.random_range(0..=round);
+            let recent = rng.random_range(1..2000);
             spans.push(random_span(rng, earlier, pace));
             spans.extend(sent[sent.len().saturating_sub(recent)..].choose(rng).cloned());
         }
@@ -67,7 +69,8 @@ async fn servers(rng: &mut StdRng, disorder: f64, pace: u64) -> [Server; 2] {
             let [long, far, near] = &mut spans[..3] else { unreachable!() };
             long.duration_nanos = SECOND << rng.random_range(0..8);
             if let Some((any, last)) = sent.choose(rng).zip(sent.last()) {
-                (far.trace, near.trace) = (any.trace, last.trace);
+                far.trace = any.trace;
+                near.trace = last.trace;
                 near.start_nanos = last.start_nanos + rng.random_range(0..5 * SECOND);
             }
         }
@@ -87,7 +90,8 @@ async fn servers(rng: &mut StdRng, disorder: f64, pace: u64) -> [Server; 2] {
 #[tokio::test]
 async fn random_queries_are_answered_as_they_are_from_unflushed_spans() {
     for seed in 0..10 {
-        let (rng, pace) = (&mut StdRng::seed_from_u64(seed), if seed < 5 { 1 } else { 12 });
+        let rng = &mut StdRng::seed_from_u64(seed);
+        let pace = if seed < 5 { 1 } else { 12 };
         let [plain, mut stored] = servers(rng, 0.15, pace).await;
         if seed % 2 == 0 {
             stored.local = stored.local.reusing_results();
@@ -126,10 +130,8 @@ async fn random_queries_are_answered_as_they_are_from_unflushed_spans() {
                 "/api/metrics/query",
                 &tag,
             ]);
-            let (step, q) = (
-                pick(if pace == 1 { &["1m", "7m", "10m", "100s"] } else { &["1h", "3h", "90m"] }),
-                if path == tag { "" } else { &q },
-            );
+            let step = pick(if pace == 1 { &["1m", "7m", "10m", "100s"] } else { &["1h", "3h", "90m"] });
+            let q = if path == tag { "" } else { &q };
             let [start, end] = [0..35, 45..100].map(|minutes| {
                 (T0 + 60 * pace * rng.random_range(minutes) - *[0, 0, 17].choose(rng).unwrap())
                     .to_string()
@@ -147,7 +149,8 @@ async fn random_queries_are_answered_as_they_are_from_unflushed_spans() {
 #[tokio::test]
 async fn counts_and_lists_of_values_read_no_span_of_a_segment() {
     let [_, stored] = servers(&mut StdRng::seed_from_u64(1), 0.0, 1).await;
-    let (start, end) = ((T0 - 120).to_string(), (T0 + 40 * 60).to_string());
+    let start = (T0 - 120).to_string();
+    let end = (T0 + 40 * 60).to_string();
     for (path, q, list) in [
         ("/api/metrics/query_range", "{} | rate() by (status) with (exemplars=5)", "series"),
         (
@@ -188,7 +191,8 @@ async fn long_traces_are_found_through_the_index_as_they_are_by_reading_every_sp
         for _ in 0..30 {
             let mut pick = |options: &[&str]| options.choose(rng).unwrap().to_string();
             let test = pick(&["> 500ms", ">= 1s", "= 2s", "> 3s", ">= 64s", "> 20m"]);
-            let (more, limit) = (pick(&["", "&& status = error"]), pick(&["1", "5", "100"]));
+            let more = pick(&["", "&& status = error"]);
+            let limit = pick(&["1", "5", "100"]);
             let [start, end] =
                 [0..35, 45..100].map(|own| (T0 + 60 * rng.random_range(own)).to_string());
             let mut replies = Vec::new();
@@ -208,7 +212,8 @@ async fn long_traces_are_found_through_the_index_as_they_are_by_reading_every_sp
 #[tokio::test]
 async fn long_traces_are_ruled_out_without_reading_a_segment() {
     let [_, stored] = servers(&mut StdRng::seed_from_u64(1), 0.0, 1).await;
-    let (start, end) = ((T0 - 120).to_string(), (T0 + 100 * 60).to_string());
+    let start = (T0 - 120).to_string();
+    let end = (T0 + 100 * 60).to_string();
     let params =
         [("q", "{ trace:duration > 1s } | rate() by (name)"), ("start", &start), ("end", &end)];
     let (reply, Stats { records_scanned: scanned, .. }) =
@@ -220,7 +225,8 @@ async fn long_traces_are_ruled_out_without_reading_a_segment() {
 async fn a_sum_by_the_hour_is_not_used_for_a_range_that_ends_or_begins_between_its_segments() {
     let engine = SpanEngine { settled_bytes: 1, ..SpanEngine::default() };
     let local = Local::new(Arc::new(engine)).await.unwrap().with_worker(treering_traceql::work);
-    let (plain, stored) = (Server::new().await, Server { local, ..Server::new().await });
+    let plain = Server::new().await;
+    let stored = Server { local, ..Server::new().await };
     let start = T0.next_multiple_of(6 * 3600);
     for second in [600, 3610, 5000, 7180, 15_000] {
         let start_nanos = (start + second) * SECOND;
@@ -238,7 +244,8 @@ async fn a_sum_by_the_hour_is_not_used_for_a_range_that_ends_or_begins_between_i
     for (from, to) in [(3630, 10_800), (3900, 10_800), (0, 6900), (0, 7170)] {
         for q in ["{} | count_over_time()", "{} | count_over_time() by (name)"] {
             let [from, to] = [from, to].map(|own| (start + own).to_string());
-            let (path, params) = ("/api/metrics/query", [("q", q), ("start", &from), ("end", &to)]);
+            let path = "/api/metrics/query";
+            let params = [("q", q), ("start", &from), ("end", &to)];
             assert_eq!(
                 stored.json(path, &params).await,
                 plain.json(path, &params).await,
@@ -257,15 +264,19 @@ async fn sums_by_the_hour_spare_requests_and_may_be_lost_and_leave_with_their_sp
     const HOURS: u8 = 5;
     let [plain, stored] = servers(&mut StdRng::seed_from_u64(2), 0.0, 12).await;
     let sums = || Vec::from_iter(stored.local.list().into_iter().filter(|own| own.kind == HOURS));
-    let (start, end) = (T0.to_string(), (T0 + 9 * 3600).to_string());
+    let start = T0.to_string();
+    let end = (T0 + 9 * 3600).to_string();
     let q = "{} | histogram_over_time(duration) by (kind) with (exemplars=5)";
     let params = [("q", q), ("start", &start), ("end", &end), ("step", "1h")];
     let expected = plain.json("/api/metrics/query_range", &params).await["series"].take();
     let (with, few) = ask_cold(&stored, "/api/metrics/query_range", &params).await;
     assert_eq!(stored.local.verify().await.unwrap(), 100 * (ROUNDS - 2));
     // A deletion that has rewritten a segment goes on to the sums that name its spans.
-    let (shard, keys) = (stored.local.shard(&Default::default()), KeySet::all());
-    let (signal, time, tenant) = (Signal::Traces, TimeRange::ALL, Default::default());
+    let shard = stored.local.shard(&Default::default());
+    let keys = KeySet::all();
+    let signal = Signal::Traces;
+    let time = TimeRange::ALL;
+    let tenant = Default::default();
     let all = Selection { signal, tenant, keys, time, filter: [0].as_slice().into() };
     let mut snapshots = shard.databases.snapshots(&shard.query, all).await.unwrap().into_iter();
     let summed = snapshots.find(|own| own.list.iter().any(|file| file.kind == HOURS)).unwrap();
@@ -307,14 +318,15 @@ async fn span_metrics_come_from_counts_as_they_do_from_unflushed_spans() {
             selector.extend(rng.random_bool(0.3).then(|| ("service", "cart".into())));
             let selector =
                 selector.iter().map(|own| Matcher::new(own.0, MatchOp::Equal, &own.1).unwrap());
-            let (selectors, step) =
-                ([selector.collect()], *[600, 3600, 1 << 40].choose(rng).unwrap());
+            let selectors = [selector.collect()];
+            let step = *[600, 3600, 1 << 40].choose(rng).unwrap();
             let [start, end] = [0..1000, 4000..6000].map(|own| T0 + pace * rng.random_range(own));
             let edges = (start..=end).filter(|own| own % step == 0 || [start, end].contains(own));
             let edges = Vec::from_iter(edges.map(|own| Timestamp::from_secs(own as i64)));
             let mut answers = [Vec::new(), Vec::new()];
             for (at, server) in servers.iter().enumerate() {
-                let (backend, query) = (Arc::new(server.local.cold()), Query::default());
+                let backend = Arc::new(server.local.cold());
+                let query = Query::default();
                 let held = &mut treering_core::Charge::new(&query);
                 let all = treering_traceql::span_metrics(backend, &query, &selectors, &edges, held);
                 let all = all.await.unwrap().into_iter();
@@ -332,8 +344,8 @@ async fn span_metrics_come_from_counts_as_they_do_from_unflushed_spans() {
 
 #[tokio::test]
 async fn exemplars_are_the_same_when_a_shard_drops_most_of_the_listed_spans() {
-    let (rng, servers) =
-        (&mut StdRng::seed_from_u64(0), [Server::new().await, Server::new().await]);
+    let rng = &mut StdRng::seed_from_u64(0);
+    let servers = [Server::new().await, Server::new().await];
     let spans = Vec::from_iter((0..16_000).map(|at| {
         // Each is listed, which a segment has room for only if its spans are large.
         let noise = String::from_iter((0..64).map(|_| format!("{:032x}", rng.random::<u128>())));
@@ -345,7 +357,8 @@ async fn exemplars_are_the_same_when_a_shard_drops_most_of_the_listed_spans() {
     }
     servers[1].local.flush().await.unwrap();
     servers[1].local.compact(Phase::Closed).await.unwrap();
-    let (start, end) = ((T0 - 120).to_string(), (T0 + 1001 * 60).to_string());
+    let start = (T0 - 120).to_string();
+    let end = (T0 + 1001 * 60).to_string();
     for rest in ["", "> 2", "| topk(1)", "with (exemplars=9000)"] {
         let q = format!("{{}} | histogram_over_time(duration) by (resource.service.name) {rest}");
         let params = [("q", &*q), ("start", &start), ("end", &end), ("step", "1m")];

@@ -71,7 +71,8 @@ impl Copies {
         own_bytes: usize,
     ) -> Result<(Minutes, Minutes, Vec<u64>)> {
         let own = std::mem::take(&mut self.own).finish().coarsened();
-        let (mut room, mut checked) = (FREE_BYTES + 2 * own_bytes, Vec::new());
+        let mut room = FREE_BYTES + 2 * own_bytes;
+        let mut checked = Vec::new();
         for file in neighbours {
             let counts = Summary::of(files, file)?.counts;
             if counts.minutes.is_some_and(|theirs| !theirs.intersect(&own).is_empty()) {

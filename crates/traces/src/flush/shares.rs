@@ -28,7 +28,9 @@ pub(super) async fn is_crowded(tenants: impl Iterator<Item = &Rows>) -> bool {
 
 /// The rows from `first` on that one file takes.
 pub(super) fn share(all: &Rows, first: usize, most_spans: usize) -> Rows {
-    let (mut fields, mut rows, mut most) = (Fields::default(), Vec::new(), None);
+    let mut fields = Fields::default();
+    let mut rows = Vec::new();
+    let mut most = None;
     for (position, row) in (0..).zip(&all.rows).skip(first).take(most_spans) {
         let [resource, scope] =
             [row.shared.resource, row.shared.scope].map(|id| all.catalog.origin_values(id).0);

@@ -134,8 +134,8 @@ impl Reading<'_> {
                 }
             }
             Wanted::Matches { filter, fields, newest } => {
-                let (mut found, mut newest) =
-                    (Vec::new(), Newest::new(newest.unwrap_or(usize::MAX), Timestamp::MIN));
+                let mut found = Vec::new();
+                let mut newest = Newest::new(newest.unwrap_or(usize::MAX), Timestamp::MIN);
                 for chunk in chunks {
                     if chunk.time.end > newest.cut {
                         let hits = self.matches(chunk, filter)?;
@@ -149,7 +149,8 @@ impl Reading<'_> {
                 answer.complete_from = Some(newest.cut);
             }
             Wanted::Listing { subject, filter, limit } => {
-                let (mut found, mut charge) = (Interner::default(), Charge::new(self.query));
+                let mut found = Interner::default();
+                let mut charge = Charge::new(self.query);
                 for chunk in chunks {
                     if found.values.len() < *limit {
                         let hits = self.matches(chunk, filter)?;
@@ -190,7 +191,8 @@ impl Reading<'_> {
     }
 
     fn rows(&self, chunk: &Chunk) -> Result<Option<Bytes>> {
-        let (Selection { tenant, time, keys, .. }, mut found) = (self.selection, Rows::default());
+        let Selection { tenant, time, keys, .. } = self.selection;
+        let mut found = Rows::default();
         let each = keys.ranges().iter().flat_map(|range| range.first.0..=range.last.0).map(Key);
         if let Some(packed) = chunk.packed.get(tenant.as_str()) {
             let frame = packed.frame();

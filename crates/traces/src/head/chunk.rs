@@ -94,7 +94,8 @@ impl Chunk {
 
     /// The spans of chunks that are not packed, compressed, with the columns that readers will want.
     pub async fn pack(chunks: &[Arc<Self>], fields: &ReadFields) -> Result<Self> {
-        let (joined, mut tenants) = (Self::join(chunks), BTreeMap::new());
+        let joined = Self::join(chunks);
+        let mut tenants = BTreeMap::new();
         joined.read_into(&mut tenants).await?;
         let mut all = Self { spans: joined.spans, time: joined.time, ..Self::default() };
         for (tenant, rows) in tenants {

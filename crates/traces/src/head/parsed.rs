@@ -37,7 +37,8 @@ fn row_bytes(rows: &Rows) -> usize {
 
 /// Each block repeats its origins, so large ones can make the blocks larger than the rows.
 async fn pack(all: &Rows) -> Option<Vec<Box<[u8]>>> {
-    let (mut encoder, mut blocks) = (Encoder::new(Effort::Fast), Vec::new());
+    let mut encoder = Encoder::new(Effort::Fast);
+    let mut blocks = Vec::new();
     let mut room_bytes = all.memory_bytes();
     for rows in all.rows.chunks(BLOCK_SPANS) {
         budget::give_way().await;
@@ -204,10 +205,12 @@ impl Parsed {
         }
         let Some(indexed) = self.indexed(field)? else { return Ok(false) };
         let postings = indexed.postings.get_or_init(|| {
-            let (column, mut postings) = (&indexed.column, Vec::new());
+            let column = &indexed.column;
+            let mut postings = Vec::new();
             for row in 0..self.frame().len() {
                 for &code in column.codes(row) {
-                    let (kind, bytes) = (column.values.kind(code), column.values.bytes(code));
+                    let kind = column.values.kind(code);
+                    let bytes = column.values.bytes(code);
                     if skips_zero && bytes.is_empty() {
                         continue;
                     }

@@ -71,9 +71,11 @@ pub(super) fn write(mut all: &[Timed], pages: &Pages, file: &mut FileBuilder) ->
     for page in 0..pages.count() {
         let (entries, mut out, mut firsts);
         (entries, all) = all.split_at(all.partition_point(|e| pages.page_of(e.key) <= Some(page)));
-        (out, firsts) = (Vec::new(), HashMap::default());
+        out = Vec::new();
+        firsts = HashMap::default();
         // A tick is stored as its step from the first of its sequence, which is minutes away at most.
-        let (mut bases, tick) = (Vec::new(), |own: &Timed| own.lifetime.0 >> 8);
+        let mut bases = Vec::new();
+        let tick = |own: &Timed| own.lifetime.0 >> 8;
         let steps = entries.iter().map(|own| {
             tick(own) - *firsts.entry(own.sequence).or_insert_with(|| *bases.push_mut(tick(own)))
         });
@@ -105,7 +107,8 @@ pub(crate) async fn read(
         return Ok(pages.read(files, file, wanted).await?.into_iter().map(timed).collect());
     };
     let extents = wanted.clone().flat_map(|page| [pages.extent(page), lifetimes.extent(page)]);
-    let (stored, mut all) = (files.blocks(file, &extents.collect_vec()).await?, Vec::new());
+    let stored = files.blocks(file, &extents.collect_vec()).await?;
+    let mut all = Vec::new();
     for (page, [entries, more]) in wanted.zip(stored.as_chunks().0) {
         decode(prefix(pages.first_key(page)), [entries, more], &mut all)
             .map_err(|error| files.blame(file, error))?;
@@ -118,11 +121,14 @@ fn decode(
     [mut entries, mut more]: [&[u8]; 2],
     out: &mut Vec<Timed>,
 ) -> Result<()> {
-    let (gaps, sequences) = (take_integers(&mut entries)?, take_integers(&mut entries)?);
+    let gaps = take_integers(&mut entries)?;
+    let sequences = take_integers(&mut entries)?;
     let mut column = || take_integers(&mut more);
     let [rests, bases, steps, classes] = [column()?, column()?, column()?, column()?];
-    let (mut bases, mut firsts) = (bases.into_iter(), HashMap::default());
-    let (start, end) = (out.len(), out.len() + gaps.len());
+    let mut bases = bases.into_iter();
+    let mut firsts = HashMap::default();
+    let start = out.len();
+    let end = out.len() + gaps.len();
     let each = izip!(gaps, sequences, rests, steps, classes);
     out.extend(each.map(|(gap, sequence, rest, step, class)| {
         prefix = prefix.wrapping_add(gap as u64);

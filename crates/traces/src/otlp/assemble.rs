@@ -61,7 +61,8 @@ fn bytes(value: Value<'_>) -> &[u8] {
 }
 
 fn resource(record: Record) -> ResourceSpans {
-    let (mut resource, mut schema_url) = (Resource::default(), String::new());
+    let mut resource = Resource::default();
+    let mut schema_url = String::new();
     for (place, key, value) in record.entries() {
         match place {
             ResourceAttribute => resource.attributes.push(key_value(key, value.to_otlp())),
@@ -75,7 +76,8 @@ fn resource(record: Record) -> ResourceSpans {
 }
 
 fn scope(record: Record) -> ScopeSpans {
-    let (mut scope, mut schema_url) = (InstrumentationScope::default(), String::new());
+    let mut scope = InstrumentationScope::default();
+    let mut schema_url = String::new();
     for (place, key, value) in record.entries() {
         match place {
             ScopeName => scope.name = text(value),

@@ -54,7 +54,9 @@ mod tests {
         bytes[100] = 0xff;
         for start in 0..bytes.len() {
             for slice in (start..=bytes.len()).map(|end| &bytes[start..end]) {
-                let (body, mut own, mut plain) = (Body(&bytes), vec![1], vec![1]);
+                let body = Body(&bytes);
+                let mut own = vec![1];
+                let mut plain = vec![1];
                 body.put_bytes(&mut own, slice);
                 treering_core::varint::put_bytes(&mut plain, slice);
                 assert_eq!((own, body.is_text(slice)), (plain, slice.is_ascii()));

@@ -92,7 +92,9 @@ impl<'a> Shredder<'a> {
     /// Shreds the resource of a `ResourceSpans`.
     pub fn resource(&mut self, message: &'a [u8]) -> Shredded {
         self.begin();
-        let (mut dropped, mut url, mut size) = (0, &b""[..], 0);
+        let mut dropped = 0;
+        let mut url = &b""[..];
+        let mut size = 0;
         for field in Fields(message) {
             match field? {
                 (1, Bytes(resource)) => {
@@ -125,7 +127,8 @@ impl<'a> Shredder<'a> {
     pub fn scope(&mut self, message: &'a [u8]) -> Shredded {
         self.begin();
         let [mut name, mut version, mut url] = [&b""[..]; 3];
-        let (mut dropped, mut size) = (0, 0);
+        let mut dropped = 0;
+        let mut size = 0;
         for field in Fields(message) {
             match field? {
                 (1, Bytes(scope)) => {
@@ -160,7 +163,8 @@ impl<'a> Shredder<'a> {
         check_size(message.len())?;
         let [mut trace, mut id, mut parent, mut state, mut name, mut status] = [&b""[..]; 6];
         let [mut kind, mut code, mut start, mut end, mut flags] = [0; 5];
-        let (mut dropped, mut has_children) = ([0; 3], false);
+        let mut dropped = [0; 3];
+        let mut has_children = false;
         for field in Fields(message) {
             match field? {
                 (1, Bytes(bytes)) => trace = bytes,
@@ -230,7 +234,9 @@ impl<'a> Shredder<'a> {
     }
 
     fn event(&mut self, message: &[u8], span_start: u64) -> Shredded {
-        let (mut time, mut name, mut dropped) = (0, &b""[..], 0);
+        let mut time = 0;
+        let mut name = &b""[..];
+        let mut dropped = 0;
         for field in Fields(message) {
             match field? {
                 (1, Fixed64(nanos)) => time = nanos,
@@ -249,7 +255,8 @@ impl<'a> Shredder<'a> {
 
     fn link(&mut self, message: &[u8]) -> Shredded {
         let [mut trace, mut id, mut state] = [&b""[..]; 3];
-        let (mut dropped, mut flags) = (0, 0);
+        let mut dropped = 0;
+        let mut flags = 0;
         for field in Fields(message) {
             match field? {
                 (1, Bytes(bytes)) => trace = bytes,
@@ -367,7 +374,8 @@ fn key_and_value(pair: &[u8]) -> Shredded<(&[u8], &[u8])> {
 /// Appends an `AnyValue` as a sized value.
 #[inline(always)]
 fn put_value(out: &mut Vec<u8>, message: &[u8], depth: usize) -> Shredded<Type> {
-    let (mut kind, start) = (Type::Empty, out.len());
+    let mut kind = Type::Empty;
+    let start = out.len();
     for field in Fields(message) {
         let field = field?;
         if field.0 > 7 {

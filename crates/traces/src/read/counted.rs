@@ -55,8 +55,10 @@ pub(super) fn split(
     time: TimeRange,
 ) -> Result<(Vec<Counted>, Vec<TimeRange>)> {
     let by_name = plan.search.fields.contains(&Place::Name.into());
-    let (key, mut counted) = (counts_key(plan.reader.query().tenant().seed(), by_name), Vec::new());
-    let (cell_minutes, mut stored) = (if by_name { NAMED_MINUTES } else { 1 }, TimeRange::EMPTY);
+    let key = counts_key(plan.reader.query().tenant().seed(), by_name);
+    let mut counted = Vec::new();
+    let cell_minutes = if by_name { NAMED_MINUTES } else { 1 };
+    let mut stored = TimeRange::EMPTY;
     let mut open = vec![Minutes::from_iter(unflushed.iter().map(|&own| Timestamp(own).minute()))];
     for position in files {
         let file = &snapshot.list[position];
@@ -111,7 +113,8 @@ pub(super) fn split(
     };
     let counted =
         counted.iter().map(|own| part(own.0, own.1, own.2.widened(cell_minutes).intersect(&left)));
-    let (mut counted, mut sums) = (counted.collect_vec(), Vec::new());
+    let mut counted = counted.collect_vec();
+    let mut sums = Vec::new();
     for (position, file) in snapshot.list.iter().enumerate() {
         if file.kind == HOURS
             && file.time.overlaps(time)
@@ -155,7 +158,8 @@ impl Counted {
     }
 
     pub fn decode(&self, plan: &Plan, stored: &[bytes::Bytes]) -> Result<Spans> {
-        let (query, fields) = (plan.reader.query(), &plan.search.fields);
+        let query = plan.reader.query();
+        let fields = &plan.search.fields;
         counts::decode(query, [&stored[0], &stored[1]], fields, (&self.minutes, self.last))
             .map_err(|error| self.snapshot.files.blame(&self.snapshot.list[self.file], error))
     }

@@ -57,7 +57,8 @@ impl<'a> Wish<'a> {
 
     fn needs_values(&self, stored: &Stored, block: u32, may_have_root: bool) -> bool {
         let Detail::Fields(fields) = self.detail else { return true };
-        let (mut tests, is_cut) = (Vec::new(), self.cuts(&stored.entry(block).services));
+        let mut tests = Vec::new();
+        let is_cut = self.cuts(&stored.entry(block).services);
         self.filter.tests(&mut tests);
         let service = is_cut.then(Field::service);
         let mut read = tests.iter().map(|test| test.0).chain(fields).chain(&service);
@@ -104,8 +105,8 @@ impl Extract {
         columns: Vec<(Field, Arc<Column>)>,
         whole: Option<Rows>,
     ) -> Result<Self> {
-        let (mut charge, of_columns) =
-            (Charge::new(query), columns.iter().map(|(_, own)| own.weight_bytes()));
+        let mut charge = Charge::new(query);
+        let of_columns = columns.iter().map(|(_, own)| own.weight_bytes());
         charge.add(
             frame.memory_bytes()
                 + of_columns.sum::<usize>()
@@ -116,7 +117,8 @@ impl Extract {
 
     /// Some rows of a source, which rise.
     pub fn of(query: &Query, source: &dyn Source, rows: &[u32], detail: Detail) -> Result<Self> {
-        let (frame, mut whole) = (source.frame().select(rows), Rows::default());
+        let frame = source.frame().select(rows);
+        let mut whole = Rows::default();
         let Detail::Fields(fields) = detail else {
             source.expand(rows, &mut whole)?;
             return Self::new(query, frame, Vec::new(), Some(whole));
@@ -135,7 +137,8 @@ impl Extract {
 
     /// A head's matches.
     pub fn of_spans(query: &Query, spans: Spans, fields: &[Field]) -> Result<Self> {
-        let (count, seed) = (spans.starts.len() as u32, query.tenant().seed());
+        let count = spans.starts.len() as u32;
+        let seed = query.tenant().seed();
         let traces = spans.traces.into_iter().map(|(id, rows)| Trace {
             id,
             key: Key::trace(seed, &id),
@@ -164,8 +167,8 @@ impl Extract {
         decoded: Decoded,
         wish: &Wish,
     ) -> Result<Option<Self>> {
-        let (mut rows, is_cut) =
-            (wish.rows(decoded.frame()), wish.cuts(&stored.entry(block).services));
+        let mut rows = wish.rows(decoded.frame());
+        let is_cut = wish.cuts(&stored.entry(block).services);
         query.record(|stats| stats.records_scanned += rows.len() as u64);
         let (parsed, scanned);
         let source: &dyn Source = match &decoded {
@@ -194,7 +197,8 @@ impl Extract {
                 } else {
                     let mut all = Rows::default();
                     decoded.expand(&rows, &mut all)?;
-                    (rows, parsed) = ((0..rows.len() as u32).collect(), RowSource::new(all));
+                    rows = (0..rows.len() as u32).collect();
+                    parsed = RowSource::new(all);
                     &parsed
                 }
             }
@@ -266,8 +270,9 @@ pub(crate) async fn extract_as(
     });
     let wants_values = |block| wish.needs_values(stored, block, true);
     let fetches: Vec<_> = batches.map(|batch| stored.fetch(batch, wants_values).boxed()).collect();
-    let (mut fetches, mut found, mut dictionary) =
-        (stream::iter(fetches).buffered(FETCHES_AHEAD), Vec::new(), None);
+    let mut fetches = stream::iter(fetches).buffered(FETCHES_AHEAD);
+    let mut found = Vec::new();
+    let mut dictionary = None;
     while let Some(batch) = fetches.try_next().await? {
         for fetched in batch {
             let block = fetched.block;

@@ -57,10 +57,8 @@ impl Reader {
         let shard = Shard { keys: points, ..self.shard.clone() };
         let each =
             snapshots(&shard, time, &Wanted::Rows).await?.into_iter().map(|(snapshot, head)| {
-                let (keys, time) = (
-                    keys_within(&keys, snapshot.bounds.keys),
-                    time.intersect(snapshot.bounds.time),
-                );
+                let keys = keys_within(&keys, snapshot.bounds.keys);
+                let time = time.intersect(snapshot.bounds.time);
                 async move {
                     let wish = Wish { time, ..wish.clone() };
                     let erased = snapshot.erased.traces();
@@ -85,7 +83,8 @@ impl Reader {
 }
 
 fn unflushed_spans(query: &Query, head: Answer) -> Result<Option<Hits>> {
-    let (mut all, mut charge) = (Rows::default(), Charge::new(query));
+    let mut all = Rows::default();
+    let mut charge = Charge::new(query);
     head.parts.iter().try_for_each(|part| Part::open(part)?.read_into(&mut all, |_, _| true))?;
     charge.add(all.memory_bytes())?;
     let rows: Vec<_> = (0..all.rows.len() as u32).collect();
@@ -166,8 +165,8 @@ pub(crate) async fn locate_blocks(
     located: &[(u64, Key)],
     time: TimeRange,
 ) -> Result<(HashSet<Key>, Vec<u32>)> {
-    let (keys, entries): (HashSet<_>, _) =
-        (located.iter().map(|&(_, key)| key).collect(), &stored.section().blocks);
+    let keys: HashSet<_> = located.iter().map(|&(_, key)| key).collect();
+    let entries = &stored.section().blocks;
     // A parent's rank counts all the spans of its trace, whatever their time.
     if let Some(traces) = stored.traces() {
         return traces.locate(&keys).await;

@@ -33,7 +33,8 @@ impl Hits {
     }
 
     pub fn expand(&self, rows: &[u32], out: &mut Rows, charge: &mut Charge) -> Result<()> {
-        let (held, buffers) = (out.catalog.memory_bytes(), out.buffers.len());
+        let held = out.catalog.memory_bytes();
+        let buffers = out.buffers.len();
         self.source.expand(rows, out)?;
         charge.add(
             out.catalog.memory_bytes() - held
@@ -44,7 +45,8 @@ impl Hits {
 
 pub(super) fn keep_traces(all: &mut Vec<Hits>, wants: impl Fn(Key) -> bool) {
     all.retain_mut(|Hits { source, rows }| {
-        let (frame, mut is_kept) = (source.frame(), vec![false; source.frame().len()]);
+        let frame = source.frame();
+        let mut is_kept = vec![false; source.frame().len()];
         for trace in frame.traces.iter().filter(|trace| wants(trace.key)) {
             is_kept[trace.rows.start as usize..trace.rows.end as usize].fill(true);
         }
@@ -71,7 +73,8 @@ impl Newest {
     }
 
     pub fn see(&mut self, frame: &Frame, rows: &[u32]) {
-        let (rows, Self { count, starts, cut }) = (if self.may_cut() { rows } else { &[] }, self);
+        let rows = if self.may_cut() { rows } else { &[] };
+        let Self { count, starts, cut } = self;
         for start in rows.iter().rev().map(|&row| frame.starts[row as usize]) {
             starts.extend((start > cut.0).then_some(start));
             if starts.len() > count.saturating_mul(2) {

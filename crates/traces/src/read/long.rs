@@ -59,7 +59,8 @@ impl Reader {
             return Ok(None);
         }
         join.keep_newest();
-        let (mut rest, mut units) = (&join.found[..], Vec::new());
+        let mut rest = &join.found[..];
+        let mut units = Vec::new();
         while !rest.is_empty() {
             let own;
             // The newest may well be enough.
@@ -84,7 +85,8 @@ impl Reader {
     /// Returns whether the join has seen every span.
     async fn join_indexes(&self, join: &mut Join) -> Result<bool> {
         let wanted = Wanted::Matches { filter: Filter::All, fields: Vec::new(), newest: None };
-        let (mut fetches, mut unindexed) = (Vec::new(), Vec::new());
+        let mut fetches = Vec::new();
+        let mut unindexed = Vec::new();
         for (snapshot, head) in snapshots(&self.shard, TimeRange::ALL, &wanted).await? {
             let list = snapshot.list.iter().filter(|own| own.time.overlaps(snapshot.bounds.time));
             let mut untimed = Vec::new();
@@ -123,9 +125,10 @@ impl Reader {
         fetches.sort_by_key(|own| own.0);
         let frontiers = fetches.iter().skip(1).map(|own| own.0).collect_vec();
         let room = self.query().limits().memory_bytes as usize / MEMORY_SHARES;
-        let (width, mut held) =
-            ((room / FETCH_BYTES).clamp(1, MAX_FETCHES), Charge::new(self.query()));
-        let (progress, count) = (Progress::new(self.query()), fetches.len());
+        let width = (room / FETCH_BYTES).clamp(1, MAX_FETCHES);
+        let mut held = Charge::new(self.query());
+        let progress = Progress::new(self.query());
+        let count = fetches.len();
         let fetches = fetches.into_iter().map(|(_, place, pages)| {
             budget::spawn(async move { lifetimes::read(&place.0, &place.1, pages).await })
         });
@@ -160,12 +163,14 @@ impl Reader {
         let split = split.buffer_unordered(MAX_FETCHES).try_concat().await?;
         let reads = split.into_iter().map(|unit| budget::spawn(unit.read()));
         let mut reads = stream::iter(reads).buffer_unordered(PARALLEL_UNITS).boxed();
-        let (seed, mut all) = (self.query().tenant().seed(), HashMap::default());
+        let seed = self.query().tenant().seed();
+        let mut all = HashMap::default();
         while let Some(spans) = reads.try_next().await? {
             for (id, rows) in &spans.traces {
                 let (first, last) = all.entry(Key::trace(seed, id)).or_insert((i64::MAX, i64::MIN));
                 for row in rows.clone() {
-                    let (start, nanos) = (spans.starts[row].0, spans.durations_nanos[row]);
+                    let start = spans.starts[row].0;
+                    let nanos = spans.durations_nanos[row];
                     *first = start.min(*first);
                     *last = start.saturating_add_unsigned(nanos).max(*last);
                 }
@@ -195,7 +200,8 @@ impl Join {
 
     /// Judges the traces up to a key, all of whose entries must be open.
     async fn advance_through(&mut self, frontier: Key) {
-        let (mut seen, mut suspects) = (Vec::new(), Vec::new());
+        let mut seen = Vec::new();
+        let mut suspects = Vec::new();
         let least_class = duration_class(self.least_nanos);
         loop {
             self.open.retain(|own| own.len() > 0);
@@ -211,8 +217,8 @@ impl Join {
             seen.resize(WINDOW_BITS / 64, 0u64);
             for window in &windows {
                 for own in *window {
-                    let (word, bit) =
-                        (own.key.0 as usize % WINDOW_BITS / 64, 1 << (own.key.0 % 64));
+                    let word = own.key.0 as usize % WINDOW_BITS / 64;
+                    let bit = 1 << (own.key.0 % 64);
                     if seen[word] & bit != 0 || own.lifetime.class() >= least_class {
                         suspects.push(own.key);
                     }
@@ -220,14 +226,17 @@ impl Join {
                 }
             }
             suspects.sort();
-            let (lengths, mut windows) =
-                (windows.iter().map(|own| own.len()).collect_vec(), windows);
+            let lengths = windows.iter().map(|own| own.len()).collect_vec();
+            let mut windows = windows;
             for key in suspects.drain(..).dedup() {
-                let (mut time, mut entries, mut class) = (TimeRange::EMPTY, 0, 0);
+                let mut time = TimeRange::EMPTY;
+                let mut entries = 0;
+                let mut class = 0;
                 for rest in &mut windows {
                     *rest = &rest[crate::source::gallop(rest, |own| own.key < key)..];
                     for own in rest.iter().take_while(|own| own.key == key) {
-                        (time, class) = (time.hull(own.lifetime.time()), own.lifetime.class());
+                        time = time.hull(own.lifetime.time());
+                        class = own.lifetime.class();
                         entries += 1;
                     }
                 }
@@ -275,9 +284,11 @@ mod tests {
         const SECOND: i64 = 1_000_000_000;
         for (seed, one_in) in [(0, 2), (1, 1000)] {
             let rng = &mut StdRng::seed_from_u64(seed);
-            let (mut lists, mut long) = (vec![Vec::new(); 5], Vec::new());
+            let mut lists = vec![Vec::new(); 5];
+            let mut long = Vec::new();
             for _ in 0..200_000 {
-                let (key, start) = (Key(rng.random()), rng.random_range(0..9000 * SECOND));
+                let key = Key(rng.random());
+                let start = rng.random_range(0..9000 * SECOND);
                 let gap = if rng.random_ratio(1, one_in) { 10 * SECOND } else { 0 };
                 for at in [start, start + gap].into_iter().dedup() {
                     let own = Timed { key, sequence: 0, lifetime: Lifetime::new(at, at) };

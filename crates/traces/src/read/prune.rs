@@ -135,7 +135,8 @@ impl Pruner {
                 return Ok(found);
             }
         }
-        let (file, count) = ((stored.files(), stored.file()), section.blocks.len());
+        let file = (stored.files(), stored.file());
+        let count = section.blocks.len();
         let open = self.probes.iter().zip(&mut values).filter(|(_, blocks)| blocks.is_none());
         try_join_all(open.map(|(probe, blocks)| async move {
             *blocks = Some(section.values.blocks(file, probe, count).await?);
@@ -153,7 +154,8 @@ impl Pruner {
         values: &[Option<Vec<bool>>],
         time: TimeRange,
     ) -> Vec<(u32, TimeRange)> {
-        let (all, mut marks) = (&stored.section().services, vec![0; stored.section().blocks.len()]);
+        let all = &stored.section().services;
+        let mut marks = vec![0; stored.section().blocks.len()];
         let mut mark = |entry: &ServiceEntry| {
             let mark = &mut marks[entry.block as usize];
             if *mark < entry.last {

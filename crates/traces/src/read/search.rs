@@ -119,13 +119,14 @@ impl Reader {
     }
 
     pub(super) fn new_plan(&self, search: Search, allows_repeats: bool) -> Arc<Plan> {
-        let (pruner, claimed) =
-            (Pruner::new(&search.filter), Mutex::new((Keys::default(), Charge::new(self.query()))));
+        let pruner = Pruner::new(&search.filter);
+        let claimed = Mutex::new((Keys::default(), Charge::new(self.query())));
         Arc::new(Plan { reader: self.clone(), search, pruner, allows_repeats, claimed })
     }
 
     async fn plan(&self, search: Search, newest: Option<usize>) -> Result<(Timestamp, Vec<Unit>)> {
-        let (mut time, mut plan) = (search.time, self.new_plan(search, newest.is_some()));
+        let mut time = search.time;
+        let mut plan = self.new_plan(search, newest.is_some());
         if let Some(keys) = few_keys(&self.shard.keys).filter(|_| plan.search.counts.is_none()) {
             return Ok((time.start, vec![Unit { plan, time, share: Share::Keys(keys) }]));
         }
@@ -140,7 +141,8 @@ impl Reader {
             databases.retain(|own| keys.contains(own.0.bounds.keys.first));
             let is_cut = |bounds: KeyRange| keys.clip(bounds).ranges() != [bounds];
             let cut = databases.extract_if(.., |own| is_cut(own.0.bounds.keys)).map(|own| {
-                let (Bounds { keys, time: own }, wanted) = (own.0.bounds, &wanted);
+                let Bounds { keys, time: own } = own.0.bounds;
+                let wanted = &wanted;
                 let shard = Shard { keys: KeySet::from_iter([keys]), ..self.shard.clone() };
                 async move { snapshots(&shard, time.intersect(own), wanted).await }
             });
@@ -163,14 +165,14 @@ pub(super) fn units(
     fields: &[Field],
     time: TimeRange,
 ) -> Result<Vec<Unit>> {
-    let (query, mut units) = (plan.reader.query(), Vec::new());
+    let query = plan.reader.query();
+    let mut units = Vec::new();
     for (snapshot, head) in databases {
-        let (time, keys) = (
-            time.intersect(snapshot.bounds.time),
-            plan.reader.shard.keys.clip(snapshot.bounds.keys).without(&snapshot.erased.traces()),
-        );
-        let (head, mut inputs, mut pruned) =
-            (Arc::new(Extract::of_spans(query, head, fields)?), Vec::new(), 0);
+        let time = time.intersect(snapshot.bounds.time);
+        let keys = plan.reader.shard.keys.clip(snapshot.bounds.keys).without(&snapshot.erased.traces());
+        let head = Arc::new(Extract::of_spans(query, head, fields)?);
+        let mut inputs = Vec::new();
+        let mut pruned = 0;
         for (position, file) in snapshot.list.iter().enumerate().filter(|(_, file)| has_spans(file))
         {
             if file.time.overlaps(time) && keys.overlaps(file.keys) {
@@ -192,7 +194,8 @@ pub(super) fn units(
             stats.files_pruned += pruned;
             stats.files_read += inputs.len() as u64;
         });
-        let (own, records) = (head.frame.time, head.frame.len() as u64);
+        let own = head.frame.time;
+        let records = head.frame.len() as u64;
         inputs.extend(own.overlaps(time).then_some(Input {
             file: None,
             time: own,
@@ -247,16 +250,20 @@ fn slices(inputs: &[Input], time: TimeRange) -> Vec<TimeRange> {
     inputs.sort_by_key(|input| Reverse(input.time.end));
     let time =
         time.intersect(inputs.iter().fold(TimeRange::EMPTY, |all, input| all.hull(input.time)));
-    let (mut slices, mut end, mut first) = (Vec::new(), time.end, 0);
+    let mut slices = Vec::new();
+    let mut end = time.end;
+    let mut first = 0;
     for next in 1..inputs.len() {
-        let (taken, cut) = (&inputs[first..next], inputs[next].time.end);
+        let taken = &inputs[first..next];
+        let cut = inputs[next].time.end;
         let crossing = taken.iter().filter(|input| input.main_start < cut);
         let overlap: u64 = crossing.map(|input| input.records).sum();
         let size: u64 = taken.iter().map(|input| input.records).sum();
         let is_cheap = overlap.saturating_mul(SLICE_TO_OVERLAP) <= size;
         if cut < end && (is_cheap || taken.len() >= MAX_SLICE_FILES) {
             slices.push(TimeRange::new(cut, end));
-            (end, first) = (cut, next);
+            end = cut;
+            first = next;
         }
     }
     slices.push(TimeRange::new(time.start, end));

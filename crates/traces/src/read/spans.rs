@@ -140,7 +140,8 @@ impl Order {
         // Each trace's stretch of each source's rows.
         let mut pieces: Vec<(Key, &TraceId, u32, &[u32])> = Vec::new();
         for (source, hits) in (0..).zip(all) {
-            let (mut traces, mut rest) = (&hits.source.frame().traces[..], &hits.rows[..]);
+            let mut traces = &hits.source.frame().traces[..];
+            let mut rest = &hits.rows[..];
             while let Some(&row) = rest.first() {
                 traces = &traces[usize::from(traces[0].rows.end <= row)..];
                 if traces[0].rows.end <= row {
@@ -157,7 +158,9 @@ impl Order {
             pieces.sort_unstable_by(|a, b| a.0.cmp(&b.0).then_with(|| a.1.cmp(b.1)));
         }
         let mut picks = Vec::with_capacity(all.iter().map(|hits| hits.rows.len()).sum());
-        let (mut traces, mut has_ties, mut unsettled) = (Vec::new(), false, Keys::default());
+        let mut traces = Vec::new();
+        let mut has_ties = false;
+        let mut unsettled = Keys::default();
         let frames: Vec<_> = all.iter().map(|hits| hits.source.frame()).collect();
         for pieces in pieces.chunk_by(|a, b| a.1 == b.1) {
             let first = picks.len();
@@ -195,7 +198,8 @@ fn settle_ties(
     let tied = runs.filter(|run| run.len() > 1).flatten();
     let mut tied: Vec<_> = tied.map(|pick| (pick.source, pick.row)).collect();
     tied.sort_unstable();
-    let (mut full, mut charge) = (Rows::default(), Charge::new(query));
+    let mut full = Rows::default();
+    let mut charge = Charge::new(query);
     for of_source in tied.chunk_by(|a, b| a.0 == b.0) {
         let rows: Vec<_> = of_source.iter().map(|&(_, row)| row).collect();
         all[of_source[0].0 as usize].expand(&rows, &mut full, &mut charge)?;
@@ -228,12 +232,15 @@ fn project(
     field: &Field,
     charge: &mut Charge,
 ) -> Result<Column> {
-    let (mut values, mut known, mut column) = (Interner::default(), Vec::new(), Column::default());
+    let mut values = Interner::default();
+    let mut known = Vec::new();
+    let mut column = Column::default();
     // From sources in which a row can have several values: each one's position, code and item.
     let mut several = Vec::new();
     // One source at a time, so that only the chosen rows' values are ever held.
     for (hits, moves) in all.iter().zip(moves).filter(|(_, moves)| !moves.is_empty()) {
-        let (from, held) = (hits.source.column(field)?, values.values.memory_bytes());
+        let from = hits.source.column(field)?;
+        let held = values.values.memory_bytes();
         known.clear();
         known.resize(from.values.len(), NO_VALUE);
         let mut translate = |code: u32| match known.get_mut(code as usize) {

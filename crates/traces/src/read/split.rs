@@ -27,7 +27,8 @@ pub(super) fn by_recency(time: TimeRange, mut piece: Piece, whole_traces: bool) 
     let mut blocks = std::mem::take(&mut piece.blocks);
     blocks.sort_by_key(|candidate| Reverse(candidate.time.end));
     let mut cuts = Vec::from_iter(piece.head.is_some().then(|| (time, piece.clone())));
-    let (mut rest, mut done) = (&blocks[..], 0);
+    let mut rest = &blocks[..];
+    let mut done = 0;
     while let Some(first) = rest.first() {
         let (mut spans, taken);
         spans = weight(first);
@@ -68,7 +69,8 @@ pub(super) fn disjointly(time: TimeRange, mut piece: Piece, whole_traces: bool) 
     }
 
     blocks.sort_by_key(|candidate| *entry(candidate).services.start());
-    let (mut firsts, mut spans) = (vec![0], 0);
+    let mut firsts = vec![0];
+    let mut spans = 0;
     for alike in blocks.chunk_by(|a, b| entry(a).services.start() == entry(b).services.start()) {
         let own = alike.iter().map(weight).sum::<u64>();
         if spans > 0 && spans + own > most {
@@ -96,7 +98,8 @@ fn by_time(
     out: &mut Vec<Cut>,
 ) {
     blocks.sort_by_key(|candidate| Reverse(candidate.time.end));
-    let (mut starts, mut spans) = (Vec::new(), 0);
+    let mut starts = Vec::new();
+    let mut spans = 0;
     for candidate in &blocks {
         if spans >= most {
             starts.push(candidate.time.end);
@@ -115,7 +118,8 @@ fn by_time(
 }
 
 fn intervals(keys: KeyRange, count: u64) -> impl Iterator<Item = KeyRange> {
-    let (first, width) = (u128::from(keys.first.0), u128::from(keys.last.0 - keys.first.0) + 1);
+    let first = u128::from(keys.first.0);
+    let width = u128::from(keys.last.0 - keys.first.0) + 1;
     let count = width.min(count.into());
     let edge = move |n: u128| first + width * n / count;
     (0..count).map(move |n| KeyRange::new(Key(edge(n) as u64), Key((edge(n + 1) - 1) as u64)))

@@ -48,7 +48,8 @@ struct Listed {
 impl Reader {
     /// The attributes of the spans in `time`, perhaps with those of other shards.
     pub async fn tag_names(&self, time: TimeRange) -> Result<BTreeSet<Field>> {
-        let (subject, filter) = (Subject::Attributes, Filter::All);
+        let subject = Subject::Attributes;
+        let filter = Filter::All;
         let found =
             Listing { reader: self, subject, filter, time, limit: usize::MAX }.run().await?;
         Ok((0..found.len() as u32).filter_map(|code| attribute(found.bytes(code))).collect())
@@ -64,7 +65,8 @@ impl Reader {
         filter: &Filter,
         limit: usize,
     ) -> Result<Values> {
-        let (subject, filter) = (Subject::Values(field.clone()), filter.clone());
+        let subject = Subject::Values(field.clone());
+        let filter = filter.clone();
         let found = Listing { reader: self, subject, filter, time, limit }.run().await?;
         let mut kept = Values::default();
         for code in 0..found.len().min(limit) as u32 {
@@ -85,7 +87,8 @@ impl Listing<'_> {
         let (mut snapshots, unflushed) = self.ask_heads().await?;
         let listed =
             try_join_all(snapshots.iter().map(|snapshot| self.ask_lists(snapshot))).await?;
-        let (mut found, mut charge) = (Interner::default(), Charge::new(self.reader.query()));
+        let mut found = Interner::default();
+        let mut charge = Charge::new(self.reader.query());
         let mut charged = 0;
         let mut count = |found: &Interner| {
             let bytes = found.values.memory_bytes();
@@ -98,7 +101,8 @@ impl Listing<'_> {
             }
         }
 
-        let (mut unseen, mut is_bounded) = (Interner::default(), true);
+        let mut unseen = Interner::default();
+        let mut is_bounded = true;
         for (snapshot, listed) in snapshots.iter_mut().zip(listed) {
             let unread = listed.open.into_iter().filter(|(_, bound)| {
                 is_bounded &= bound.is_some();
@@ -118,12 +122,14 @@ impl Listing<'_> {
         // Each scan is for what is still missing, and starts again when that is less.
         'scans: while found.values.len() < most.min(self.limit) {
             let search = self.search_for(&unseen.values, &found);
-            let (plan, before) = (self.reader.new_plan(search, true), found.values.len());
+            let plan = self.reader.new_plan(search, true);
+            let before = found.values.len();
             let databases = snapshots.iter().map(|snapshot| (snapshot.clone(), Spans::default()));
             let fields = &plan.search.fields[..];
             let detail = if fields.is_empty() { Detail::Whole } else { Detail::Fields(fields) };
             let units = units(&plan, databases, &[], self.time)?;
-            let (mut waves, mut split) = (units.chunks(PARALLEL_READS), Vec::new().into_iter());
+            let mut waves = units.chunks(PARALLEL_READS);
+            let mut split = Vec::new().into_iter();
             loop {
                 // A failure keeps its place, since the units before it may have enough.
                 let Some(pieces) = split.next() else {
@@ -173,8 +179,8 @@ impl Listing<'_> {
             (None, Subject::Values(field)) => Filter::Field(field.clone(), Test::Present),
             (None, Subject::Attributes) => Filter::All,
         };
-        let (fields, filter) =
-            (wanted.fields_with(&[]), Filter::And(vec![self.filter.clone(), wanted]));
+        let fields = wanted.fields_with(&[]);
+        let filter = Filter::And(vec![self.filter.clone(), wanted]);
         Search { time: self.time, filter, fields, ..Search::default() }
     }
 
@@ -190,14 +196,16 @@ impl Listing<'_> {
 
     /// Snapshots without their unflushed spans, and what those spans have.
     async fn ask_heads(&self) -> Result<(Vec<Snapshot>, Vec<Values>)> {
-        let (subject, filter) = (self.subject.clone(), self.filter.clone());
+        let subject = self.subject.clone();
+        let filter = self.filter.clone();
         let wanted = Wanted::Listing { subject, filter, limit: self.limit };
         let all = snapshots(&self.reader.shard, self.time, &wanted).await?.into_iter();
         Ok(all.map(|(snapshot, head)| (snapshot, head.listing)).unzip())
     }
 
     async fn ask_lists(&self, snapshot: &Snapshot) -> Result<Listed> {
-        let (visible, mut listed) = (self.time.intersect(snapshot.bounds.time), Listed::default());
+        let visible = self.time.intersect(snapshot.bounds.time);
+        let mut listed = Listed::default();
         // A list may have names that only an erased trace has.
         let is_inside = |file: &FileMeta| visible.covers(file.time) && snapshot.is_purged;
         let of_kind = |is_index| {
@@ -208,7 +216,8 @@ impl Listing<'_> {
             all.filter(|file| file.time.overlaps(visible) && !is_spare(file))
         };
         // Between them, the index files list the names of every compacted segment.
-        let (indexes, mut unlisted) = (Vec::from_iter(of_kind(true)), Vec::new());
+        let indexes = Vec::from_iter(of_kind(true));
+        let mut unlisted = Vec::new();
         // All that the segments of the other indexes can add, if that is known.
         let mut possible = Some(Interner::default());
         for (answer, file) in self.ask_files(snapshot, &indexes).await?.into_iter().zip(indexes) {
@@ -231,8 +240,8 @@ impl Listing<'_> {
             (is_indexed(file), !visible.covers(file.time), Reverse(file.time.end))
         });
         let is_always_listed = !matches!(&self.subject, Subject::Values(own) if !own.is_listed());
-        let (mut sure, mut may_be_listed) =
-            (Interner::default(), is_always_listed || self.filter == Filter::All);
+        let mut sure = Interner::default();
+        let mut may_be_listed = is_always_listed || self.filter == Filter::All;
         for wave in segments.chunks(PARALLEL_READS) {
             listed.sure.drain(..).for_each(|own| sure.extend(&own));
             if is_indexed(wave[0])

@@ -30,10 +30,12 @@ impl Reader {
     ) -> Result<Spans> {
         // Traces that lie together go into one batch, which then reads few blocks.
         let keys = all.iter().flat_map(Hits::keys).filter(|key| unsettled.contains(key));
-        let (query, keys) = (self.query(), keys.unique().collect_vec());
+        let query = self.query();
+        let keys = keys.unique().collect_vec();
         keep_traces(&mut all, |key| !unsettled.contains(&key));
         let mut settled = vec![self.without_repeats(all, fields).await?];
-        let (mut rest, mut count) = (&keys[..], FIRST_BATCH_TRACES);
+        let mut rest = &keys[..];
+        let mut count = FIRST_BATCH_TRACES;
         while let Some(batch @ [_, ..]) = rest.split_off(..count.min(rest.len())) {
             let is_large = batch.len() > FIRST_BATCH_TRACES;
             let _turn = if is_large { Some(self.large_batch.lock().await) } else { None };

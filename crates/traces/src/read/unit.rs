@@ -117,13 +117,15 @@ impl Unit {
     /// Gives a unit of counts its own, or else the units of the spans that they stand for.
     async fn fetch_counts(self) -> Result<Vec<Self>> {
         let Share::Counts(counted, steps, _) = self.share else { return Ok(vec![self]) };
-        let (mut wanted, mut units) = (vec![counted], Vec::new());
+        let mut wanted = vec![counted];
+        let mut units = Vec::new();
         let unit = |time, share| Self { plan: self.plan.clone(), time, share };
         while let Some(mut counted) = wanted.pop() {
             if let Some(stored) = counted.fetch(steps).await? {
                 units.push(unit(self.time, Share::Counts(counted, steps, stored)));
             } else if counted.parts.is_empty() {
-                let (snapshot, files) = (counted.snapshot, vec![counted.file]);
+                let snapshot = counted.snapshot;
+                let files = vec![counted.file];
                 let share =
                     Share::Files { snapshot, files, piece: Piece::new(KeySet::all(), None) };
                 for time in counted.minutes.times().collect_vec() {
@@ -158,7 +160,8 @@ impl Unit {
 
     async fn find_blocks(&mut self) -> Result<()> {
         let Share::Files { snapshot, files, piece } = &self.share else { return Ok(()) };
-        let (Plan { reader, pruner, .. }, time) = (&*self.plan, self.time);
+        let Plan { reader, pruner, .. } = &*self.plan;
+        let time = self.time;
         let files =
             files.iter().map(|&file| &snapshot.list[file]).filter(|file| file.time.overlaps(time));
         let each = files.map(|file| async move {
@@ -191,7 +194,8 @@ impl Unit {
         if let Share::Counts(counted, _, stored) = &self.share {
             return Ok((counted.decode(&self.plan, stored)?, None));
         }
-        let (plan, mut newest) = (self.plan.clone(), Newest::new(count, self.time.start));
+        let plan = self.plan.clone();
+        let mut newest = Newest::new(count, self.time.start);
         let matches = self.matches(Detail::Fields(plan.scanned_fields()), &mut newest).await?;
         let rest = self.clone().within(TimeRange::new(Timestamp::MIN, newest.cut));
         self.time.start = newest.cut;
@@ -205,7 +209,8 @@ impl Unit {
         newest: &mut Newest,
     ) -> Result<Vec<Hits>> {
         self.find_blocks().await?;
-        let (Plan { reader, search, .. }, time) = (&*self.plan, self.time);
+        let Plan { reader, search, .. } = &*self.plan;
+        let time = self.time;
         let piece = match &self.share {
             Share::Keys(keys) => {
                 let fields = search.filter.fields_with(&search.fields);
@@ -216,14 +221,15 @@ impl Unit {
             Share::Files { piece, .. } | Share::Blocks(piece) => piece,
             Share::Counts(..) => return Err(not_asked_for()),
         };
-        let (query, services) = (reader.query(), piece.services.clone());
+        let query = reader.query();
+        let services = piece.services.clone();
         let wish = &Wish { filter: &search.filter, time, services, traces: None, detail };
         let wanted = piece.blocks.iter().filter(|candidate| candidate.time.overlaps(time));
         let wanted: Vec<_> =
             wanted.sorted_by_key(|one| (one.stored.identity(), one.block)).collect();
         let each = wanted.chunk_by(|a, b| a.stored.identity() == b.stored.identity()).map(|own| {
-            let (stored, blocks) =
-                (&own[0].stored, Vec::from_iter(own.iter().map(|one| one.block)));
+            let stored = &own[0].stored;
+            let blocks = Vec::from_iter(own.iter().map(|one| one.block));
             async move { Result::<_>::Ok((stored, extract(query, stored, &blocks, wish).await?)) }
         });
         let mut found = try_join_all(Vec::from_iter(each)).await?;

@@ -69,7 +69,8 @@ impl<'a> Cursor<'a> {
     /// The next column of a block, after its number.
     fn take(input: &mut &'a [u8]) -> Result<(usize, Self)> {
         let column = take_count(input, usize::MAX)?;
-        let (stored_codes, stored_literals) = (Some(take_bytes(input)?), Some(take_bytes(input)?));
+        let stored_codes = Some(take_bytes(input)?);
+        let stored_literals = Some(take_bytes(input)?);
         Ok((column, Self { stored_codes, stored_literals, ..Self::default() }))
     }
 
@@ -87,7 +88,8 @@ impl<'a> Cursor<'a> {
     #[inline(always)]
     fn literals(&mut self) -> Result<&mut Values> {
         if let Some(mut stored) = self.stored_literals {
-            (self.literals, self.stored_literals) = (Values::decode(&mut stored)?, None);
+            self.literals = Values::decode(&mut stored)?;
+            self.stored_literals = None;
         }
         Ok(&mut self.literals)
     }
@@ -181,7 +183,8 @@ impl BlockSource {
 
     /// Adds the spans at `rows`, which rise.
     pub fn expand(&self, rows: &[u32], out: &mut Rows) -> Result<()> {
-        let (Block { trees, first_span, columns }, dictionary) = (&*self.block, &*self.dictionary);
+        let Block { trees, first_span, columns } = &*self.block;
+        let dictionary = &*self.dictionary;
         let mut cursors: Vec<_> = dictionary.columns.iter().map(|_| Cursor::default()).collect();
         for mut columns in [&columns[..], &self.values[..]] {
             while !columns.is_empty() {
@@ -190,7 +193,8 @@ impl BlockSource {
             }
         }
         let known = &mut Translation::new(dictionary);
-        let (mut buffer, mut unread) = (Vec::with_capacity(rows.len() * 192), 0);
+        let mut buffer = Vec::with_capacity(rows.len() * 192);
+        let mut unread = 0;
         for (trace, wanted) in trees.frame.with_traces(rows) {
             let offset = buffer.len();
             trees.frame.header(trace, wanted).put(&mut buffer);
@@ -240,7 +244,8 @@ impl BlockSource {
 
     /// The column that has this number in the dictionary.
     pub fn column(&self, id: usize) -> Result<Column> {
-        let (Block { trees, first_span, columns }, dictionary) = (&*self.block, &*self.dictionary);
+        let Block { trees, first_span, columns } = &*self.block;
+        let dictionary = &*self.dictionary;
         let field = &dictionary.fields[id];
         let column = &dictionary.columns[id];
         let mut by_layout: Vec<&[Use]> = vec![&[]; dictionary.layouts.len()];
@@ -253,9 +258,12 @@ impl BlockSource {
         };
 
         let count = trees.shapes.len();
-        let (mut ends, mut codes) = (Vec::with_capacity(count), Vec::with_capacity(count));
-        let (mut items, has_items) = (Vec::new(), field.place.item_opener().is_some());
-        let (shortcuts, in_origin) = (dictionary.shortcuts(id), field.place.in_origin());
+        let mut ends = Vec::with_capacity(count);
+        let mut codes = Vec::with_capacity(count);
+        let mut items = Vec::new();
+        let has_items = field.place.item_opener().is_some();
+        let shortcuts = dictionary.shortcuts(id);
+        let in_origin = field.place.in_origin();
         let scopes: Vec<_>;
         let owners = if field.place.in_resource() {
             &trees.resources
@@ -276,8 +284,8 @@ impl BlockSource {
                     codes.extend(uses.map(|used| values[used.slot as usize]));
                 }
                 NO_SHORTCUT => {
-                    let (shape, ordinal) =
-                        (&dictionary.shapes[owner as usize], first_span.wrapping_add(row));
+                    let shape = &dictionary.shapes[owner as usize];
+                    let ordinal = first_span.wrapping_add(row);
                     for used in by_layout[shape.layout as usize] {
                         let context = dictionary.slot_context(shape, used.slot);
                         codes.push(cursor.next(
@@ -294,7 +302,8 @@ impl BlockSource {
             ends.push(codes.len() as u32);
         }
         // The listed values that the block uses follow its literals, so the column stands alone.
-        let (mut values, listed) = (std::mem::take(cursor.literals()?), &column.values);
+        let mut values = std::mem::take(cursor.literals()?);
+        let listed = &column.values;
         let mut known = vec![NO_VALUE; listed.len()];
         for code in &mut codes {
             *code = match known.get_mut(*code as usize) {

@@ -124,7 +124,8 @@ impl CountsWriter {
         let name = if self.by_name { self.names.intern(Type::Str, name) } else { NO_VALUE };
         let series =
             Series { service: self.service, name, kind, status, is_root: header.parent_id == 0 };
-        let (series, nanos) = (self.number(series), duration_nanos(header.start.0, header.end));
+        let series = self.number(series);
+        let nanos = duration_nanos(header.start.0, header.end);
         if header.span_id < least_counted_id(status) || nanos > MAX_COUNTED_NANOS {
             let Header { trace_id, span_id, start, .. } = header;
             return self.listed.push(Listed { series, trace_id, span_id, start, nanos });
@@ -210,10 +211,11 @@ impl CountsWriter {
 /// Each cell as its step in series and class, its minute or its step from the cell before, and its count.
 fn encode_cells(cells: &mut [(u64, u32)], encoder: &mut Encoder) -> Vec<u8> {
     cells.sort_unstable_by_key(|cell| cell.0);
-    let ([mut groups, mut lengths, mut firsts, mut steps, mut counts], mut out) =
-        ([const { Vec::<i64>::new() }; 5], Vec::new());
+    let [mut groups, mut lengths, mut firsts, mut steps, mut counts] = [const { Vec::<i64>::new() }; 5];
+    let mut out = Vec::new();
     for cells in cells.chunk_by(|a, b| a.0 >> 32 == b.0 >> 32) {
-        let (start, mut minute) = (steps.len(), i64::from(cells[0].0 as i32));
+        let start = steps.len();
+        let mut minute = i64::from(cells[0].0 as i32);
         groups.push((cells[0].0 >> 32) as i64);
         firsts.push(minute);
         for cells in cells.chunk_by(|a, b| a.0 == b.0) {
@@ -289,11 +291,14 @@ fn decode_parts(
     let mut column = || take_integers(&mut stored);
     let [groups, lengths, firsts, gaps, counts] =
         [column()?, column()?, column()?, column()?, column()?];
-    let (mut runs, mut cells) = (Vec::with_capacity(groups.len()), Vec::with_capacity(gaps.len()));
-    let (minutes, mut rest) = (wanted.hull(), gaps.into_iter().zip(counts));
+    let mut runs = Vec::with_capacity(groups.len());
+    let mut cells = Vec::with_capacity(gaps.len());
+    let minutes = wanted.hull();
+    let mut rest = gaps.into_iter().zip(counts);
     let is_wanted = minutes.clone().map(|minute| wanted.contains(minute)).collect_vec();
     for (group, length, first) in izip!(groups, lengths, firsts) {
-        let (start, mut place) = (cells.len() as u32, first.wrapping_sub(*minutes.start()));
+        let start = cells.len() as u32;
+        let mut place = first.wrapping_sub(*minutes.start());
         for (gap, count) in rest.by_ref().take(length as usize) {
             place = place.wrapping_add(gap);
             if is_wanted.get(place as usize) == Some(&true) {
@@ -323,7 +328,8 @@ pub(crate) fn decode(
     fields: &[Field],
     (wanted, last): (&Minutes, Timestamp),
 ) -> Result<Spans> {
-    let ((names, series, counts), mut spans) = (decode_parts(stored, wanted)?, Spans::default());
+    let (names, series, counts) = decode_parts(stored, wanted)?;
+    let mut spans = Spans::default();
     spans.traces.extend((!series.is_empty()).then(|| (TraceId::default(), 0..series.len())));
     spans.span_ids = series.iter().map(|own| least_counted_id(own.status)).collect();
     spans.parent_ids = series.iter().map(|own| u64::from(!own.is_root)).collect();
@@ -343,7 +349,8 @@ pub(crate) fn decode(
 }
 
 fn numbers(all: impl Iterator<Item = i64>) -> (Vec<u32>, Values) {
-    let (mut known, mut bytes) = (Interner::default(), Vec::new());
+    let mut known = Interner::default();
+    let mut bytes = Vec::new();
     let codes = all.map(|number| {
         bytes.clear();
         put_number_bytes(&mut bytes, number as u64);

@@ -120,7 +120,8 @@ impl Lists {
         let header = self.headers.next()? as u32;
         let varies_from =
             if header & 1 == 1 { self.varies_from.next()? as u32 } else { NEVER_VARIES };
-        let (length, mut entry) = (header / 2, entries.len() as u32);
+        let length = header / 2;
+        let mut entry = entries.len() as u32;
         if length == 1 {
             entry = next_entry(self)?;
         } else {
@@ -136,13 +137,19 @@ impl Dictionary {
     pub fn decode(mut input: &[u8], fields: &Arc<[Field]>) -> Result<Self> {
         let input = &mut input;
         let mut take = || Stream::take(input);
-        let (mut slot_counts, mut slot_columns, mut slot_kinds) = (take()?, take()?, take()?);
-        let (mut group_sizes, mut origin_layouts) = (take()?, take()?);
-        let (mut shape_layouts, mut shape_scopes, mut shape_groups) = (take()?, take()?, take()?);
+        let mut slot_counts = take()?;
+        let mut slot_columns = take()?;
+        let mut slot_kinds = take()?;
+        let mut group_sizes = take()?;
+        let mut origin_layouts = take()?;
+        let mut shape_layouts = take()?;
+        let mut shape_scopes = take()?;
+        let mut shape_groups = take()?;
         let mut classes = (0..Quantity::COUNT).map(|_| take()).collect::<Result<Vec<_>>>()?;
         let mut tree =
             (0..TREE_CONTEXTS).map(|_| Lists::take(input)).collect::<Result<Vec<_>>>()?;
-        let (mut lists, mut columns) = (Vec::new(), Vec::new());
+        let mut lists = Vec::new();
+        let mut columns = Vec::new();
         for _ in 0..fields.len() {
             lists.push(Lists::take(input)?);
             columns.push(Column {
@@ -154,7 +161,8 @@ impl Dictionary {
 
         let mut layouts = Vec::new();
         for layout in 0..slot_counts.len() as u32 {
-            let (mut slots, mut items) = (Vec::new(), Items::default());
+            let mut slots = Vec::new();
+            let mut items = Items::default();
             for slot in 0..slot_counts.next()? as u32 {
                 let column = slot_columns.below(fields.len())?;
                 let kind = Type::from_stored(slot_kinds.next()? as u8);
@@ -165,7 +173,9 @@ impl Dictionary {
             layouts.push(slots);
         }
 
-        let (mut groups, mut origins, mut origin_values) = (Vec::new(), Vec::new(), Vec::new());
+        let mut groups = Vec::new();
+        let mut origins = Vec::new();
+        let mut origin_values = Vec::new();
         for _ in 0..group_sizes.len() {
             let first = origins.len() as u32;
             for _ in 0..group_sizes.next()? {
@@ -179,7 +189,9 @@ impl Dictionary {
             groups.push(first..origins.len() as u32);
         }
 
-        let (mut shapes, mut contexts, mut entries) = (Vec::new(), Vec::new(), Vec::new());
+        let mut shapes = Vec::new();
+        let mut contexts = Vec::new();
+        let mut entries = Vec::new();
         let scopes = groups.get(SCOPE_GROUP as usize).map_or(0, Range::len);
         for id in 0..shape_layouts.len() as i64 {
             let mut shape = Shape {
@@ -216,7 +228,8 @@ impl Dictionary {
     /// For each origin (if the column is of origins) or shape, its one steady value in the column.
     /// A scan then touches one small table, where it would miss the cache on each context.
     pub fn shortcuts(&self, id: usize) -> &[u32] {
-        let (column, place) = (&self.columns[id], self.fields[id].place);
+        let column = &self.columns[id];
+        let place = self.fields[id].place;
         let shortcut = |layout: u32, value: &dyn Fn(u32) -> u32| match column.uses_in(layout) {
             [] => ABSENT,
             [only] if place.item_opener().is_none() => value(only.slot),

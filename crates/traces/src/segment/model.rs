@@ -262,7 +262,8 @@ impl Model {
         let layout = self.layout(catalog, layout);
         self.slot_count += self.layouts[layout as usize].len();
         self.catalog_bytes += stored.len();
-        let (mut service, mut values) = (Vec::new(), Vec::new());
+        let mut service = Vec::new();
+        let mut values = Vec::new();
         for &(column, kind) in &self.layouts[layout as usize] {
             let bytes = take_sized(&mut stored).unwrap_or_default();
             values.push(self.columns[column as usize].listed.intern(kind, bytes));

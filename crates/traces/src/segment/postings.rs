@@ -77,7 +77,8 @@ impl Postings {
         let width = u64::from(postings.page_slots) * numbers as u64;
         entries.sort_unstable();
         entries.dedup();
-        let (mut rest, mut bytes) = (&entries[..], Vec::new());
+        let mut rest = &entries[..];
+        let mut bytes = Vec::new();
         for first in (0..page_count as u64).map(|page| page * width) {
             let page;
             (page, rest) = rest.split_at(rest.partition_point(|&at| at < first + width));
@@ -113,7 +114,8 @@ impl Postings {
         let by_page: Vec<_> = wanted.chunk_by(|a, b| a / page_slots == b / page_slots).collect();
         let extents =
             by_page.iter().filter_map(|own| self.pages.get((own[0] / page_slots) as usize));
-        let (extents, mut found) = (Vec::from_iter(extents), Vec::new());
+        let extents = Vec::from_iter(extents);
+        let mut found = Vec::new();
         for (page, wanted) in files.blocks(file, &extents).await?.iter().zip(by_page) {
             let slots = wanted.iter().map(|slot| slot % page_slots);
             self.search(page, slots, &mut found).map_err(|error| files.blame(file, error))?;
@@ -129,17 +131,20 @@ impl Postings {
         slots: impl Iterator<Item = u64>,
         found: &mut Vec<u32>,
     ) -> Result<()> {
-        let (low_bits, numbers) = (u32::from(self.low_bits), u64::from(self.numbers));
+        let low_bits = u32::from(self.low_bits);
+        let numbers = u64::from(self.numbers);
         let count = take_count(&mut page, usize::MAX)?;
         if low_bits > MAX_LOW_BITS || count > 8 * page.len() {
             return Err(damaged("a page of postings"));
         }
-        let (mut bit, mut position) = (0, 0u64);
+        let mut bit = 0;
+        let mut position = 0u64;
         let mut firsts = slots.map(|slot| slot * numbers).peekable();
         for _ in 0..count {
             let mut high = 0;
             while bits_at(page, bit) as u32 == 0 && bit < 8 * page.len() {
-                (high, bit) = (high + 32, bit + 32);
+                high = high + 32;
+                bit = bit + 32;
             }
             let zeros = bits_at(page, bit).trailing_zeros();
             bit += zeros as usize + 1;
@@ -175,13 +180,15 @@ fn bits_at(bytes: &[u8], bit: usize) -> u64 {
 /// Each gap is as many zeros as its high part, a one, and its low bits.
 fn put_gaps(positions: &[u64], mut previous: u64, low_bits: u32, out: &mut Vec<u8>) {
     put_varint(out, positions.len() as u64);
-    let (mut word, mut used) = (0u128, 0u64);
+    let mut word = 0u128;
+    let mut used = 0u64;
     for &position in positions {
         let gap = position - std::mem::replace(&mut previous, position);
         used += gap >> low_bits;
         while used >= 64 {
             out.extend_from_slice(&(word as u64).to_le_bytes());
-            (word, used) = (word >> 64, used - 64);
+            word = word >> 64;
+            used = used - 64;
         }
         word |= u128::from((gap & ((1 << low_bits) - 1)) << 1 | 1) << used;
         used += u64::from(low_bits) + 1;

@@ -48,8 +48,8 @@ pub(crate) fn encode(
         put_varint(&mut front, trace.len() as u64);
         front.extend_from_slice(&trace[0].header.trace_id);
         for (at, span) in trace.iter().enumerate() {
-            let (header, mut near) =
-                (&span.header, at.saturating_sub(NEAR_ROWS)..trace.len().min(at + NEAR_ROWS));
+            let header = &span.header;
+            let mut near = at.saturating_sub(NEAR_ROWS)..trace.len().min(at + NEAR_ROWS);
             let first = near.start;
             match near.find(|&other| trace[other].header.span_id == header.parent_id) {
                 _ if header.parent_id == 0 => put_varint(&mut front, ROOT),
@@ -95,9 +95,11 @@ pub(crate) struct Front {
 
 impl Front {
     pub fn decode(mut input: &[u8], tenant_seed: u64) -> Result<Self> {
-        let (input, most) = (&mut input, usize::MAX / 8);
+        let input = &mut input;
+        let most = usize::MAX / 8;
         let count = take_count(input, most)?;
-        let (mut ids, mut frame) = (take(input, 8 * count)?.to_vec(), Frame::default());
+        let mut ids = take(input, 8 * count)?.to_vec();
+        let mut frame = Frame::default();
         let run = |input: &mut &[u8], done: usize| match take_count(input, count - done)? {
             0 => Err(damaged("a run of spans")),
             length => Ok(done..done + length),
@@ -107,8 +109,10 @@ impl Front {
             let end = run(input, services.codes.len())?.end;
             services.codes.resize(end, services.values.push(Type::Str, take_bytes(input)?));
         }
-        let (mut codes, mut known) = (Vec::with_capacity(count), Interner::default());
-        let (mut start, mut usual) = (0i64, [NO_VALUE; 3]);
+        let mut codes = Vec::with_capacity(count);
+        let mut known = Interner::default();
+        let mut start = 0i64;
+        let mut usual = [NO_VALUE; 3];
         let mut intern = |status: i64| {
             let mut bytes = Vec::new();
             put_number_bytes(&mut bytes, status as u64);
@@ -137,7 +141,8 @@ impl Front {
                     None => intern(status),
                 });
             }
-            let (key, rows) = (Key::trace(tenant_seed, &id), rows.start as u32..rows.end as u32);
+            let key = Key::trace(tenant_seed, &id);
+            let rows = rows.start as u32..rows.end as u32;
             frame.traces.push(Trace { id, key, rows });
         }
         frame.ids = ids.into();
@@ -157,7 +162,8 @@ pub(crate) fn expand(
 ) -> Result<()> {
     let plain = decode_bytes(&mut values)?;
     let mut input = &plain[..];
-    let (mut lists, mut unread) = (Lists::take(&mut input)?, first);
+    let mut lists = Lists::take(&mut input)?;
+    let mut unread = first;
     let mut buffer = Vec::with_capacity(
         rows.len() * HEADER_BYTES + input.len().min(rows.len() * USUAL_ROW_BYTES),
     );
@@ -165,7 +171,8 @@ pub(crate) fn expand(
         for _ in std::mem::replace(&mut unread, row + 1)..row {
             lists.take_row(&mut input)?;
         }
-        let ((numbers, values), offset) = (lists.take_row(&mut input)?, buffer.len());
+        let (numbers, values) = lists.take_row(&mut input)?;
+        let offset = buffer.len();
         frame.header(trace, row).put(&mut buffer);
         buffer.extend_from_slice(values);
         let shared = lists.shared(numbers, &mut out.catalog);

@@ -52,8 +52,8 @@ pub(crate) enum Decoded {
 
 impl Stored {
     pub async fn open(files: &Files, file: &FileMeta) -> Result<Vec<Self>> {
-        let (directory, file) =
-            (Directory::read(files, file).await?, Arc::new((files.clone(), file.clone())));
+        let directory = Directory::read(files, file).await?;
+        let file = Arc::new((files.clone(), file.clone()));
         let each = (0..directory.sections.len()).map(|position| Self {
             file: file.clone(),
             directory: directory.clone(),
@@ -101,7 +101,8 @@ impl Stored {
 
     /// Present if the blocks number their traces, and rank the parents that they do not hold.
     pub fn traces(&self) -> Option<TraceReader<'_>> {
-        let (Section { traces: table, tenant, .. }, (files, file)) = (self.section(), &*self.file);
+        let Section { traces: table, tenant, .. } = self.section();
+        let (files, file) = &*self.file;
         (file.kind == SEGMENT).then(|| TraceReader {
             table,
             files,
@@ -125,15 +126,17 @@ impl Stored {
         blocks: &[u32],
         wants_values: impl Fn(u32) -> bool,
     ) -> Result<Vec<Fetched>> {
-        let ((files, file), mut extents) = (&*self.file, Vec::new());
+        let (files, file) = &*self.file;
+        let mut extents = Vec::new();
         let mut known = Vec::with_capacity(blocks.len());
         for &block in blocks {
             let entry = self.section().blocks.get(block as usize);
             let entry = entry.ok_or_else(|| self.blame(damaged("a block's number")))?;
-            let (mut front, mut dictionary) = (None, None);
+            let mut front = None;
+            let mut dictionary = None;
             if file.kind != FLUSHED {
-                (front, dictionary) =
-                    (files.derived(file, entry.front, 0), files.derived(file, entry.dictionary, 0));
+                front = files.derived(file, entry.front, 0);
+                dictionary = files.derived(file, entry.dictionary, 0);
                 extents.extend(dictionary.is_none().then_some(entry.dictionary));
             }
             extents.extend(front.is_none().then_some(entry.front));
@@ -171,7 +174,8 @@ impl Stored {
         last: &mut LastDictionary,
     ) -> Result<Option<Decoded>> {
         let Fetched { block, front, values, dictionary } = fetched;
-        let ((files, file), entry) = (&*self.file, self.entry(block));
+        let (files, file) = &*self.file;
+        let entry = self.entry(block);
         let seed = self.section().tenant.seed();
         let dictionary = match (dictionary, &front, last.take()) {
             (_, Piece::Bytes(front), _) if file.kind == FLUSHED => {
@@ -227,7 +231,8 @@ impl Stored {
         entry: &BlockEntry,
         values: Option<&Bytes>,
     ) -> Result<bool> {
-        let ((files, file), mut failure) = (&*self.file, Ok(()));
+        let (files, file) = &*self.file;
+        let mut failure = Ok(());
         let verdict = filter.is_possible(&mut |field: &Field, test: &Test| {
             let Some(id) = dictionary.column_of(field) else { return false };
             let literals = |values| match files.derived::<Values>(file, entry.values, id as u32) {
@@ -289,12 +294,14 @@ impl Source for ScannedRows<'_> {
         let Ok(id) = stored.section().fields.binary_search(field) else {
             return Ok(Arc::default());
         };
-        let ((files, file), extent) = (&*stored.file, stored.entry(*block).front);
+        let (files, file) = &*stored.file;
+        let extent = stored.entry(*block).front;
         if let Some(column) = files.derived(file, extent, id as u32) {
             return Ok(column);
         }
         let parsed = parsed.get_or_init(|| {
-            let (mut all, rows) = (Rows::default(), Vec::from_iter(0..front.frame.len() as u32));
+            let mut all = Rows::default();
+            let rows = Vec::from_iter(0..front.frame.len() as u32);
             expand(&front.frame, 0, values, &rows, &mut all).map(|()| RowSource::new(all))
         });
         let column = parsed.as_ref().map_err(Clone::clone)?.new_column(field);

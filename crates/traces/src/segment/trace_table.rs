@@ -48,7 +48,8 @@ impl Weigh for IdPage {
 
 /// Takes the high halves of some ids, and then the low.
 pub(super) fn take_trace_ids(input: &mut &[u8], tenant_seed: u64) -> Result<Vec<(TraceId, Key)>> {
-    let (high, low) = (decode_bytes(input)?, decode_bytes(input)?);
+    let high = decode_bytes(input)?;
+    let low = decode_bytes(input)?;
     let ids = high.as_chunks::<8>().0.iter().zip(low.as_chunks::<8>().0).map(|(high, low)| {
         let id = [*high, *low].as_flattened().try_into().expect("sixteen bytes");
         (id, Key::trace(tenant_seed, &id))
@@ -101,7 +102,8 @@ impl TraceReader<'_> {
 
     /// The pages that have the traces of some frames.
     pub fn pages_of<'f>(self, frames: impl Iterator<Item = &'f Frame>) -> Vec<u32> {
-        let (count, traces) = (self.table.ids.len(), frames.flat_map(|frame| &frame.traces));
+        let count = self.table.ids.len();
+        let traces = frames.flat_map(|frame| &frame.traces);
         let pages =
             traces.map(|trace| trace.key.0 as usize / PAGE_TRACES).filter(|&page| page < count);
         distinct(count, pages.map(|page| page as u32)).collect()
@@ -117,7 +119,8 @@ impl TraceReader<'_> {
 
     /// The numbers of the traces with these keys, each as a key, and their blocks in order.
     pub async fn locate(self, keys: &HashSet<Key>) -> Result<(HashSet<Key>, Vec<u32>)> {
-        let (Self { table, files, file, .. }, count) = (self, self.table.ids.len());
+        let Self { table, files, file, .. } = self;
+        let count = self.table.ids.len();
         let pages = if count == 1 || keys.len() > 2 * count {
             self.all_pages()
         } else {
@@ -130,7 +133,8 @@ impl TraceReader<'_> {
             files.blocks(file, &[self.extents(&table.ids, &pages)?[0], lists[0]]).await?;
         }
         let (ids, lists) = futures::try_join!(self.id_pages(&pages), files.blocks(file, &lists))?;
-        let (mut numbers, mut blocks) = (HashSet::default(), Vec::new());
+        let mut numbers = HashSet::default();
+        let mut blocks = Vec::new();
         for ((page, ids), list) in pages.into_iter().zip(ids).zip(lists) {
             let wanted: Vec<_> = ids.0.iter().positions(|(_, key)| keys.contains(key)).collect();
             numbers.extend(wanted.iter().map(|at| Key((page as usize * PAGE_TRACES + at) as u64)));
@@ -142,9 +146,11 @@ impl TraceReader<'_> {
 
 fn take_blocks(mut input: &[u8], mut traces: &[usize], out: &mut Vec<u32>) -> Result<()> {
     let Some(&last) = traces.last() else { return Ok(()) };
-    let (mut counts, mut gaps) = (Stream::take(&mut input)?, Stream::take(&mut input)?);
+    let mut counts = Stream::take(&mut input)?;
+    let mut gaps = Stream::take(&mut input)?;
     for trace in 0..=last {
-        let (is_wanted, mut block) = (traces[0] == trace, 0u32);
+        let is_wanted = traces[0] == trace;
+        let mut block = 0u32;
         for _ in 0..counts.next()? {
             block = block.wrapping_add(gaps.next()? as u32);
             out.extend(is_wanted.then_some(block));
@@ -184,7 +190,8 @@ impl Census {
                 });
                 self.traces.len() as u32 - 1
             });
-            let (known, length) = (&mut self.traces[number as usize], trace.rows.len() as u32);
+            let known = &mut self.traces[number as usize];
+            let length = trace.rows.len() as u32;
             known.spans.end += length;
             for row in trace.rows.clone() {
                 let start = frame.starts[row as usize];
@@ -203,12 +210,13 @@ impl Census {
         for Known { spans, .. } in &mut traces {
             (*spans, end) = (end..end, end + spans.end);
         }
-        let (mut ids, mut rest) = (vec![0; unsorted.len()], &unsorted[..]);
+        let mut ids = vec![0; unsorted.len()];
+        let mut rest = &unsorted[..];
         for runs in runs.chunks(TRACES_PER_YIELD) {
             for &(trace, length) in runs {
                 let (spans, run);
-                (spans, (run, rest)) =
-                    (&mut traces[trace as usize].spans, rest.split_at(length as usize));
+                spans = &mut traces[trace as usize].spans;
+                (run, rest) = rest.split_at(length as usize);
                 ids[spans.end as usize..][..run.len()].copy_from_slice(run);
                 spans.end += length;
             }
@@ -280,7 +288,9 @@ impl SpanIds {
         encoder: &mut Encoder,
         file: &mut FileBuilder,
     ) -> TraceTable {
-        let (mut table, mut keys, mut out) = (TraceTable::default(), Vec::new(), Vec::new());
+        let mut table = TraceTable::default();
+        let mut keys = Vec::new();
+        let mut out = Vec::new();
         for (page, traces) in (0..).zip(self.traces.chunks(PAGE_TRACES)) {
             // Some tracers leave one half zero, or put the time in it.
             for half in [0..8, 8..16] {
@@ -297,7 +307,8 @@ impl SpanIds {
         places.dedup();
         let page_of = |place: &(u32, u32)| place.0 as usize / PAGE_TRACES;
         for places in places.chunk_by(|a, b| page_of(a) == page_of(b)) {
-            let (mut counts, mut gaps) = (Vec::new(), Vec::new());
+            let mut counts = Vec::new();
+            let mut gaps = Vec::new();
             for blocks in places.chunk_by(|a, b| a.0 == b.0) {
                 counts.push(blocks.len() as i64);
                 let blocks = [0].into_iter().chain(blocks.iter().map(|place| i64::from(place.1)));

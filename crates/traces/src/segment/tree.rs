@@ -129,7 +129,8 @@ impl TreeWriter {
         let Self { trace_numbers, span_ids, parent_ids, columns, nodes, stack } = self;
         columns.times.resize_with(TIME_CLASSES, Vec::new);
         trace_numbers.push(trace.into());
-        let (mut top_count, mut previous_top) = (0, NONE);
+        let mut top_count = 0;
+        let mut previous_top = NONE;
         for top in (0..spans.len() as u32).filter(|&span| nodes[span as usize].parent == NONE) {
             let header = &spans[top as usize].header;
             let parent_id = header.parent_id.to_be_bytes();
@@ -149,8 +150,8 @@ impl TreeWriter {
 
             stack.push((top, 0));
             while let Some((span, base)) = stack.pop() {
-                let (node, Span { header, values, .. }) =
-                    (nodes[span as usize], &spans[span as usize]);
+                let node = nodes[span as usize];
+                let Span { header, values, .. } = &spans[span as usize];
                 span_ids.extend_from_slice(&header.span_id.to_be_bytes());
                 match nodes.get(if span == top { previous_top } else { node.parent } as usize) {
                     Some(near) if near.resource == node.resource => {
@@ -184,8 +185,8 @@ impl TreeWriter {
 
                 let classes = &mut model.shapes[node.shape as usize].time_classes;
                 let mut put_time = |quantity: Quantity, time: i64, from: i64| {
-                    let (class, offset) =
-                        (&mut classes[quantity as usize], time.wrapping_sub(from));
+                    let class = &mut classes[quantity as usize];
+                    let offset = time.wrapping_sub(from);
                     if *class == NO_CLASS {
                         *class = time_class(offset);
                     }
@@ -201,7 +202,8 @@ impl TreeWriter {
                 model.put_values(node.shape, ordinal, values);
                 ordinal += 1;
             }
-            (top_count, previous_top) = (top_count + 1, top);
+            top_count = top_count + 1;
+            previous_top = top;
         }
         columns.top_counts.push(top_count);
     }
@@ -337,7 +339,8 @@ impl Trees {
         let mut reader = TreeReader { dictionary, columns, first_span, trees, pending, open };
         let mut next_parent = span_count as u32;
         for (id, key) in traces {
-            let (first_row, mut previous_top) = (reader.trees.frame.len() as u32, NONE);
+            let first_row = reader.trees.frame.len() as u32;
+            let mut previous_top = NONE;
             for _ in 0..reader.columns.top_counts.next()? {
                 let parent = match reader.columns.top_kinds.next()? {
                     ROOT => NO_PARENT,
@@ -396,7 +399,8 @@ impl TreeReader<'_> {
         base: i64,
     ) -> Result<()> {
         let Self { dictionary, columns, trees: Trees { frame, shapes, resources }, .. } = self;
-        let (row, shape) = (frame.len() as u32, &dictionary.shapes[id as usize]);
+        let row = frame.len() as u32;
+        let shape = &dictionary.shapes[id as usize];
         let group = &shape.resources;
         resources.push(match resources.get(near as usize).filter(|near| group.contains(near)) {
             Some(&near) => match columns.resource_changes.below(group.len() + 1)? {

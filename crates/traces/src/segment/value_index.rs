@@ -161,9 +161,11 @@ impl ValueIndexWriter {
 
     #[inline(always)]
     pub fn add(&mut self, field: u32, kind: Type, bytes: &[u8]) {
-        let (zone, field) = (self.zone(), &mut self.fields[field as usize]);
+        let zone = self.zone();
+        let field = &mut self.fields[field as usize];
         if field.zone != zone {
-            (field.zone, field.measurements) = (zone, 0);
+            field.zone = zone;
+            field.measurements = 0;
             field.entries.push(entry(field.tokens.present(), zone));
         }
         let known = field.entries.len();
@@ -228,8 +230,9 @@ impl ValueIndexWriter {
     }
 
     pub async fn finish(self, sparsity: usize, file: &mut FileBuilder) -> ValueIndex {
-        let (count, mut shared, mut own) =
-            (self.zones.len(), Vec::new(), vec![(HAS_STAND_INS, Postings::default())]);
+        let count = self.zones.len();
+        let mut shared = Vec::new();
+        let mut own = vec![(HAS_STAND_INS, Postings::default())];
         for FieldEntries { tokens, entries, .. } in self.fields {
             if entries.len() < OWN_ENTRIES {
                 shared.extend(entries);

@@ -149,15 +149,16 @@ impl<'a> SectionWriter<'a> {
         if self.outline.spans == 0 {
             return;
         }
-        let (encoder, mut stored) = (&mut self.segment.encoder, Vec::new());
+        let encoder = &mut self.segment.encoder;
+        let mut stored = Vec::new();
         let mut pieces = [Vec::new(), Vec::new()];
         self.tree.encode(encoder, &mut stored);
         put_bytes(&mut pieces[0], &stored);
         stored.clear();
         self.model.open_columns.sort_unstable();
         for id in self.model.open_columns.drain(..) {
-            let (column, field) =
-                (&mut self.model.columns[id as usize], &self.model.fields[id as usize]);
+            let column = &mut self.model.columns[id as usize];
+            let field = &self.model.fields[id as usize];
             index(&mut self.index, field, &column.literals);
             let piece = &mut pieces[usize::from(!field.is_in_front())];
             put_varint(piece, id.into());
@@ -170,7 +171,8 @@ impl<'a> SectionWriter<'a> {
             column.literals.clear();
             stored.clear();
         }
-        let (block, first_span) = (self.section.blocks.len(), self.first_span as u32);
+        let block = self.section.blocks.len();
+        let first_span = self.first_span as u32;
         self.index.end_zone(block as u32..block as u32 + 1);
         self.first_span += self.outline.spans;
         let extents = pieces.map(|piece| self.segment.file.push(&piece));
@@ -187,7 +189,8 @@ impl<'a> SectionWriter<'a> {
 
     fn end_dictionary(&mut self) {
         self.end_block();
-        let (model, end) = (std::mem::take(&mut self.model), self.section.blocks.len());
+        let model = std::mem::take(&mut self.model);
+        let end = self.section.blocks.len();
         let first = std::mem::replace(&mut self.first_block, end);
         if first == end {
             return;
@@ -196,7 +199,8 @@ impl<'a> SectionWriter<'a> {
             index(&mut self.index, field, &column.listed.values);
         }
         self.index.end_zone(first as u32..end as u32);
-        let (segment, mut dictionary) = (&mut *self.segment, Vec::new());
+        let segment = &mut *self.segment;
+        let mut dictionary = Vec::new();
         segment.encoder.bytes(&wire::encode(&model.fields), &mut dictionary);
         model.encode(&mut segment.encoder, &mut dictionary);
         let extent = segment.file.push(&dictionary);
@@ -204,7 +208,8 @@ impl<'a> SectionWriter<'a> {
         segment.names.add(&self.section.tenant, Some(&model.names()));
         segment.dictionary_bytes += model.memory_bytes() as u64;
         self.fields.extend(model.fields);
-        (self.first_span, self.first_piece_bytes) = (0, None);
+        self.first_span = 0;
+        self.first_piece_bytes = None;
     }
 
     pub async fn finish(mut self) -> Section {
@@ -213,8 +218,8 @@ impl<'a> SectionWriter<'a> {
         self.segment.traces.extend(self.ids.lifetimes(self.section.tenant.seed()));
         let lists = self.index.take_lists(self.ids.span_count());
         self.segment.names.set_values(&self.section.tenant, lists);
-        let (SegmentWriter { file, encoder, .. }, seed) =
-            (self.segment, self.section.tenant.seed());
+        let SegmentWriter { file, encoder, .. } = self.segment;
+        let seed = self.section.tenant.seed();
         let traces = self.ids.write(self.places, seed, encoder, file).await;
         let values = self.index.finish(SPARSITY, file).await;
         Section { fields: self.fields.into_iter().collect(), traces, values, ..self.section }

@@ -22,7 +22,8 @@ async fn a_look_up_of_values_reads_its_databases_together() {
     local.flush().await.unwrap();
     let config = ThrottleConfig { wait_get_per_call: ROUND_TRIP, ..Default::default() };
     let cold = local.through(Arc::new(ThrottledStore::new(local.store().clone(), config)));
-    let (began, user) = (Instant::now(), Field::new(Place::SpanAttribute, "user"));
+    let began = Instant::now();
+    let user = Field::new(Place::SpanAttribute, "user");
     let values = reader(&cold).tag_values(TimeRange::ALL, &user, &Filter::All, 1000).await;
     assert_eq!(values.unwrap().len(), 256);
     assert!(began.elapsed() <= 5 * ROUND_TRIP, "{:?}", began.elapsed());

@@ -37,14 +37,16 @@ async fn read_everything(local: &Local) -> Result<Vec<Vec<u8>>> {
 
 /// Finds a file's blocks by their checksums.
 fn blocks(file: &[u8]) -> Vec<std::ops::Range<usize>> {
-    let (mut blocks, mut start, mut sum) =
-        (Vec::new(), FILE_HEADER_BYTES, crc32fast::Hasher::new());
+    let mut blocks = Vec::new();
+    let mut start = FILE_HEADER_BYTES;
+    let mut sum = crc32fast::Hasher::new();
     for end in start + 1..=file.len() - 4 {
         if end > start {
             sum.update(&file[end - 1..end]);
             if sum.clone().finalize().to_le_bytes() == file[end..end + 4] {
                 blocks.push(start..end);
-                (start, sum) = (end + 4, crc32fast::Hasher::new());
+                start = end + 4;
+                sum = crc32fast::Hasher::new();
             }
         }
     }
@@ -53,7 +55,8 @@ fn blocks(file: &[u8]) -> Vec<std::ops::Range<usize>> {
 
 #[tokio::test]
 async fn a_damaged_request_is_refused_or_stored_in_a_form_that_reads_back() {
-    let (mut random, mut stored) = (Random::new(1), 0);
+    let mut random = Random::new(1);
+    let mut stored = 0;
     for _ in 0..400 {
         let mut body = sample(&mut random);
         damage(&mut random, &mut body);
@@ -71,7 +74,8 @@ async fn a_damaged_request_is_refused_or_stored_in_a_form_that_reads_back() {
 
 #[tokio::test]
 async fn a_damaged_log_record_never_panics() {
-    let (mut random, mut failed) = (Random::new(2), 0);
+    let mut random = Random::new(2);
+    let mut failed = 0;
     for _ in 0..600 {
         let (batch, _) = SpanBatch::decode(Tenant::default(), sample(&mut random).into()).unwrap();
         let mut part = batch.encode(&Vec::from_iter(0..batch.places().len() as u32), &[]).to_vec();
@@ -91,7 +95,9 @@ async fn a_damaged_log_record_never_panics() {
 
 /// With `forge`, the block's checksum is made to fit, so that the decoders see the damage.
 async fn damage_files(seed: u64, forge: bool) -> usize {
-    let (mut random, local, mut noticed) = (Random::new(seed), store().await, 0);
+    let mut random = Random::new(seed);
+    let local = store().await;
+    let mut noticed = 0;
     for round in 0..2 {
         send(&local, &Tenant::default(), sample(&mut random)).await;
         local.flush().await.unwrap();

@@ -41,7 +41,8 @@ fn numbered(number: u64) -> Single {
 }
 
 async fn search(local: &Local, filter: Filter) -> (usize, Stats) {
-    let (query, mut count) = (Query::default(), 0);
+    let query = Query::default();
+    let mut count = 0;
     let search = Search { filter, fields: vec![Field::service()], ..Search::default() };
     for unit in split_units(&Reader::new(local.cold().shard(&query)), search).await {
         count += unit.read().await.unwrap().starts.len();
@@ -51,7 +52,8 @@ async fn search(local: &Local, filter: Filter) -> (usize, Stats) {
 
 #[tokio::test]
 async fn a_search_by_service_value_status_or_duration_reads_little_and_a_trace_stays_whole() {
-    let (local, all) = (store().await, TRACES * SPANS_PER_TRACE);
+    let local = store().await;
+    let all = TRACES * SPANS_PER_TRACE;
     for first in (0..all).step_by(all as usize / 4) {
         // Each flush repeats the end of the one before.
         write(&local, &Vec::from_iter((first.saturating_sub(50)..first + all / 4).map(numbered)))
@@ -98,7 +100,8 @@ async fn a_search_by_service_value_status_or_duration_reads_little_and_a_trace_s
 
 #[tokio::test]
 async fn a_preheated_head_has_the_columns_that_its_owners_readers_use() {
-    let (owner, follower) = (store().await, store().await);
+    let owner = store().await;
+    let follower = store().await;
     let errors = || Filter::Field(Place::StatusCode.into(), Test::Number { min: 2.0, max: 2.0 });
     for first in (0..51_000).step_by(300) {
         let spans = Vec::from_iter((first..first + 300).map(numbered));
@@ -150,7 +153,8 @@ async fn a_head_that_is_read_between_writes_shows_each_span_once() {
 
 #[tokio::test]
 async fn an_index_still_spares_reads_if_two_of_its_traces_share_the_start_of_their_keys() {
-    let (local, tenant) = (store().await, Tenant::new("shop").unwrap());
+    let local = store().await;
+    let tenant = Tenant::new("shop").unwrap();
     let traces = [7_787_294, 7_916_482, 0, 1, 2];
     for (trace, hour) in traces.into_iter().zip(0..) {
         let span = Single::new("cart", span(trace, 1, START + hour * 3600 * SECOND));

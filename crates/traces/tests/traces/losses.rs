@@ -93,7 +93,8 @@ impl Database {
     }
 
     fn reader(&self) -> Reader {
-        let (query, databases) = (Query::default(), Arc::new(self.clone()));
+        let query = Query::default();
+        let databases = Arc::new(self.clone());
         Reader::new(Shard { query, keys: KeySet::all(), databases })
     }
 
@@ -103,7 +104,8 @@ impl Database {
     }
 
     async fn services(&self) -> usize {
-        let (reader, field) = (self.reader(), Field::service());
+        let reader = self.reader();
+        let field = Field::service();
         reader.tag_values(TimeRange::ALL, &field, &Filter::All, 99).await.unwrap().len()
     }
 
@@ -273,7 +275,8 @@ async fn files_are_rewritten_without_their_expired_spans_and_names() {
             Single::new(&format!("at-{}", link.start_time_unix_nano), link)
         })
     };
-    let (floor, mut database) = (start_of(1300), Database::default());
+    let floor = start_of(1300);
+    let mut database = Database::default();
     database.flush_spans(&Vec::from_iter((0..50).flat_map(chain))).await;
     database.compact(None).await;
     database.flush_spans(&Vec::from_iter((50..100).flat_map(chain))).await;
@@ -365,7 +368,8 @@ async fn fsck_names_a_segment_that_was_merged_since_unless_what_no_index_has_is_
 async fn one_segment_that_fsck_names_gives_the_tombstone_that_all_such_lack() {
     let mut database = without_later_indexes().await;
     database.compact(None).await;
-    let (said, mut needy) = (database.verify().await.unwrap_err().to_string(), Vec::new());
+    let said = database.verify().await.unwrap_err().to_string();
+    let mut needy = Vec::new();
     for file in &database.list {
         let missing =
             database.engine.missing_tombstone(&database.files(), &database.list, file).await;

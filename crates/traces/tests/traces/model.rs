@@ -32,7 +32,8 @@ type Row = (TraceId, i64, u64, u64, u64, Vec<Vec<(Option<u32>, Vec<u8>)>>);
 type Model = BTreeMap<Vec<u8>, Single>;
 
 fn values(single: &Single, field: &Field) -> Vec<(Option<u32>, AnyValue)> {
-    let (span, scope) = (single.span(), single.0.scope_spans[0].scope.as_ref().unwrap());
+    let span = single.span();
+    let scope = single.0.scope_spans[0].scope.as_ref().unwrap();
     let of = |item, attributes: &[KeyValue]| -> Vec<_> {
         let found = attributes.iter().filter(|pair| pair.key == field.key);
         found.map(|pair| (item, pair.value.clone().unwrap())).collect()
@@ -111,7 +112,8 @@ fn row(single: &Single, fields: &[Field]) -> Row {
     let encoded =
         |field| values(single, field).iter().map(|(n, v)| (*n, v.encode_to_vec())).collect();
     let duration = span.end_time_unix_nano.saturating_sub(span.start_time_unix_nano);
-    let (start, cells) = (span.start_time_unix_nano as i64, fields.iter().map(encoded).collect());
+    let start = span.start_time_unix_nano as i64;
+    let cells = fields.iter().map(encoded).collect();
     (single.trace_id(), start, id(&span.span_id), id(&span.parent_span_id), duration, cells)
 }
 
@@ -193,9 +195,11 @@ async fn check_search(reader: &Reader, spans: &[&Single], search: Search) {
 
     let units = reader.search(search.clone()).await.unwrap();
     assert!(units.is_sorted_by(|a, b| a.time().end >= b.time().end));
-    let (mut found, mut listed) = (Vec::new(), 0);
+    let mut found = Vec::new();
+    let mut listed = 0;
     for unit in split_units(reader, search.clone()).await {
-        let (time, spans) = (unit.time(), unit.read().await.unwrap());
+        let time = unit.time();
+        let spans = unit.read().await.unwrap();
         for (_, rows) in &spans.traces {
             assert!(rows.clone().is_sorted_by_key(|row| (spans.starts[row], spans.span_ids[row])));
             assert!(spans.starts[rows.clone()].iter().any(|&start| time.contains(start)));
@@ -220,7 +224,8 @@ async fn check_needed(reader: &Reader, spans: &[&Single]) {
         let in_time = passing.clone().filter(|single| time.contains(start(single)));
         let traces: BTreeSet<_> = in_time.map(|single| single.trace_id()).collect();
         let expected = passing.filter(|single| traces.contains(&single.trace_id())).count();
-        let (needed, fields) = (filter.clone(), vec![Field::service()]);
+        let needed = filter.clone();
+        let fields = vec![Field::service()];
         let search = Search {
             time,
             filter: filter.clone(),
@@ -243,7 +248,8 @@ async fn check_needed(reader: &Reader, spans: &[&Single]) {
 }
 
 async fn check_tags(reader: &Reader, spans: &[&Single], random: &mut Random) {
-    let (field, time) = (field(random), time(random));
+    let field = field(random);
+    let time = time(random);
     let service = Test::Text(Matcher::equal("", random.pick(&WORDS)));
     let filter = match random.below(3) {
         0 => Filter::All,
@@ -291,8 +297,9 @@ async fn check(local: &Local, tenant: &Tenant, model: &Model, random: &mut Rando
     assert_eq!(reader.trace_columns(&ids, &[]).await.unwrap().starts.len(), count);
 
     for whole_traces in [false, false, true] {
-        let (time, filter, fields) =
-            (time(random), filter(random, 2), vec![field(random), field(random)]);
+        let time = time(random);
+        let filter = filter(random, 2);
+        let fields = vec![field(random), field(random)];
         let required = (0..random.below(2)).map(|_| self::filter(random, 1)).collect();
         check_search(
             &reader,
@@ -311,8 +318,8 @@ async fn check(local: &Local, tenant: &Tenant, model: &Model, random: &mut Rando
         .await;
     }
     check_needed(&reader, &spans).await;
-    let (reader, spans) =
-        (Reader::new(local.shard(&query(tenant))), Vec::from_iter(model.values()));
+    let reader = Reader::new(local.shard(&query(tenant)));
+    let spans = Vec::from_iter(model.values());
     for _ in 0..4 {
         check_tags(&reader, &spans, random).await;
     }
@@ -321,7 +328,8 @@ async fn check(local: &Local, tenant: &Tenant, model: &Model, random: &mut Rando
 async fn run(seed: u64) {
     let small = SpanEngine { settled_bytes: 20_000, index_file_entries: 10 };
     let engine = if seed.is_multiple_of(3) { small } else { SpanEngine::default() };
-    let (mut random, local) = (Random::new(seed), Local::new(Arc::new(engine)).await.unwrap());
+    let mut random = Random::new(seed);
+    let local = Local::new(Arc::new(engine)).await.unwrap();
     // So little memory cuts flushes, jobs and dictionaries into many pieces.
     let local = if seed % 4 == 1 {
         local.within(Workspace { bytes: 4 << 10 << (seed % 7) })
@@ -333,7 +341,8 @@ async fn run(seed: u64) {
         local.scale(start, 1 + random.below(3) as u32).await.unwrap();
     }
     let tenants = [Tenant::default(), Tenant::new("other").unwrap()];
-    let (mut models, mut sent) = ([Model::new(), Model::new()], Vec::<Single>::new());
+    let mut models = [Model::new(), Model::new()];
+    let mut sent = Vec::<Single>::new();
     for step in 0..60 {
         let tenant = usize::from(random.below(4) == 0);
         let mut spans = Vec::new();

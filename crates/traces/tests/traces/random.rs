@@ -161,8 +161,8 @@ impl Random {
                 attributes: random.attributes(1),
                 dropped_attributes_count: random.count(),
             });
-            let (spans, schema_url) =
-                (vec![random.span(trace, size, around)], random.rarely(Self::word));
+            let spans = vec![random.span(trace, size, around)];
+            let schema_url = random.rarely(Self::word);
             Single(ResourceSpans {
                 resource: Some(resource),
                 scope_spans: vec![ScopeSpans { scope: Some(scope), spans, schema_url }],

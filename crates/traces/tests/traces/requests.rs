@@ -51,7 +51,8 @@ async fn bad_spans_are_refused_one_by_one_with_their_cause() {
         (with(&field(9, &field(1, b"\xff"))), Reason::Malformed, "UTF-8"),
         (with(&field(9, &field(2, &field(1, b"\xc3")))), Reason::Malformed, "UTF-8"),
     ] {
-        let (local, kept) = (store().await, [Single::new("cart", nested(MAX_NESTING))]);
+        let local = store().await;
+        let kept = [Single::new("cart", nested(MAX_NESTING))];
         let body = [request_of(&bad), request(&kept), request_of(&bad)].concat();
         let refusals = send(&local, &Tenant::default(), body).await;
         let refusal = refusals.iter().next().unwrap();

@@ -9,7 +9,8 @@ use crate::support::{START, Single, span, split_units, store, text, write};
 #[tokio::test]
 async fn resent_spans_are_counted_in_less_memory_than_their_content_takes() {
     const SPANS: u64 = 12_000;
-    let (local, mut rng) = (store().await, SmallRng::seed_from_u64(1));
+    let local = store().await;
+    let mut rng = SmallRng::seed_from_u64(1);
     let mut spans = Vec::from_iter((1..=SPANS).map(|number| {
         let mut single = Single::new("shop", span(number, number, START + number));
         let wide = String::from_iter((0..1000).map(|_| char::from(rng.sample(Alphanumeric))));

@@ -33,7 +33,8 @@ async fn look_up(local: &Local, trace: u64) -> (usize, u64) {
 
 #[tokio::test]
 async fn a_thousand_spans_count_as_a_thousand_through_retries_flushes_and_takeovers() {
-    let (local, spans) = (store().await, traces(0..1000, START));
+    let local = store().await;
+    let spans = traces(0..1000, START);
     for round in 0..8 {
         for batch in spans.chunks(1000 / (round + 1)) {
             write(&local, batch).await;
@@ -86,7 +87,8 @@ async fn look_ups_and_listings_without_a_time_range_cost_one_request_a_database(
         }
     }
     local.compact(Phase::Closed).await.unwrap();
-    let (present, absent) = (look_up(&local, 4321).await, look_up(&local, 99_999).await);
+    let present = look_up(&local, 4321).await;
+    let absent = look_up(&local, 99_999).await;
     assert!(present.0 == 1 && present.1 <= 11 + 3, "{present:?}");
     assert!(absent.0 == 0 && absent.1 <= 11, "{absent:?}");
 

@@ -96,7 +96,8 @@ async fn make_up(
     target: &Source,
     take: &impl AsyncFn(Batch) -> Result<()>,
 ) -> Result<u64> {
-    let (mut tally, mut merged) = (Tally::new(), 0);
+    let mut tally = Tally::new();
+    let mut merged = 0;
     for Stream { stream, values } in page {
         let lines = tally.entry(stream.clone()).or_default();
         values.iter().for_each(|line| lines.entry(content(line)).or_default().in_source += 1);
@@ -162,7 +163,8 @@ fn to_send(
             if let Some(held @ 1..) = own.held.get_mut(&line.labels.metadata)
                 && own.to_skip > 0
             {
-                (*held, own.to_skip) = (*held - 1, own.to_skip - 1);
+                *held = *held - 1;
+                own.to_skip = own.to_skip - 1;
                 return None;
             }
             own.to_send = own.to_send.checked_sub(1)?;

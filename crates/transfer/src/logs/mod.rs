@@ -136,7 +136,9 @@ async fn read_by_time(
     time: Range<i64>,
     mut take: impl AsyncFnMut(Vec<Stream>) -> Result<()>,
 ) -> Result<()> {
-    let (mut start, mut page, mut limit) = (time.start, PAGE_LINES, PAGE_LINES);
+    let mut start = time.start;
+    let mut page = PAGE_LINES;
+    let mut limit = PAGE_LINES;
     let mut of_one_time = Vec::new();
     loop {
         let request =
@@ -188,7 +190,9 @@ fn selectors(mut names: Vec<String>) -> Vec<String> {
 fn batches(mut streams: Vec<Stream>, are_all_twins: bool) -> Vec<Batch> {
     let size = |labels: &Labels| labels.iter().map(|own| own.0.len() + own.1.len()).sum::<usize>();
     streams.sort_by(|a, b| a.stream.cmp(&b.stream));
-    let (mut all, mut batch, mut bytes) = (Vec::new(), Vec::new(), 0);
+    let mut all = Vec::new();
+    let mut batch = Vec::new();
+    let mut bytes = 0;
     let mut are_twins = are_all_twins;
     for Stream { stream, values } in streams {
         let mut lines = values.into_iter().peekable();

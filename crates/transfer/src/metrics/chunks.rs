@@ -143,7 +143,9 @@ struct Span {
 }
 
 pub fn floats(chunk: &[u8]) -> Result<Vec<Sample>> {
-    let (mut bits, mut time, mut value) = (Bits::new(chunk), Integer::default(), Float::default());
+    let mut bits = Bits::new(chunk);
+    let mut time = Integer::default();
+    let mut value = Float::default();
     let each = (0..bits.take(16)?).map(|place| {
         match place {
             0 => time.value = unzigzag(bits.varint()?),
@@ -158,9 +160,10 @@ pub fn floats(chunk: &[u8]) -> Result<Vec<Sample>> {
 pub fn integer_histograms(chunk: &[u8]) -> Result<Vec<Histogram>> {
     let mut bits = Bits::new(chunk);
     let (length, layout, [positive, negative]) = bits.histogram_header()?;
-    let (mut totals, mut sum) = ([Integer::default(); 2], Float::default());
-    let (mut time, mut deltas) =
-        (Integer::default(), vec![Integer::default(); positive + negative]);
+    let mut totals = [Integer::default(); 2];
+    let mut sum = Float::default();
+    let mut time = Integer::default();
+    let mut deltas = vec![Integer::default(); positive + negative];
     let each = (0..length).map(|place| {
         let millis = time.next(&mut bits, place)?;
         for total in &mut totals {
@@ -177,7 +180,8 @@ pub fn integer_histograms(chunk: &[u8]) -> Result<Vec<Histogram>> {
         let mut positive_deltas = deltas.collect::<Result<Vec<_>>>()?;
         let negative_deltas = positive_deltas.split_off(positive);
         let [count, zero_count] = totals.map(|total| Some(total.value as u64));
-        let (sum, layout) = (Some(sum), layout.clone());
+        let sum = Some(sum);
+        let layout = layout.clone();
         Ok(Histogram { count, zero_count, sum, positive_deltas, negative_deltas, millis, ..layout })
     });
     each.collect()
@@ -186,12 +190,15 @@ pub fn integer_histograms(chunk: &[u8]) -> Result<Vec<Histogram>> {
 pub fn float_histograms(chunk: &[u8]) -> Result<Vec<Histogram>> {
     let mut bits = Bits::new(chunk);
     let (length, layout, [positive, negative]) = bits.histogram_header()?;
-    let (mut time, mut totals) = (Integer::default(), [Float::default(); 3]);
+    let mut time = Integer::default();
+    let mut totals = [Float::default(); 3];
     let mut counts = vec![Float::default(); positive + negative];
     let each = (0..length).map(|place| {
         let millis = time.next(&mut bits, place)?;
         let mut total = |which: usize| totals[which].next(&mut bits, place).map(Some);
-        let (float_count, float_zero_count, sum) = (total(0)?, total(1)?, total(2)?);
+        let float_count = total(0)?;
+        let float_zero_count = total(1)?;
+        let sum = total(2)?;
         if sum.is_some_and(is_stale) {
             return Ok(Histogram { sum, millis, ..Histogram::default() });
         }
@@ -240,7 +247,8 @@ impl Float {
             self.value = bits.take(64)?;
         } else if bits.take(1)? == 1 {
             if bits.take(1)? == 1 {
-                let (leading, width) = (bits.take(5)? as u32, bits.take(6)? as u32);
+                let leading = bits.take(5)? as u32;
+                let width = bits.take(6)? as u32;
                 self.width = if width == 0 { 64 } else { width };
                 ensure!(leading + self.width <= 64, "a float has over 64 bits");
                 self.shift = 64 - leading - self.width;
@@ -285,7 +293,8 @@ impl<'a> Bits<'a> {
 
     /// The count of samples, what they share, and how many positive and negative buckets they have.
     fn histogram_header(&mut self) -> Result<(u64, Histogram, [usize; 2])> {
-        let (length, flags) = (self.take(16)?, self.take(8)? as u8);
+        let length = self.take(16)?;
+        let flags = self.take(8)? as u8;
         if length == 0 {
             return Ok(Default::default());
         }

@@ -177,7 +177,8 @@ impl<'a> Prometheus<'a> {
         window: Window,
         take: impl AsyncFn(Batch) -> Result<()>,
     ) -> Result<u64> {
-        let (Window { first_ms, last_ms }, mut names) = (window, self.all_names.clone());
+        let Window { first_ms, last_ms } = window;
+        let mut names = self.all_names.clone();
         names.extend(self.names(&[("start", first_ms / 1000), ("end", last_ms / 1000 + 1)]).await?);
         let reads = stream::iter(names).map(|name| self.read_to_copy(name, window, &take));
         let take = async |series| take(Batch::Series(series)).await;
@@ -204,7 +205,8 @@ impl<'a> Prometheus<'a> {
         if self.reads_chunks {
             return self.read_chunks(name, first_ms, last_ms).await;
         }
-        let (mut series, mut pending) = (Vec::new(), vec![(first_ms, last_ms)]);
+        let mut series = Vec::new();
+        let mut pending = vec![(first_ms, last_ms)];
         while let Some((first_ms, last_ms)) = pending.pop() {
             match self.ask_for(name, first_ms, last_ms).await {
                 Ok(reply) => {

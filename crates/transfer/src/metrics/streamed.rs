@@ -54,7 +54,8 @@ pub fn series(mut reply: Bytes, millis: RangeInclusive<i64>) -> Result<Vec<Bytes
     let mut all = Vec::new();
     while !reply.is_empty() {
         let rest = reply.clone();
-        let (length, sum) = (prost::decode_length_delimiter(&mut reply)?, reply.try_get_u32()?);
+        let length = prost::decode_length_delimiter(&mut reply)?;
+        let sum = reply.try_get_u32()?;
         // An error that comes after the reply's head follows its frames as text.
         ensure!(
             length <= reply.len(),

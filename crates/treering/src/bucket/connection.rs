@@ -256,8 +256,8 @@ mod tests {
     #[tokio::test]
     async fn the_connections_of_a_burst_are_not_all_kept() {
         const BURST: usize = MAX_IDLE_CONNECTIONS as usize + 50;
-        let (peers, all_came) =
-            (Arc::new(Mutex::new(BTreeSet::new())), Arc::new(Barrier::new(BURST)));
+        let peers = Arc::new(Mutex::new(BTreeSet::new()));
+        let all_came = Arc::new(Barrier::new(BURST));
         let seen = peers.clone();
         let reply = async move |ConnectInfo(peer): ConnectInfo<SocketAddr>| {
             seen.lock().insert(peer);

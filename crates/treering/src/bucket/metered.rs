@@ -47,7 +47,8 @@ impl MeteredConnector {
 
 impl HttpConnector for MeteredConnector {
     fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
-        let (connector, options) = (self.clone(), options.clone());
+        let connector = self.clone();
+        let options = options.clone();
         let metered = Metered { connector, options, clients: Mutex::default() };
         metered.client()?;
         Ok(HttpClient::new(metered))
@@ -127,7 +128,8 @@ impl Meter {
 
     /// A body may stall or break too.
     fn watch(self, body: HttpResponseBody, connector: MeteredConnector) -> HttpResponseBody {
-        let (began, first) = (Instant::now(), (self, body, connector, 0));
+        let began = Instant::now();
+        let first = (self, body, connector, 0);
         let frames =
             stream::unfold(first, move |(mut meter, mut body, connector, mut bytes)| async move {
                 let Some(frame) = meter.expect_within(REPLY_TIME, body.frame()).await else {
@@ -186,7 +188,8 @@ mod tests {
         let bucket = "s3://b/p".parse::<Bucket>().unwrap().with_variables(variables);
         let store = Retried::data(bucket.connect(Traffic::Data).unwrap());
         let is_counted = |name| {
-            let (text, start) = (recorder.handle().render(), format!("treering_store_{name}"));
+            let text = recorder.handle().render();
+            let start = format!("treering_store_{name}");
             text.lines().any(|line| line.starts_with(&start) && !line.ends_with(" 0"))
         };
         let counted = async {

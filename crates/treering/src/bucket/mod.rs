@@ -97,7 +97,8 @@ impl Bucket {
             base: 3.0,
         };
         let retry = RetryConfig { backoff, max_retries, retry_timeout: Duration::from_secs(10) };
-        let (url, key) = (self.url.as_str(), ClientConfigKey::Timeout);
+        let url = self.url.as_str();
+        let key = ClientConfigKey::Timeout;
         let store: Arc<dyn ObjectStore> = match self.url.scheme() {
             "s3" => {
                 let settings = self.settings.as_deref().cloned();
@@ -168,8 +169,8 @@ mod tests {
 
     /// Passes a connection on, and flips a bit of each fragile byte that the client sends.
     async fn damage(near: TcpStream, far: TcpStream) -> std::io::Result<()> {
-        let ((mut requests, mut client), (mut replies, mut store)) =
-            (near.into_split(), far.into_split());
+        let (mut requests, mut client) = near.into_split();
+        let (mut replies, mut store) = far.into_split();
         tokio::spawn(async move { tokio::io::copy(&mut replies, &mut client).await });
         let mut buffer = Vec::new();
         while requests.read_buf(&mut buffer).await? > 0 {
@@ -181,7 +182,8 @@ mod tests {
 
     #[tokio::test]
     async fn a_put_that_is_damaged_on_a_link_without_tls_is_not_acknowledged() {
-        let (listen, latency) = (([127, 0, 0, 1], 0).into(), "0s".parse().unwrap());
+        let listen = ([127, 0, 0, 1], 0).into();
+        let latency = "0s".parse().unwrap();
         let args = Args { listen, dir: None, memory: true, memory_limit: None, latency };
         let store = Store::start(args).await.unwrap();
         let address = store.url().replace("http://", "");

@@ -64,7 +64,8 @@ impl Bucket {
         &self,
         start: impl Fn() -> F,
     ) -> Result<T> {
-        let (store, began) = (self.connect(Traffic::Command)?, Instant::now());
+        let store = self.connect(Traffic::Command)?;
+        let began = Instant::now();
         let mut connected_at = began;
         loop {
             let error = match self.probe(&store).await {

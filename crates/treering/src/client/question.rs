@@ -85,7 +85,8 @@ impl Question {
     }
 
     pub fn request(&self) -> Result<RequestBuilder> {
-        let (query, language) = (self.query.trim(), self.language());
+        let query = self.query.trim();
+        let language = self.language();
         let end = self.end.unwrap_or_else(now);
         let before =
             |range: Duration| end.plus_nanos(-range.as_nanos().try_into().unwrap_or(i64::MAX));

@@ -31,8 +31,8 @@ pub struct Args {
 
 pub async fn run(args: Args) -> Result<()> {
     let Args { retention, delete_older, max_future, ranges_per_writer, target } = args;
-    let (settings, before) =
-        (Settings { retention, max_future, ranges_per_writer }, target.status().await?);
+    let settings = Settings { retention, max_future, ranges_per_writer };
+    let before = target.status().await?;
     if settings == Settings::default() {
         return print(describe(&before));
     }

@@ -71,8 +71,8 @@ fn describe_epoch(epoch: &EpochStatus, is_ahead: bool) -> String {
     let usages = epoch.databases.iter().filter_map(|database| database.usage.as_ref());
     let usages = usages.chain(epoch.archived.as_ref().map(|own| &own.usage));
     let stored = ByteSize(usages.flat_map(|usage| usage.bytes).sum());
-    let (id, ranges) =
-        (epoch.id, epoch.archived.as_ref().map_or(epoch.databases.len(), |own| own.ranges));
+    let id = epoch.id;
+    let ranges = epoch.archived.as_ref().map_or(epoch.databases.len(), |own| own.ranges);
     let title = format!("\nepoch {id}, from {start}: {ranges} ranges, {stored} in files");
     if epoch.archived.is_some() {
         return title + ", archived";

@@ -45,7 +45,9 @@ pub async fn run(Args { json, target }: Args) -> Result<()> {
     for (tenant, usage) in &tenants {
         for refused in &usage.refusals {
             let unit = if refused.is_of_requests { "requests" } else { "records" };
-            let (count, signal, reason) = (refused.count, &refused.signal, &refused.reason);
+            let count = refused.count;
+            let signal = &refused.signal;
+            let reason = &refused.reason;
             // Both are the sender's text, and this is a terminal.
             let [sender, example] =
                 [&refused.sender, &refused.example].map(|text| text.replace(char::is_control, " "));

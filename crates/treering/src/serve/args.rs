@@ -315,8 +315,8 @@ mod tests {
     /// The simulation runs on the latter.
     #[test]
     fn the_flags_defaults_are_those_of_a_nodes_config() {
-        let (command, config) =
-            (Args::augment_args(Command::new("serve")), treering_context::Config::new(""));
+        let command = Args::augment_args(Command::new("serve"));
+        let config = treering_context::Config::new("");
         let default = |name: &str| {
             let flag = command.get_arguments().find(|flag| flag.get_id() == name).unwrap();
             parse_duration(flag.get_default_values()[0].to_str().unwrap()).unwrap()

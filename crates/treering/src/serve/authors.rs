@@ -72,7 +72,8 @@ impl Authors for Members {
     }
 
     async fn read(&self, author: u32, file: u128, range: Range<u64>) -> Option<Bytes> {
-        let ((id, address), length) = (self.near(author)?, range.end - range.start);
+        let (id, address) = self.near(author)?;
+        let length = range.end - range.start;
         if self.is_passed_over(id) {
             count("slow");
             return None;

@@ -37,7 +37,8 @@ pub struct DiskArgs {
 impl DiskArgs {
     /// Called before the node joins, so that a mistake in the flags ends it first.
     pub fn open(&self, files: &Cache, runtime: &Handle) -> Result<Option<DiskCache>> {
-        let (dir, bytes) = (self.cache_dir.as_deref(), self.cache_disk_size.0);
+        let dir = self.cache_dir.as_deref();
+        let bytes = self.cache_disk_size.0;
         let for_blocks = dir.map_or(0, |_| (bytes / 2).max(disk_cache::MIN_BYTES).min(bytes));
         let blocks = match dir.filter(|_| bytes > 0) {
             Some(dir) => DiskCache::open(dir, for_blocks, runtime.clone())?,
@@ -98,7 +99,8 @@ async fn keep_scrubbing(files: Cache, disk: Option<Arc<DiskCache>>, node: Node) 
     let mut seen = (0, 0);
     loop {
         let scrub = async {
-            let (policy, map) = (node.policy().await?, node.map());
+            let policy = node.policy().await?;
+            let map = node.map();
             let deletions = policy.all_terms().flat_map(|terms| &terms.deletions);
             let done = deletions.map(|own| own.version).filter(|&own| map.policy.is_done(own));
             let (count, last) = done.fold((0, 0), |(count, last), own| (count + 1, own.max(last)));

@@ -61,7 +61,8 @@ impl Connections {
         open.last_id += 1;
         let (read, most_read, has_replied, active_ms, requests, bodies, closed) =
             Default::default();
-        let (all, id) = (self.clone(), open.last_id);
+        let all = self.clone();
+        let id = open.last_id;
         let new = Arc::new(Connection {
             all,
             id,

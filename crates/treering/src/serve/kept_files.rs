@@ -135,8 +135,8 @@ impl Inner {
 impl Kept {
     fn read(&self, range: Range<u64>) -> Option<Bytes> {
         let chunk = CHUNK_BYTES as u64;
-        let (start, end) =
-            (range.start / chunk * chunk, range.end.next_multiple_of(chunk).min(self.size));
+        let start = range.start / chunk * chunk;
+        let end = range.end.next_multiple_of(chunk).min(self.size);
         let mut bytes = vec![0; (end - start) as usize];
         self.file.read_exact_at(&mut bytes, start).ok()?;
         let mut pairs = bytes.chunks(CHUNK_BYTES).zip(&self.checksums[(start / chunk) as usize..]);
@@ -150,7 +150,8 @@ impl Kept {
 #[async_trait]
 impl Shelf for KeptFiles {
     fn keep(&self, file: u128, bytes: Bytes) {
-        let (inner, queue) = (self.0.clone(), self.0.queue_bytes.clone());
+        let inner = self.0.clone();
+        let queue = self.0.queue_bytes.clone();
         let Ok(queued) = queue.try_acquire_many_owned(bytes.len().max(1 << 20) as u32) else {
             return;
         };

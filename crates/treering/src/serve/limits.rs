@@ -241,7 +241,8 @@ fn expiries(signal: Signal, others: Period, mut selections: Vec<Selection>) -> R
         selections.iter().map(|own| Ok((parse(&own.selector, &Default::default())?, own.period)));
     let all = parsed.chain([Ok((Vec::new(), others))]).collect::<Result<Vec<_>>>()?;
     let expiry = |at: usize| {
-        let (matchers, period) = (all[at].0.clone(), all[at].1.0?);
+        let matchers = all[at].0.clone();
+        let period = all[at].1.0?;
         let unless = all[..at].iter().filter(|own| length(own.1) > period).map(|own| own.0.clone());
         let subject =
             Arc::new(Subject { matchers, unless: unless.collect(), ..Subject::default() });
@@ -317,7 +318,8 @@ impl Parsed {
             let whose = tenant.map_or("all tenants".into(), |own| format!("tenant {own}"));
             for Expiry { signal, period, .. } in terms.shortened_by(&next.expiries) {
                 if *period < map.retention && !consent.delete_older {
-                    let (signal, period) = (signal.as_str(), show_duration(*period));
+                    let signal = signal.as_str();
+                    let period = show_duration(*period);
                     return Err(invalid(format!(
                         "that would delete {signal} of {whose} that are older than {period}, for good: add --delete-older to do it"
                     )));

@@ -30,7 +30,8 @@ pub async fn keep_timing_store(store: Bucket, budget: Budget) {
 
 pub async fn keep_measuring(node: Node, peers: Arc<Client>, budget: Budget) {
     let mut quickest = HashMap::<String, Duration>::new();
-    let (mut delays, mut pinged_at) = ([Duration::ZERO; PINGS], Instant::now());
+    let mut delays = [Duration::ZERO; PINGS];
+    let mut pinged_at = Instant::now();
     loop {
         sleep(PING_EVERY).await;
         if !budget.is_transferring() && pinged_at.elapsed() < IDLE_PING_EVERY {
@@ -56,7 +57,8 @@ pub async fn keep_measuring(node: Node, peers: Arc<Client>, budget: Budget) {
             delay = took - *least;
         }
         delays.rotate_right(1);
-        (delays[0], pinged_at) = (delay, Instant::now());
+        delays[0] = delay;
+        pinged_at = Instant::now();
         budget.observe_link(delays.into_iter().min().unwrap_or_default());
     }
 }

@@ -107,7 +107,8 @@ impl Listener {
 
     /// Counts the time that requests have left from when `signal` comes.
     pub fn time_stop_from(&self, signal: impl Future<Output = ()> + Send + 'static) {
-        let (overdue, allowed) = (self.overdue.clone(), self.finish_within);
+        let overdue = self.overdue.clone();
+        let allowed = self.finish_within;
         tokio::spawn(async move {
             signal.await;
             sleep(allowed).await;
@@ -126,7 +127,8 @@ impl Listener {
     /// Serves until `leave` has finished, then lets the requests in flight end. Connections may
     /// hold `room` bytes.
     pub async fn serve<T>(self, routes: Routes, room: usize, leave: impl Future<Output = T>) -> T {
-        let (connections, stop) = (TaskTracker::new(), CancellationToken::new());
+        let connections = TaskTracker::new();
+        let stop = CancellationToken::new();
         let open = Connections::new(room);
         let accept = async {
             loop {
@@ -135,7 +137,8 @@ impl Listener {
                     continue;
                 };
                 _ = stream.set_nodelay(true);
-                let (routes, end) = (routes.for_connection(), stop.child_token());
+                let routes = routes.for_connection();
+                let end = stop.child_token();
                 let until = Instant::now() + rand::random_range(self.max_age.clone());
                 let limits = Limits {
                     until,
@@ -185,7 +188,8 @@ pub struct Certificate {
 impl Certificate {
     fn load(cert: &Path, key: &Path) -> Result<Self> {
         let acceptor = load_tls(cert, key).with_context(|| {
-            let (cert, key) = (cert.display(), key.display());
+            let cert = cert.display();
+            let key = key.display();
             format!("cannot load {cert} and {key} as a PEM certificate and its key")
         })?;
         Ok(Self { files: [cert.into(), key.into()], acceptor: Arc::new(acceptor.into()) })
@@ -235,7 +239,8 @@ async fn converse(
         // HTTP/1.1 has no GOAWAY, and closing it when idle could cross a request on its way.
         let closes = is_old && request.version() < Version::HTTP_2;
         let stalled = (request.version() == Version::HTTP_2).then(|| own.closed.clone());
-        let ([answering, reading], own) = (own.begin_request(), own.clone());
+        let [answering, reading] = own.begin_request();
+        let own = own.clone();
         let request = request.map(|body| {
             body.map_err(move |error| {
                 let _held_as_long_as_the_body = &reading;
@@ -305,7 +310,8 @@ mod tests {
             });
             let client = reqwest::Client::builder().no_proxy();
             let client = if is_http2 { client.http2_prior_knowledge() } else { client };
-            let (client, started) = (client.build().unwrap(), Instant::now());
+            let client = client.build().unwrap();
+            let started = Instant::now();
             while connections.load(Ordering::Relaxed) < 5 {
                 let reply = client.post(&url).body("records").send().await.unwrap();
                 assert_eq!(reply.text().await.unwrap(), "records");
@@ -316,8 +322,8 @@ mod tests {
 
     /// The reply to a request that takes so long, from a node that stops as it arrives.
     async fn reply_of_a_stopping_node(listener: Listener, length: Duration) -> reqwest::Response {
-        let (url, arrived) =
-            (format!("http://{}", listener.address().unwrap()), CancellationToken::new());
+        let url = format!("http://{}", listener.address().unwrap());
+        let arrived = CancellationToken::new();
         let leave = arrived.clone().cancelled_owned();
         listener.time_stop_from(arrived.clone().cancelled_owned());
         let routes = Router::new().fallback(async move || {
@@ -398,7 +404,8 @@ mod tests {
         ));
         let client = reqwest::Client::builder().no_proxy().http2_prior_knowledge().build().unwrap();
 
-        let (mut slow, mut read) = (client.get(&url).send().await.unwrap(), Vec::new());
+        let mut slow = client.get(&url).send().await.unwrap();
+        let mut read = Vec::new();
         assert_eq!(slow.content_length(), Some(REPLY_BYTES as u64));
         let started = Instant::now();
         while let Some(chunk) = slow.chunk().await.unwrap() {
@@ -408,7 +415,8 @@ mod tests {
         }
         assert!(read == *bytes);
 
-        let (unread, started) = (client.get(&url).send().await.unwrap(), Instant::now());
+        let unread = client.get(&url).send().await.unwrap();
+        let started = Instant::now();
         while Arc::strong_count(&bytes) > 1 {
             assert!(started.elapsed() < Duration::from_secs(20), "the reply is still held");
             sleep(Duration::from_millis(20)).await;

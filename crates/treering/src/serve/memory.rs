@@ -58,19 +58,21 @@ fn cgroup_limit_bytes(groups: &str, mount: &Path) -> Option<u64> {
 
 /// Keeps the budget's headroom true, on a thread of its own so that no queue can delay it.
 pub fn watch(shares: &Shares, cache: Cache, threads: &Threads) -> io::Result<()> {
-    let (total, cache_bytes, headroom) = (shares.total, shares.cache, shares.headroom.clone());
+    let total = shares.total;
+    let cache_bytes = shares.cache;
+    let headroom = shares.headroom.clone();
     let [usable, comfortable] = [USABLE_PERCENT, COMFORTABLE_PERCENT].map(|p| total / 100 * p);
-    let (runtimes, cores) = (
-        [&threads.writes, &threads.transfers].map(|runtime| runtime.handle().clone()),
-        threads.writes.metrics().num_workers() as u64,
-    );
+    let runtimes = [&threads.writes, &threads.transfers].map(|runtime| runtime.handle().clone());
+    let cores = threads.writes.metrics().num_workers() as u64;
     let workers = threads.budget.clone();
     let resident_bytes = || memory_stats::memory_stats().map_or(0, |own| own.physical_mem as u64);
     allocator::keep_free_pages();
     let watch = move || {
-        let (started, mut slack) = (Instant::now(), Slack::new(total));
+        let started = Instant::now();
+        let mut slack = Slack::new(total);
         loop {
-            let (resident, live) = (resident_bytes(), allocator::live_bytes());
+            let resident = resident_bytes();
+            let live = allocator::live_bytes();
             headroom.set(usable.saturating_sub(resident));
             if slack.should_give_back(started.elapsed(), resident, live, resident > comfortable) {
                 give_back_free_pages(&runtimes);

@@ -79,7 +79,8 @@ async fn serve(args: &Args, shares: &Shares, threads: &Threads) -> Result<()> {
     let listener =
         Listener::bind(args.listen, args.tls_cert.as_deref().zip(args.tls_key.as_deref()))?;
     listener.time_stop_from(crate::stop_requested()?);
-    let (routes, certificate) = (Routes::default(), listener.certificate());
+    let routes = Routes::default();
+    let certificate = listener.certificate();
     let port = Port { address: listener.address()?, certificate, routes: routes.clone() };
     listener.serve(routes, shares.connections as usize, run_node(args, shares, threads, port)).await
 }
@@ -97,7 +98,8 @@ async fn run_node(args: &Args, shares: &Shares, threads: &Threads, port: Port) -
     tokio::pin!(stop);
     let telemetry = Telemetry::install()?;
     let access = Access::load(args.credentials.as_deref())?;
-    let (overrides, ledger) = (Overrides::default(), Ledger::default());
+    let overrides = Overrides::default();
+    let ledger = Ledger::default();
     args.tenant_limits.iter().try_for_each(|path| tenants::load_limits(path, &overrides))?;
     reload::on_change(args, &access, port.certificate, &overrides)?;
     let samples = MetricsEngine::new(args.series_limit().with_overrides(overrides.clone()));

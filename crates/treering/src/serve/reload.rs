@@ -25,8 +25,10 @@ pub fn on_change(
     overrides: &Overrides,
 ) -> Result<()> {
     let mut hangups = signal(SignalKind::hangup())?;
-    let (access, credentials) = (access.clone(), args.credentials.clone());
-    let (overrides, limits) = (overrides.clone(), args.tenant_limits.clone());
+    let access = access.clone();
+    let credentials = args.credentials.clone();
+    let overrides = overrides.clone();
+    let limits = args.tenant_limits.clone();
     let paths = [&credentials, &limits, &args.tls_cert, &args.tls_key];
     let paths = Vec::from_iter(paths.into_iter().flatten().cloned());
     tokio::spawn(async move {

@@ -49,7 +49,8 @@ impl Slack {
         let over = resident as i64 - live as i64;
         self.overhead_bytes = self.overhead_bytes.min(over);
 
-        let (peak, gap) = (self.peaks.into_iter().fold(0, u64::max), now - self.gave_back_at);
+        let peak = self.peaks.into_iter().fold(0, u64::max);
+        let gap = now - self.gave_back_at;
         let is_due = if is_short {
             let free = resident.saturating_sub(self.needed(live));
             gap > LONGEST_GAP || gap > SHORTEST_GAP && free > self.limit_bytes / 32
@@ -58,7 +59,8 @@ impl Slack {
             gap > WINDOW / 4 && unneeded > LEAST_WORTHWHILE_BYTES.max(peak / 4)
         };
         if is_due {
-            (self.overhead_bytes, self.gave_back_at) = (over, now);
+            self.overhead_bytes = over;
+            self.gave_back_at = now;
         }
         is_due
     }
@@ -70,11 +72,13 @@ mod tests {
 
     /// The seconds at which a process gives pages back, if `live_mib` is what it has allocated.
     fn give_backs(limit_mib: u64, live_mib: impl Fn(u64) -> u64) -> Vec<u64> {
-        let (mut slack, mut touched) = (Slack::new(limit_mib << 20), 0);
+        let mut slack = Slack::new(limit_mib << 20);
+        let mut touched = 0;
         let gives_back = |&second: &u64| {
             let live = live_mib(second) << 20;
             touched = live.max(touched);
-            let (now, resident) = (Duration::from_secs(second), touched + (100 << 20));
+            let now = Duration::from_secs(second);
+            let resident = touched + (100 << 20);
             let is_due = slack.should_give_back(now, resident, live, resident > limit_mib << 19);
             touched = if is_due { live } else { touched };
             is_due

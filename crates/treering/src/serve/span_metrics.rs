@@ -63,7 +63,8 @@ impl SpanMetrics {
                 (vec![now_ms.max(time.start.millis()).min(last.millis())], vec![before, last])
             }
         };
-        let (mut held, mut replies) = (Charge::new(query), Vec::new());
+        let mut held = Charge::new(query);
+        let mut replies = Vec::new();
         let all =
             treering_traceql::span_metrics(self.0.clone(), query, &selectors, &edges, &mut held)
                 .await?;
@@ -79,7 +80,8 @@ impl SpanMetrics {
 
 /// Runs a task on a table of its own, in which some series have a sample at each of `times`.
 async fn run_on(query: &Query, all: &[SpanSeries], times: &[i64], task: Bytes) -> Result<Bytes> {
-    let (mut batch, mut held) = (SampleBatch::new(query.tenant()), Charge::new(query));
+    let mut batch = SampleBatch::new(query.tenant());
+    let mut held = Charge::new(query);
     for series in all {
         held.add(SERIES_BYTES + 3 * series.labels.packed().len() + SAMPLE_BYTES * times.len())?;
         batch.series(series.labels.iter());

@@ -101,7 +101,8 @@ impl Telemetry {
             let kind = if name.ends_with("_total") { "counter" } else { "gauge" };
             _ = writeln!(text, "# HELP {name} {help}\n# TYPE {name} {kind}\n{name} {value}\n");
         }
-        let (name, times) = ("treering_class_cpu_seconds_total", budget.cpu_time());
+        let name = "treering_class_cpu_seconds_total";
+        let times = budget.cpu_time();
         let help = "CPU time by class of work, and by whether it yielded within 20 ms.";
         _ = writeln!(text, "# HELP {name} {help}\n# TYPE {name} counter");
         for (class, time) in Class::ALL.map(Class::as_str).into_iter().zip(times) {

@@ -118,7 +118,8 @@ impl Report {
     /// A series is on one writer in each epoch, and in two epochs around a cutover. So a tenant has
     /// as many as its fullest epoch has on all writers.
     fn of(nodes: Vec<OwnReport>, counted: Duration, unanswered: Vec<String>) -> Self {
-        let (mut tenants, mut by_epoch) = (BTreeMap::<_, TenantUsage>::new(), BTreeMap::new());
+        let mut tenants = BTreeMap::<_, TenantUsage>::new();
+        let mut by_epoch = BTreeMap::new();
         for node in nodes {
             for (tenant, usage) in node.tenants {
                 tenants.entry(tenant).or_default().merge(usage);

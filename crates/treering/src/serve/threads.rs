@@ -31,7 +31,8 @@ pub struct Threads {
 
 impl Threads {
     pub fn start(cores: usize, shares: &Shares) -> io::Result<Self> {
-        let (write_threads, mut writes) = (WriteThreads::default(), builder("writes"));
+        let write_threads = WriteThreads::default();
+        let mut writes = builder("writes");
         // Turns take one for each core and at times one more, so logs and sockets always find one.
         write_threads.watch(&mut writes, cores + 2);
         let mut log = builder("log");

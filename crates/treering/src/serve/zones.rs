@@ -7,7 +7,8 @@ use treering_node::Node;
 use treering_rpc::Client;
 
 pub async fn keep_naming_other_zones(node: Node, peers: Arc<Client>, own: String) {
-    let (cx, mut map) = (node.context(), node.map());
+    let cx = node.context();
+    let mut map = node.map();
     let is_afar = |member: &&Member| member.zone.as_ref().is_some_and(|zone| *zone != own);
     loop {
         peers.set_in_other_zones(

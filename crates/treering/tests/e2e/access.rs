@@ -41,7 +41,8 @@ fn a_tenant_sees_only_its_own_records_and_each_right_is_needed() {
         2,
         &[("TREERING_CREDENTIALS", &file), ("TREERING_FLUSH_INTERVAL", "1s")],
     );
-    let (url, now) = (cluster.url(0), now_millis() - 1000);
+    let url = cluster.url(0);
+    let now = now_millis() - 1000;
     let sample = || remote_write(url, vec![series(&[("__name__", "scarlet")], &[(now, 1.0)])]);
     let line = loki_push(
         url,
@@ -192,7 +193,8 @@ fn a_tail_opens_over_http2_and_closes_when_its_token_is_revoked() {
     let dir = tempfile::tempdir().unwrap();
     let file = write_file(dir.path(), "credentials.toml", CREDENTIALS);
     let cluster = Cluster::start_in(dir, 1, &[("TREERING_CREDENTIALS", &file)]);
-    let (url, runtime) = (cluster.url(0), tokio::runtime::Runtime::new().unwrap());
+    let url = cluster.url(0);
+    let runtime = tokio::runtime::Runtime::new().unwrap();
     let mut socket = runtime.block_on(async {
         let stream = tokio::net::TcpStream::connect(url.trim_start_matches("http://")).await;
         let stream = TokioIo::new(stream.unwrap());

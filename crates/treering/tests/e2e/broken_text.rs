@@ -75,7 +75,8 @@ fn lines_that_differ_only_in_bytes_that_are_not_utf_8_all_count_and_their_resend
         assert!(deliver(request.body(body)).0 < 300);
     };
     let count = |nanos: u64| {
-        let (start, end) = (nanos.to_string(), (nanos + 1).to_string());
+        let start = nanos.to_string();
+        let end = (nanos + 1).to_string();
         let params = [("query", r#"{service_name="shop"}"#), ("start", &start), ("end", &end)];
         let reply = get_json(url, "/loki/api/v1/query_range", &params);
         assert!(reply.to_string().contains("\"caf\u{fffd}\""), "{reply}");
@@ -102,7 +103,8 @@ fn lines_that_differ_only_in_bytes_that_are_not_utf_8_all_count_and_their_resend
 }
 
 fn expect_import_to_name_merged_lines(observed: [&str; 2]) {
-    let (old, new) = (Cluster::start(1, &[]), Cluster::start(1, &[]));
+    let old = Cluster::start(1, &[]);
+    let new = Cluster::start(1, &[]);
     let second = past_second() / 1000;
     for (ending, observed) in [0xe8, 0xe9].into_iter().zip(observed) {
         let metadata = json!({"log_offset": "7", "observed_timestamp": observed});

@@ -18,7 +18,8 @@ fn prometheus_scrapes_and_remote_writes_and_promtool_reads_it_back() {
         return;
     };
     let cluster = Cluster::start(3, &[]);
-    let (address, dir) = (format!("127.0.0.1:{}", free_ports(1)), cluster.dir.path());
+    let address = format!("127.0.0.1:{}", free_ports(1));
+    let dir = cluster.dir.path();
     let config = json!({
         "global": {"scrape_interval": "1s"},
         "scrape_configs": [{"job_name": "all", "static_configs": [{"targets": [&address, &cluster.url(0)[7..]]}]}],
@@ -89,7 +90,8 @@ fn the_opentelemetry_python_sdk_sends_all_three_signals_over_http_and_grpc() {
     for protocol in ["http", "grpc"] {
         let script = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/clients/send_otlp.py");
         let trace_id = output(Command::new(&python).args([script, protocol, cluster.url(0)]));
-        let (url, trace_id) = (cluster.url(1), trace_id.trim());
+        let url = cluster.url(1);
+        let trace_id = trace_id.trim();
 
         let ask =
             |query: &str| only_value(&promql(url, &query.replace("JOB", protocol), now_millis()));
@@ -194,7 +196,8 @@ fn a_cluster_runs_on_minio_and_survives_losing_every_node() {
         urls.iter().for_each(|url| await_ready(&format!("{url}/ready")));
         nodes
     };
-    let (mut nodes, millis) = (start(), now_millis());
+    let mut nodes = start();
+    let millis = now_millis();
     for round in 0..10 {
         write_all_signals(&urls[round as usize % 3], round * 20..(round + 1) * 20, millis);
     }

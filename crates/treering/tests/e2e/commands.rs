@@ -12,7 +12,8 @@ use crate::{
 #[test]
 fn query_and_explain_answer_in_each_language() {
     let cluster = Cluster::start(2, &[("TREERING_FLUSH_INTERVAL", "1s")]);
-    let (url, now) = (cluster.url(0), now_millis() / 1000 * 1000 - 20_000);
+    let url = cluster.url(0);
+    let now = now_millis() / 1000 * 1000 - 20_000;
     write_all_signals(url, 0..14, now);
     let run = |args: &[&str]| treering(&[args, &["--url", url]].concat());
     let rows = |args: &[&str]| -> Vec<String> {
@@ -111,7 +112,9 @@ fn a_shorter_retention_deletes_each_signals_older_records_and_takes_them_again_o
     let variables = [("TREERING_QUIET_AFTER", "3s")];
     let cluster =
         Cluster::start_with(tempfile::tempdir().unwrap(), 1, &["--history", &history], &variables);
-    let (url, old, new) = (cluster.url(0), stamp(20).as_millisecond(), stamp(2).as_millisecond());
+    let url = cluster.url(0);
+    let old = stamp(20).as_millisecond();
+    let new = stamp(2).as_millisecond();
     let await_stored = |count: u64| {
         eventually("the ended epoch's files", || {
             let status = get_json(url, "/admin/status", &[]);

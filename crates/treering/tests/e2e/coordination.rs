@@ -42,7 +42,8 @@ fn an_idle_database_takes_under_80_kib() {
 #[test]
 fn one_new_node_lengthens_the_retention_until_a_command_and_its_ignored_flags_are_reported() {
     let cluster = Cluster::start(1, &[("TREERING_RETENTION", "1h")]);
-    let (url, log) = (cluster.url(0), cluster.dir.path().join("new.log"));
+    let url = cluster.url(0);
+    let log = cluster.dir.path().join("new.log");
     let address = format!("127.0.0.1:{}", free_ports(1));
     let mut serve = Command::new(TREERING);
     serve.args(["serve", "--store", "s3://treering/dev", "--listen", &address]);
@@ -67,7 +68,8 @@ fn one_new_node_lengthens_the_retention_until_a_command_and_its_ignored_flags_ar
 #[test]
 fn a_new_node_takes_ranges_with_no_epoch_and_one_that_cannot_put_loses_them() {
     let cluster = Cluster::start(2, &[]);
-    let (url, address) = (cluster.url(0), format!("127.0.0.1:{}", free_ports(1)));
+    let url = cluster.url(0);
+    let address = format!("127.0.0.1:{}", free_ports(1));
     write_all_signals(url, 0..100, now_millis());
     let mut serve = Command::new(TREERING);
     serve.args(["serve", "--store", "s3://treering/dev", "--listen", &address]);
@@ -94,7 +96,8 @@ fn a_new_node_takes_ranges_with_no_epoch_and_one_that_cannot_put_loses_them() {
 #[test]
 fn retention_is_raised_and_shortened_by_command_and_a_fast_clock_is_accepted() {
     let cluster = Cluster::start(1, &[]);
-    let (url, now) = (cluster.url(0), now_millis());
+    let url = cluster.url(0);
+    let now = now_millis();
     let write = |at| deliver(remote_write(url, vec![series(&[("__name__", "m")], &[(at, 1.0)])])).0;
     let count = || only_value(&promql(url, "count_over_time(m[500d])", now + DAY_MILLIS));
     let settings = |args: &[&str]| treering(&[&["settings", "--url", url], args].concat());

@@ -18,7 +18,8 @@ use crate::{
 fn copy_store(cluster: &Cluster) -> TempDir {
     // The map is replaced often, which fails a copy now and then.
     eventually("a copy", || {
-        let (dir, mut copy) = (tempfile::tempdir().unwrap(), Command::new("cp"));
+        let dir = tempfile::tempdir().unwrap();
+        let mut copy = Command::new("cp");
         copy.arg("-r").arg(cluster.dir.path().join("store")).arg(dir.path());
         copy.output().unwrap().status.success().then_some(())?;
         // One that was copied after the map may be newer, which would show the map as outdated.
@@ -30,7 +31,8 @@ fn copy_store(cluster: &Cluster) -> TempDir {
 #[test]
 fn fsck_finds_each_signals_records_in_the_log_of_another_database() {
     // Only in format 1 does a slot not say whose its records are.
-    let (dir, address) = (tempfile::tempdir().unwrap(), format!("127.0.0.1:{}", free_ports(1)));
+    let dir = tempfile::tempdir().unwrap();
+    let address = format!("127.0.0.1:{}", free_ports(1));
     let store = dir.path().join("store");
     copy_objects(&Path::new(FORMAT_1).join("bucket"), &store.join("treering/dev"));
     let log_of = |database: &str| store.join(format!("treering/dev/db/{database}/log/80"));
@@ -59,7 +61,8 @@ fn fsck_finds_each_signals_records_in_the_log_of_another_database() {
 
 #[test]
 fn nodes_on_a_copy_form_a_cluster_of_their_own_and_leave_the_original_alone() {
-    let (original, now) = (Cluster::start(2, &[]), now_millis() - 1000);
+    let original = Cluster::start(2, &[]);
+    let now = now_millis() - 1000;
     write_all_signals(original.url(0), 0..50, now);
     let dir = copy_store(&original);
 
@@ -89,8 +92,10 @@ fn nodes_on_a_copy_form_a_cluster_of_their_own_and_leave_the_original_alone() {
 #[test]
 fn a_copys_node_on_a_members_port_answers_none_of_the_originals_queries() {
     let original = Cluster::start(2, &[("TREERING_FLUSH_INTERVAL", "1s")]);
-    let (querier, old) = (original.url(0), now_millis() - 600_000);
-    let (dir, store) = (copy_store(&original), format!("127.0.0.1:{}", free_ports(1)));
+    let querier = original.url(0);
+    let old = now_millis() - 600_000;
+    let dir = copy_store(&original);
+    let store = format!("127.0.0.1:{}", free_ports(1));
     write_all_signals(querier, 0..200, old);
     await_flushed(querier);
     let mut serve = Command::new(TREERING);

@@ -40,7 +40,8 @@ fn cold_read(cluster: &Cluster, millis: i64) -> Stats {
 fn the_files_of_a_metric_that_a_cutover_has_spread_are_read_once() {
     let cluster =
         Cluster::start(4, &[("TREERING_MAX_FUTURE", "10s"), ("TREERING_FLUSH_INTERVAL", "2s")]);
-    let (url, pods) = (cluster.url(0), pods_of_one_family());
+    let url = cluster.url(0);
+    let pods = pods_of_one_family();
     let scrape = |millis| {
         for some in pods.chunks(200) {
             let one =

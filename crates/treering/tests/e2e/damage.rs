@@ -31,7 +31,8 @@ fn ask(url: &str, time_ms: i64) -> (u16, String) {
 
 #[test]
 fn after_labels_are_lost_only_the_queries_that_need_them_fail() {
-    let (mut cluster, now) = (Cluster::start(1, &[]), now_millis() - 2000);
+    let mut cluster = Cluster::start(1, &[]);
+    let now = now_millis() - 2000;
     write(cluster.url(0), now - HOUR_MS, 1.0);
     let dir = std::mem::replace(&mut cluster.dir, tempfile::tempdir().unwrap());
     // A shutdown flushes.
@@ -154,7 +155,8 @@ fn a_sample_that_a_lost_file_may_contradict_waits_until_the_file_is_back() {
 #[test]
 fn a_running_owner_stores_lost_labels_again() {
     let cluster = Cluster::start(1, &[("TREERING_FLUSH_INTERVAL", "2s")]);
-    let (url, start) = (cluster.url(0), now_millis() - 3 * HOUR_MS);
+    let url = cluster.url(0);
+    let start = now_millis() - 3 * HOUR_MS;
     write(url, start, 1.0);
     let folder = cluster.dir.path().join("store/treering/dev/db/0-0/segments");
     let first_flush = eventually("a flush", || {
@@ -187,7 +189,8 @@ fn a_running_owner_stores_lost_labels_again() {
 #[test]
 fn fsck_names_a_damaged_object_of_rules_or_of_spellings() {
     let cluster = Cluster::start(1, &[]);
-    let (url, prefix) = (cluster.url(0), cluster.dir.path().join("store/treering/dev"));
+    let url = cluster.url(0);
+    let prefix = cluster.dir.path().join("store/treering/dev");
     let rules = "groups: [{name: g, rules: [{alert: A, expr: vector(1)}]}]";
     treering(&["rules", "load", &write_file(cluster.dir.path(), "r.yml", rules), "--url", url]);
     let of_format_2 = "/../ingest/tests/otlp/format-2/spellings/5d.obj";
@@ -214,7 +217,8 @@ fn fsck_names_a_damaged_object_of_rules_or_of_spellings() {
 #[test]
 fn after_a_trace_index_is_given_up_fsck_is_clean_and_every_trace_is_found() {
     let variables = [("TREERING_FLUSH_INTERVAL", "1s"), ("TREERING_QUIET_AFTER", "3s")];
-    let (cluster, at) = (Cluster::start(1, &variables), now_millis() - 300_000);
+    let cluster = Cluster::start(1, &variables);
+    let at = now_millis() - 300_000;
     let url = cluster.url(0);
     assert_eq!(deliver(otlp_spans(url, (1..=20).map(|id| span("s", id, at)).collect())).0, 200);
     // The flush and its spare, and then the compaction's segment and index.
@@ -234,7 +238,8 @@ fn after_a_trace_index_is_given_up_fsck_is_clean_and_every_trace_is_found() {
     assert!(treering(&["accept-loss", &object(&index), "--url", url]).contains("traces of"));
 
     assert!(treering(&["fsck", "--url", url]).contains("no problems"));
-    let (start, end) = ((at / 1000 - 60).to_string(), (at / 1000 + 60).to_string());
+    let start = (at / 1000 - 60).to_string();
+    let end = (at / 1000 + 60).to_string();
     let count = [("q", "{}|count_over_time()"), ("start", &start), ("end", &end), ("step", "60s")];
     let found = get_json(url, "/api/metrics/query_range", &count);
     let samples = found["series"][0]["samples"].as_array().unwrap();

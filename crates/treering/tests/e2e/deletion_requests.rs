@@ -146,7 +146,8 @@ fn a_deletion_of_traces_by_query_ends_at_the_present() {
 #[test]
 fn a_deleted_tenant_keeps_no_record_of_a_sender_whose_clock_is_fast() {
     let cluster = Cluster::start(1, &[]);
-    let (url, now) = (cluster.url(0), now_millis() + 300_000);
+    let url = cluster.url(0);
+    let now = now_millis() + 300_000;
     let requests = [
         (
             "samples",
@@ -171,7 +172,8 @@ fn a_deleted_tenant_keeps_no_record_of_a_sender_whose_clock_is_fast() {
 #[test]
 fn nor_an_exemplar_that_is_dated_ahead_of_its_sample() {
     let cluster = Cluster::start(1, &[]);
-    let (sent, team) = (now_millis(), Team { now: now_millis() + 90_000, ..shop(&cluster) });
+    let sent = now_millis();
+    let team = Team { now: now_millis() + 90_000, ..shop(&cluster) };
     let exemplar = json!({"timeUnixNano": nanos(team.now), "asInt": 1, "traceId": "a".repeat(32)});
     let point = json!({"timeUnixNano": nanos(sent), "asInt": 1, "exemplars": [exemplar]});
     let metrics = json!([{"name": "load", "gauge": {"dataPoints": [point]}}]);
@@ -234,7 +236,8 @@ fn a_dry_run_takes_as_many_trace_ids_as_the_deletion() {
 fn deleted_samples_stay_hidden_from_a_selector_that_is_asked_for_all_the_time() {
     // It only shortens the wait for `processed`.
     let cluster = Cluster::start(1, &[("TREERING_QUERY_TIMEOUT", "5s")]);
-    let (shop, names) = (shop(&cluster), Vec::from_iter((0..60).map(|at| format!("load{at}"))));
+    let shop = shop(&cluster);
+    let names = Vec::from_iter((0..60).map(|at| format!("load{at}")));
     let write = |samples: &[(i64, f64)]| {
         let all = names.iter().map(|name| series(&[("__name__", name)], samples));
         assert_eq!(shop.send(remote_write(shop.url, all.collect())).0, 204);
@@ -255,7 +258,8 @@ fn deleted_samples_stay_hidden_from_a_selector_that_is_asked_for_all_the_time() 
     let now = now_millis();
     write(&[(now - 120_000, 9.0), (now, 1.0)]);
     let [start, end] = [125, 115].map(|ago| (now / 1000 - ago).to_string());
-    let (asked, is_processed) = (Barrier::new(names.len() + 1), AtomicBool::new(false));
+    let asked = Barrier::new(names.len() + 1);
+    let is_processed = AtomicBool::new(false);
     let watch = |(at, name): (u64, &String)| {
         let before = ["5m"; 5].map(|window| highest(name, window));
         asked.wait();

@@ -111,19 +111,21 @@ fn await_stored(url: &str, records: [u64; 3]) {
 
 #[test]
 fn deleted_records_are_hidden_at_once_then_leave_the_bucket_and_are_refused_again() {
-    let (cluster, now) = (Cluster::start(2, &BRISK), now_millis());
+    let cluster = Cluster::start(2, &BRISK);
+    let now = now_millis();
     let [shop, other, gone] =
         ["shop", "other", "gone"].map(|name| Team { url: cluster.url(0), name, now });
     for hours_ago in [2, 1, 0] {
         await_flushed(shop.url);
         [&other, &gone, &shop].iter().for_each(|team| drop(team.write(hours_ago)));
     }
-    let (whole, elsewhere) =
-        (["a3 b3 c3", "a6 b6 c6", "a3 b3 c3"], Team { url: cluster.url(1), ..shop });
+    let whole = ["a3 b3 c3", "a6 b6 c6", "a3 b3 c3"];
+    let elsewhere = Team { url: cluster.url(1), ..shop };
     assert_eq!(elsewhere.counts(), whole);
 
-    let (lines, series, traces) =
-        ("/loki/api/v1/delete", "/api/v1/admin/tsdb/delete_series", "/api/delete_traces");
+    let lines = "/loki/api/v1/delete";
+    let series = "/api/v1/admin/tsdb/delete_series";
+    let traces = "/api/delete_traces";
     for (path, parameters) in [
         (lines, &[("query", "{app=~`.*`}")][..]),
         (lines, &[("query", "{app=`a`} | json")]),
@@ -174,7 +176,8 @@ fn deleted_records_are_hidden_at_once_then_leave_the_bucket_and_are_refused_agai
 
 #[test]
 fn a_deletion_with_a_filter_does_not_multiply_the_cost_of_queries_over_many_streams() {
-    let (cluster, now) = (Cluster::start(1, &BRISK), now_millis());
+    let cluster = Cluster::start(1, &BRISK);
+    let now = now_millis();
     let shop = Team { url: cluster.url(0), name: "shop", now };
     let stream = |pod: i64| {
         let words = Vec::from_iter((0..30).map(|at| format!("k{at}={:x}", rand::random::<u64>())));
@@ -216,7 +219,8 @@ overrides:
       - {selector: '{app=~\"a|b\"}', priority: 1, period: 30m}
       - {selector: '{app=\"b\"}', priority: 2, period: 6h}
 ";
-    let (cluster, now) = (Cluster::start(2, &BRISK), now_millis());
+    let cluster = Cluster::start(2, &BRISK);
+    let now = now_millis();
     let [shop, other] = ["shop", "other"].map(|name| Team { url: cluster.url(0), name, now });
     for hours_ago in [5, 3, 1] {
         [&shop, &other].iter().for_each(|team| drop(team.write(hours_ago)));
@@ -252,7 +256,8 @@ overrides:
 
 #[test]
 fn a_backup_of_a_running_cluster_is_kept_up_to_date_and_restored_with_its_deletions() {
-    let (cluster, now) = (Cluster::start(2, &BRISK), now_millis());
+    let cluster = Cluster::start(2, &BRISK);
+    let now = now_millis();
     let shop = Team { url: cluster.url(0), name: "shop", now };
     let run = |words: &str| {
         let mut command = Command::new(TREERING);

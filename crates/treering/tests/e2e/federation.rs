@@ -30,7 +30,8 @@ fn queries_and_rules_span_the_tenants_that_their_credentials_may_read() {
         2,
         &[("TREERING_CREDENTIALS", &file), ("TREERING_FLUSH_INTERVAL", "2s")],
     );
-    let (url, now) = (cluster.url(0), now_millis());
+    let url = cluster.url(0);
+    let now = now_millis();
     let send = |token, tenant, request: RequestBuilder| {
         deliver(request.bearer_auth(token).header("X-Scope-OrgID", tenant))
     };
@@ -67,7 +68,8 @@ fn queries_and_rules_span_the_tenants_that_their_credentials_may_read() {
         all.sort();
         all.join(" ")
     };
-    let (promql, logql) = ("/api/v1/query", "/loki/api/v1/query");
+    let promql = "/api/v1/query";
+    let logql = "/loki/api/v1/query";
     let check = || {
         for (tenant, path, query, expected) in [
             ("a", promql, "{pod='x'}", "=1"),
@@ -137,7 +139,8 @@ fn queries_and_rules_span_the_tenants_that_their_credentials_may_read() {
 #[test]
 fn tenants_that_share_names_and_trace_ids_are_neither_mixed_nor_repeated() {
     let cluster = Cluster::start(1, &[]);
-    let (url, now) = (cluster.url(0), now_millis());
+    let url = cluster.url(0);
+    let now = now_millis();
     for (tenant, region, spans) in [("a", "east", 3), ("b", "west", 5)] {
         let of_api = |name, label| {
             series(&[("__name__", name), ("instance", "0"), ("job", "api"), label], &[(now, 1.0)])
@@ -189,7 +192,8 @@ fn tenants_that_share_names_and_trace_ids_are_neither_mixed_nor_repeated() {
 #[test]
 fn a_search_sees_each_tenants_part_of_a_trace_by_itself_and_a_fetch_sees_all() {
     let cluster = Cluster::start(1, &[]);
-    let (url, mut child) = (cluster.url(0), span("back", 1, now_millis() - 1000));
+    let url = cluster.url(0);
+    let mut child = span("back", 1, now_millis() - 1000);
     let own = &mut child["scopeSpans"][0]["spans"][0];
     own["parentSpanId"] = std::mem::replace(&mut own["spanId"], json!("00000000000000bb"));
     for (tenant, own) in [("a", span("front", 1, now_millis() - 2000)), ("b", child)] {

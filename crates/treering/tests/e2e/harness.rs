@@ -182,7 +182,8 @@ pub fn treering(args: &[&str]) -> String {
 
 pub fn get_json(url: &str, path: &str, parameters: &[(&str, &str)]) -> Value {
     let response = HTTP.get(format!("{url}{path}")).query(parameters).send().unwrap();
-    let (status, body) = (response.status(), response.text().unwrap());
+    let status = response.status();
+    let body = response.text().unwrap();
     assert!(status.is_success(), "{path} {parameters:?}: {status} {body}");
     serde_json::from_str(&body).unwrap()
 }

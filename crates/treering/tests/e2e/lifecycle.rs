@@ -79,7 +79,8 @@ fn every_record_reads_back_once_through_a_cutover_and_the_loss_of_every_node() {
 #[test]
 fn series_that_are_being_written_are_not_new_to_the_next_epoch() {
     let cluster = Cluster::start(2, &[("TREERING_MAX_FUTURE", "20s")]);
-    let (url, mut rounds) = (cluster.url(0), 0);
+    let url = cluster.url(0);
+    let mut rounds = 0;
     let mut write_until = |millis: i64| {
         while now_millis() < millis {
             let at = now_millis();

@@ -73,7 +73,8 @@ fn files(dir: &std::path::Path, within: &str) -> Vec<PathBuf> {
 
 #[test]
 fn after_files_are_given_up_the_deltas_of_their_times_are_refused_through_a_restart() {
-    let (cluster, at) = (Cluster::start(1, &[]), now_millis() - DAY_MS);
+    let cluster = Cluster::start(1, &[]);
+    let at = now_millis() - DAY_MS;
     check_accepted(cluster.url(0), at);
     let (cluster, lost) = restart_without(cluster, |dir| files(dir, "segments"));
     for file in lost {
@@ -92,7 +93,8 @@ fn after_files_are_given_up_the_deltas_of_their_times_are_refused_through_a_rest
 
 #[test]
 fn a_flushs_list_of_last_times_is_given_up_with_no_loss_and_no_refusal() {
-    let (cluster, at) = (Cluster::start(1, &[]), now_millis() - 1000);
+    let cluster = Cluster::start(1, &[]);
+    let at = now_millis() - 1000;
     let numbers = Vec::from_iter((0..500).map(|number: u32| number.to_string()));
     let many = numbers.iter().map(|n| series(&[("__name__", "load"), ("n", n)], &[(at, 1.0)]));
     assert_eq!(deliver(remote_write(cluster.url(0), many.collect())).0, 204);
@@ -107,7 +109,8 @@ fn a_flushs_list_of_last_times_is_given_up_with_no_loss_and_no_refusal() {
 
 /// A cluster that has given up a slot of its log, and the time of that slot's deltas.
 fn without_a_slot() -> (Cluster, i64) {
-    let (cluster, at) = (Cluster::start(1, &[]), now_millis() - DAY_MS);
+    let cluster = Cluster::start(1, &[]);
+    let at = now_millis() - DAY_MS;
     check_accepted(cluster.url(0), at);
     signal(cluster.nodes[0].pid, Signal::KILL);
     // The first slot with records has the first claim. A seal has 12 bytes.
@@ -163,7 +166,8 @@ fn an_import_brings_a_new_delta_that_equals_the_lost_ones_of_its_millisecond() {
 
 #[test]
 fn after_a_manifest_is_given_up_the_deltas_of_its_times_are_refused() {
-    let (cluster, at) = (Cluster::start(1, &[]), now_millis() - DAY_MS);
+    let cluster = Cluster::start(1, &[]);
+    let at = now_millis() - DAY_MS;
     check_accepted(cluster.url(0), at);
     let is_manifest =
         |file: &PathBuf| file.file_name().unwrap().to_str().unwrap().contains("manifest");
@@ -184,7 +188,8 @@ fn after_the_retention_is_raised_the_deltas_of_the_times_that_it_deleted_are_ref
     let variables = [("TREERING_QUIET_AFTER", "3s")];
     let cluster =
         Cluster::start_with(tempfile::tempdir().unwrap(), 1, &["--history", &history], &variables);
-    let (url, [old, new]) = (cluster.url(0), [20, 2].map(|days| stamp(days).as_millisecond()));
+    let url = cluster.url(0);
+    let [old, new] = [20, 2].map(|days| stamp(days).as_millisecond());
     let await_samples = |count: u64| {
         eventually("the ended epoch's files", || {
             let status = get_json(url, "/admin/status", &[]);

@@ -30,7 +30,8 @@ pub fn slots(dir: &Path) -> Vec<PathBuf> {
 /// Writes three rounds of ten, two days ago, and loses the second. Returns where its slots were,
 /// with their bytes, after checking that new records can be written and read.
 pub fn lose_a_round(now: i64) -> (Cluster, Vec<(PathBuf, Vec<u8>)>) {
-    let (mut cluster, mut counts) = (Cluster::start(1, &[]), Vec::new());
+    let mut cluster = Cluster::start(1, &[]);
+    let mut counts = Vec::new();
     for round in 0..3 {
         write_all_signals(cluster.url(0), round * 10..round * 10 + 10, now - 48 * HOUR_MILLIS);
         counts.push(slots(cluster.dir.path()).len());
@@ -54,7 +55,8 @@ pub fn lose_a_round(now: i64) -> (Cluster, Vec<(PathBuf, Vec<u8>)>) {
     let samples = promql(url, r#"count({id=~".+"})"#, now);
     assert_eq!([only_value(&samples), only_value(&lines)], [25.0; 2]);
     let old = HTTP.get(format!("{url}/api/v1/query?query=probe_0[3d]")).send().unwrap();
-    let (status, text) = (old.status(), old.text().unwrap());
+    let status = old.status();
+    let text = old.text().unwrap();
     assert!(
         status.is_server_error() && lost.iter().any(|(file, _)| text.contains(&object(file))),
         "{status} {text}"
@@ -79,7 +81,8 @@ pub fn restore(cluster: &Cluster, file: &Path, bytes: Vec<u8>) {
         .with_bucket_name("treering")
         .with_access_key_id("operator")
         .with_secret_access_key(&store["AWS_SECRET_ACCESS_KEY"]);
-    let (bucket, runtime) = (bucket.build().unwrap(), tokio::runtime::Runtime::new().unwrap());
+    let bucket = bucket.build().unwrap();
+    let runtime = tokio::runtime::Runtime::new().unwrap();
     let path = format!("dev/{}", object(file)).into();
     runtime.block_on(object_store::ObjectStoreExt::put(&bucket, &path, bytes.into())).unwrap();
 }
@@ -119,7 +122,8 @@ fn a_sample_that_a_lost_slot_may_contradict_is_not_acknowledged_until_the_slot_i
     let now = now_millis();
     let (cluster, lost) = lose_a_round(now);
     let send = |id: u32, millis, value| {
-        let (name, id) = (format!("probe_{}", id % 7), id.to_string());
+        let name = format!("probe_{}", id % 7);
+        let id = id.to_string();
         let sample = series(&[("__name__", &name), ("id", &id)], &[(millis, value)]);
         let reply = remote_write(cluster.url(0), vec![sample]).send().unwrap();
         (reply.status().as_u16(), reply.text().unwrap())

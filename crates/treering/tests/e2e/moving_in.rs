@@ -25,7 +25,9 @@ fn a_prometheus_history_is_imported_exactly_and_read_under_mimirs_prefix() {
         return;
     };
     let cluster = Cluster::start(2, &[]);
-    let (dir, end, mut samples) = (cluster.dir.path(), now_millis() / 1000 - 86_400, String::new());
+    let dir = cluster.dir.path();
+    let end = now_millis() / 1000 - 86_400;
+    let mut samples = String::new();
     let start = end - 5 * 3600;
     for (name, pod) in
         ["a_total", "b"].into_iter().flat_map(|name| (0..20).map(move |pod| (name, pod)))
@@ -34,19 +36,21 @@ fn a_prometheus_history_is_imported_exactly_and_read_under_mimirs_prefix() {
             _ = writeln!(samples, "{name}{{pod=\"é{pod}\"}} {} {time}", (time * pod) as f64 / 7.0);
         }
     }
-    let (file, blocks) = (write_file(dir, "samples", &(samples + "# EOF\n")), dir.join("tsdb"));
+    let file = write_file(dir, "samples", &(samples + "# EOF\n"));
+    let blocks = dir.join("tsdb");
     output(
         Command::new(promtool)
             .args(["tsdb", "create-blocks-from", "openmetrics", &file])
             .arg(&blocks),
     );
-    let (source, config) = (format!("127.0.0.1:{}", free_ports(1)), write_file(dir, "p.yml", "{}"));
+    let source = format!("127.0.0.1:{}", free_ports(1));
+    let config = write_file(dir, "p.yml", "{}");
     let mut command = Command::new(prometheus);
     command.args(["--config.file", &config, "--web.listen-address", &source]);
     // So low that reads have to be cut.
     command.arg("--storage.remote.read-sample-limit=1000").arg("--storage.tsdb.path").arg(blocks);
-    let (_prometheus, source) =
-        (Running::start(command.stderr(Stdio::null())), format!("http://{source}"));
+    let _prometheus = Running::start(command.stderr(Stdio::null()));
+    let source = format!("http://{source}");
     await_ready(&format!("{source}/-/ready"));
 
     let all = |url: &str| {
@@ -116,7 +120,8 @@ struct Span {
 
 /// It gains buckets, is reset, and changes its resolution and zero threshold.
 fn histogram(step: i64, millis: i64) -> Histogram {
-    let (level, length) = ((step % 170).pow(3) + 1, 1 + step % 170 / 40);
+    let level = (step % 170).pow(3) + 1;
+    let length = 1 + step % 170 / 40;
     Histogram {
         count: (level * (length + 2)) as u64,
         sum: level as f64 / 7.0,
@@ -134,14 +139,14 @@ fn histogram(step: i64, millis: i64) -> Histogram {
 
 /// A Prometheus that takes remote write, and its address.
 fn receiver(prometheus: PathBuf, dir: &Path, config: &str) -> (Running, String) {
-    let (source, config) =
-        (format!("127.0.0.1:{}", free_ports(1)), write_file(dir, "p.yml", config));
+    let source = format!("127.0.0.1:{}", free_ports(1));
+    let config = write_file(dir, "p.yml", config);
     let mut command = Command::new(prometheus);
     command.args(["--config.file", &config, "--web.listen-address", &source]);
     command.args(["--web.enable-remote-write-receiver", "--enable-feature=native-histograms"]);
     command.arg("--storage.tsdb.path").arg(dir.join("tsdb"));
-    let (running, source) =
-        (Running::start(command.stderr(Stdio::null())), format!("http://{source}"));
+    let running = Running::start(command.stderr(Stdio::null()));
+    let source = format!("http://{source}");
     await_ready(&format!("{source}/-/ready"));
     (running, source)
 }
@@ -199,7 +204,8 @@ fn native_histograms_are_imported_from_a_prometheus_that_sends_them_only_in_chun
     let config = format!("rule_files: [{}]", write_file(dir, "rules.yml", rules));
     let (_prometheus, source) = receiver(prometheus, dir, &config);
 
-    let (first, stale) = (now_millis() - 700_000, f64::from_bits(0x7ff0_0000_0000_0002));
+    let first = now_millis() - 700_000;
+    let stale = f64::from_bits(0x7ff0_0000_0000_0002);
     let time = |step: i64| first + step * 2000 + step * step % 701;
     let send = |name, samples, histograms| send_mixed(&source, name, samples, histograms);
     let floats = |steps: Range<i64>| {
@@ -219,7 +225,8 @@ fn native_histograms_are_imported_from_a_prometheus_that_sends_them_only_in_chun
     let recorded = || only_value(&promql(&source, "count_over_time(summed[1h])", now_millis()));
     eventually("the rule", || (recorded() >= 2.0).then_some(()));
     send("whole", Vec::new(), vec![histogram(120, now_millis())]);
-    let (before, mut last) = (recorded(), Histogram::default());
+    let before = recorded();
+    let mut last = Histogram::default();
     for step in 121..124 {
         eventually("the rule", || (recorded() > before + (step - 121) as f64).then_some(()));
         last = histogram(step, now_millis());
@@ -244,7 +251,8 @@ fn native_histograms_are_imported_from_a_prometheus_that_sends_them_only_in_chun
 #[test]
 fn a_change_or_sighup_reloads_credentials_and_the_certificate_and_survives_bad_ones() {
     let cluster = Cluster::start(1, &[]);
-    let (dir, address) = (cluster.dir.path(), format!("127.0.0.1:{}", free_ports(1)));
+    let dir = cluster.dir.path();
+    let address = format!("127.0.0.1:{}", free_ports(1));
     let renew = |token: &str| {
         let identity = rcgen::generate_simple_self_signed(["127.0.0.1".into()]).unwrap();
         write_file(dir, "cert.pem", &identity.cert.pem());

@@ -42,7 +42,8 @@ fn write_history(url: &str, traces: u64) -> i64 {
     let mut spans = Vec::from_iter((1..=traces).map(|id| span("shop", id, start + id as i64)));
     let mut late = span("mail", 1, start + 2 * HOUR_MS);
     let own = &mut late["scopeSpans"][0]["spans"][0];
-    (own["spanId"], own["parentSpanId"]) = (json!("00000000000000bb"), json!("00000000000000aa"));
+    own["spanId"] = json!("00000000000000bb");
+    own["parentSpanId"] = json!("00000000000000aa");
     own["attributes"] = json!([{"key": "tries", "value": {"intValue": "3"}}]);
     own["events"] = json!([{"timeUnixNano": nanos(start), "name": "retried"}]);
     spans.push(late);
@@ -67,7 +68,8 @@ pub fn transfer(words: &[&str], signal: &str, times: [i64; 2], url: &str) -> Str
 
 #[test]
 fn another_cluster_imports_every_signal_exactly_and_a_second_run_changes_nothing() {
-    let (old, new) = (Cluster::start(1, &[]), Cluster::start(1, &[]));
+    let old = Cluster::start(1, &[]);
+    let new = Cluster::start(1, &[]);
     let start = write_history(old.url(0), 5100);
     let end = start + 3 * HOUR_MS;
     let answers = |url: &str| {
@@ -101,7 +103,8 @@ fn another_cluster_imports_every_signal_exactly_and_a_second_run_changes_nothing
 fn duckdb_reads_an_export_that_was_resumed_and_finds_each_record_once() {
     let Some(duckdb) = client("duckdb") else { return };
     let cluster = Cluster::start(2, &[]);
-    let (start, folder) = (write_history(cluster.url(0), 20), cluster.dir.path().join("out"));
+    let start = write_history(cluster.url(0), 20);
+    let folder = cluster.dir.path().join("out");
     for signal in ["metrics", "logs", "traces"] {
         let export = |minutes: i64| {
             let words = ["export", folder.to_str().unwrap()];
@@ -142,7 +145,9 @@ fn duckdb_reads_an_export_that_was_resumed_and_finds_each_record_once() {
 #[test]
 fn a_prometheus_reads_history_remotely_and_scrapes_the_present() {
     let cluster = Cluster::start(2, &[]);
-    let (url, dir, now) = (cluster.url(0), cluster.dir.path(), now_millis());
+    let url = cluster.url(0);
+    let dir = cluster.dir.path();
+    let now = now_millis();
     // Not Snappy, not protobuf, only chunks accepted, and a regular expression that is none.
     let unclosed = [10, 7, 26, 5, 8, 2, 26, 1, b'('];
     for body in [vec![255; 9], snappy(&[255]), snappy(&[16, 1]), snappy(&unclosed)] {
@@ -167,11 +172,12 @@ fn a_prometheus_reads_history_remotely_and_scrapes_the_present() {
             "static_configs": [{"targets": [url.trim_start_matches("http://")]}],
         }],
     });
-    let (address, mut command) = (format!("127.0.0.1:{}", free_ports(1)), Command::new(prometheus));
+    let address = format!("127.0.0.1:{}", free_ports(1));
+    let mut command = Command::new(prometheus);
     command.args(["--config.file", &write_file(dir, "p.yml", &config.to_string())]);
     command.args(["--web.listen-address", &address, "--storage.tsdb.path"]).arg(dir.join("tsdb"));
-    let (_prometheus, reader) =
-        (Running::start(command.stderr(Stdio::null())), format!("http://{address}"));
+    let _prometheus = Running::start(command.stderr(Stdio::null()));
+    let reader = format!("http://{address}");
     await_ready(&format!("{reader}/-/ready"));
     // Prometheus 2.42 takes no native histogram from such a reply, so only the import checks those.
     for (query, minutes, count) in [("load[3h]", 175, 2), ("load{pod!~'p.*'}", 171, 0)] {
@@ -191,11 +197,13 @@ fn a_prometheus_reads_history_remotely_and_scrapes_the_present() {
 #[test]
 fn federation_keeps_series_apart_whose_names_it_would_spell_alike() {
     let cluster = Cluster::start(1, &[]);
-    let (url, now) = (cluster.url(0), now_millis());
+    let url = cluster.url(0);
+    let now = now_millis();
     let one = |name, more: &[_]| {
         series(&[&[("__name__", name), ("instance", "i")], more].concat(), &[(now, 1.0)])
     };
-    let (dot, line) = (("x.y", "1"), ("x_y", "1"));
+    let dot = ("x.y", "1");
+    let line = ("x_y", "1");
     let all = [
         one("温", &[]),
         one("湿", &[]),
@@ -221,7 +229,8 @@ fn federation_keeps_series_apart_whose_names_it_would_spell_alike() {
 #[test]
 fn an_export_takes_more_long_lines_than_a_query_can_and_keeps_an_earlier_runs_part_of_an_hour() {
     let cluster = Cluster::start(1, &[("TREERING_QUERY_MEMORY", "64MiB")]);
-    let (url, start) = (cluster.url(0), (now_millis() / HOUR_MS - 3) * HOUR_MS);
+    let url = cluster.url(0);
+    let start = (now_millis() / HOUR_MS - 3) * HOUR_MS;
     for minute in 0..20 {
         let line = |at| json!([nanos(start + minute * 60_000 + at), "x".repeat(100_000)]);
         let streams =
@@ -240,7 +249,8 @@ fn an_export_takes_more_long_lines_than_a_query_can_and_keeps_an_earlier_runs_pa
 #[test]
 fn a_pair_is_imported_with_both_replicas_and_so_gives_the_same_rates() {
     let old = Cluster::start(1, &[("TREERING_REPLICA_LABELS", "twin")]);
-    let (new, start) = (Cluster::start(1, &[]), now_millis() / HOUR_MS * HOUR_MS - HOUR_MS);
+    let new = Cluster::start(1, &[]);
+    let start = now_millis() / HOUR_MS * HOUR_MS - HOUR_MS;
     let replica = |name, phase: i64, hole: std::ops::Range<i64>| {
         let seconds = (phase..1200).step_by(15).filter(|second| !hole.contains(second));
         let samples = Vec::from_iter(seconds.map(|second| (start + second * 1000, second as f64)));

@@ -35,7 +35,8 @@ fn export(url: &str, metrics: Value) {
 #[test]
 fn each_kind_of_point_gets_prometheus_names() {
     let cluster = Cluster::start(1, &[]);
-    let (url, millis) = (cluster.url(0), now_millis() - 1000);
+    let url = cluster.url(0);
+    let millis = now_millis() - 1000;
     let time = nanos(millis);
     export(
         url,
@@ -95,7 +96,8 @@ fn each_kind_of_point_gets_prometheus_names() {
 #[test]
 fn a_resent_delta_counts_once() {
     let cluster = Cluster::start(1, &[]);
-    let (url, now) = (cluster.url(0), now_millis());
+    let url = cluster.url(0);
+    let now = now_millis();
     for (millis, delta) in [(now - 2000, 5), (now - 1000, 7), (now - 1000, 7)] {
         let points = json!([{"timeUnixNano": nanos(millis), "asInt": delta}]);
         export(
@@ -167,7 +169,8 @@ fn export_aligned(url: &str, end: i64, values: impl IntoIterator<Item = i64>) ->
 #[test]
 fn equal_deltas_all_count_in_one_metric_and_a_resend_adds_none() {
     let cluster = Cluster::start(1, &[]);
-    let (url, end) = (cluster.url(0), now_millis() / 60_000 * 60_000);
+    let url = cluster.url(0);
+    let end = now_millis() / 60_000 * 60_000;
     assert_eq!(export_aligned(url, end, [2, 2, 5, 2]), 11.0);
     assert_eq!(export_aligned(url, end, [2, 5, 2, 2]), 11.0);
     assert_eq!(export_aligned(url, end, [2, 2]), 11.0);
@@ -185,7 +188,8 @@ fn a_hundred_deltas_of_one_series_and_time_all_find_a_millisecond() {
 #[test]
 fn delta_histograms_that_differ_only_in_their_buckets_both_count() {
     let cluster = Cluster::start(1, &[]);
-    let (url, end) = (cluster.url(0), now_millis() / 60_000 * 60_000);
+    let url = cluster.url(0);
+    let end = now_millis() / 60_000 * 60_000;
     for buckets in [[0, 2, 0], [1, 0, 1], [1, 0, 1], [0, 2, 0]] {
         let point = json!({
             "startTimeUnixNano": nanos(end - 60_000), "timeUnixNano": nanos(end),
@@ -204,7 +208,8 @@ fn aligned_deltas_with_no_sender_are_refused_by_service_until_the_tenant_has_sin
     let dir = tempfile::tempdir().unwrap();
     let limits = write_file(dir.path(), "limits.toml", "");
     let cluster = Cluster::start_in(dir, 2, &[("TREERING_TENANT_LIMITS", &limits)]);
-    let (url, end) = (cluster.url(0), now_millis() / 60_000 * 60_000);
+    let url = cluster.url(0);
+    let end = now_millis() / 60_000 * 60_000;
     let point =
         json!({"startTimeUnixNano": nanos(end - 60_000), "timeUnixNano": nanos(end), "asInt": 2});
     let metrics = json!([

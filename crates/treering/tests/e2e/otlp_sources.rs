@@ -52,7 +52,8 @@ fn the_sdks_replicas_all_count_with_its_defaults_in_either_temporality() {
 #[test]
 fn sources_that_differ_in_anything_stay_apart() {
     let cluster = Cluster::start(1, &[("TREERING_OTLP_PROMOTE", "k8s.pod.name")]);
-    let (url, now) = (cluster.url(0), now_millis());
+    let url = cluster.url(0);
+    let now = now_millis();
     let one = |name: &str| json!([gauge(name, now, &[(json!([]), 1)])]);
     let same_id =
         |pod| [("service.name", "a"), ("service.instance.id", "i"), ("k8s.pod.name", pod)];
@@ -155,7 +156,8 @@ fn streams_that_translate_alike_are_one_series_and_are_refused_in_one_export() {
 #[test]
 fn a_gauge_that_is_named_like_a_bucket_or_a_quantile_is_refused_with_it() {
     let cluster = Cluster::start(1, &[]);
-    let (url, now) = (cluster.url(0), now_millis());
+    let url = cluster.url(0);
+    let now = now_millis();
     let point = json!({"timeUnixNano": nanos(now), "count": 3, "bucketCounts": [3]});
     let histogram = json!({"aggregationTemporality": 2, "dataPoints": [point]});
     let ranks = json!([{"quantile": 0.5, "value": 3}]);
@@ -179,7 +181,8 @@ fn a_gauge_that_is_named_like_a_bucket_or_a_quantile_is_refused_with_it() {
 #[test]
 fn an_attribute_that_is_a_number_or_a_word_matches_between_metrics() {
     let cluster = Cluster::start(1, &[]);
-    let (url, now) = (cluster.url(0), now_millis());
+    let url = cluster.url(0);
+    let now = now_millis();
     let send = |name, code: &Value, value| {
         let metric = gauge(name, now, &[(json!([{"key": "code", "value": code}]), value)]);
         export(url, json!([resource(&[("service.name", "shop")], json!([metric]))]));
@@ -198,7 +201,8 @@ fn an_attribute_that_is_a_number_or_a_word_matches_between_metrics() {
 #[test]
 fn a_metric_that_begins_after_a_change_of_spelling_matches_an_older_one() {
     let cluster = Cluster::start(1, &[]);
-    let (url, now) = (cluster.url(0), now_millis());
+    let url = cluster.url(0);
+    let now = now_millis();
     for (pod, name, key) in [("a", "calls", "k.k"), ("b", "calls", "k_k"), ("b", "errors", "k_k")] {
         let metrics = json!([gauge(name, now, &[(attributes(&[(key, "1")]), 1)])]);
         let source = [("service.name", "shop"), ("service.instance.id", pod)];
@@ -211,7 +215,8 @@ fn a_metric_that_begins_after_a_change_of_spelling_matches_an_older_one() {
 #[test]
 fn a_sample_whose_unit_was_respelled_counts_once_in_both_protocols() {
     let cluster = Cluster::start(1, &[]);
-    let (url, now) = (cluster.url(0), now_millis());
+    let url = cluster.url(0);
+    let now = now_millis();
     for (pod, unit) in [("a", "{call}"), ("b", "{calls}")] {
         let mut metric = gauge("calls", now, &[(json!([]), 1)]);
         metric["unit"] = unit.into();
@@ -229,7 +234,8 @@ fn a_sample_whose_unit_was_respelled_counts_once_in_both_protocols() {
 #[test]
 fn a_point_with_an_instance_of_its_own_joins_target_info() {
     let cluster = Cluster::start(1, &[]);
-    let (url, now) = (cluster.url(0), now_millis());
+    let url = cluster.url(0);
+    let now = now_millis();
     let keys = json!([gauge("keys", now, &[(attributes(&[("instance", "redis-1")]), 5)])]);
     let pod = |name| resource(&[("service.name", "shop"), ("k8s.pod.name", name)], keys.clone());
     export(url, json!([pod("shop-1"), pod("shop-2")]));
@@ -244,7 +250,8 @@ fn a_point_with_an_instance_of_its_own_joins_target_info() {
 #[test]
 fn an_up_down_counter_of_unit_1_is_no_ratio() {
     let cluster = Cluster::start(1, &[]);
-    let (url, now) = (cluster.url(0), now_millis());
+    let url = cluster.url(0);
+    let now = now_millis();
     let sum = json!({"aggregationTemporality": 2, "dataPoints": [{"timeUnixNano": nanos(now), "asInt": 5}]});
     export(url, json!([resource(&[], json!([{"name": "active", "unit": "1", "sum": sum}]))]));
     assert_eq!(only_value(&promql(url, r#"count({__name__=~"active.*"})"#, now)), 1.0);
@@ -254,7 +261,8 @@ fn an_up_down_counter_of_unit_1_is_no_ratio() {
 #[test]
 fn info_adds_the_labels_of_a_series_own_resource_whatever_its_instance() {
     let cluster = Cluster::start(1, &[]);
-    let (url, now) = (cluster.url(0), now_millis());
+    let url = cluster.url(0);
+    let now = now_millis();
     let pod = |name: &str, id, instance, value| {
         let points = [(attributes(&[("instance", instance)]), value)];
         let pairs = [("service.name", "shop"), ("service.instance.id", id), ("pod", name)];
@@ -274,7 +282,8 @@ fn info_adds_the_labels_of_a_series_own_resource_whatever_its_instance() {
 #[test]
 fn info_gives_a_resource_that_has_ended_the_labels_of_its_instance() {
     let cluster = Cluster::start(1, &[]);
-    let (url, now) = (cluster.url(0), now_millis());
+    let url = cluster.url(0);
+    let now = now_millis();
     for (version, millis, value) in [("1", now - 600_000, 10), ("2", now, 1)] {
         let pairs = [
             ("service.name", "shop"),
@@ -322,7 +331,8 @@ fn deltas_in_one_millisecond_all_count_once_however_they_are_resent() {
 #[test]
 fn a_delta_is_kept_beside_an_equal_one_that_format_1_stored_without_its_pod() {
     let cluster = Cluster::start(1, &[]);
-    let (url, now) = (cluster.url(0), now_millis());
+    let url = cluster.url(0);
+    let now = now_millis();
     let as_format_1 = series(&[("__name__", "orders"), ("job", "shop")], &[(now, 5.0)]);
     assert_eq!(deliver(remote_write(url, vec![as_format_1])).0, 204);
     let sum = json!({"aggregationTemporality": 1, "dataPoints": [{"timeUnixNano": nanos(now), "asInt": 5}]});

@@ -78,7 +78,8 @@ fn assert_peak_below(cluster: &Cluster, kibibytes: u64) {
 #[test]
 fn a_storm_that_fills_the_writers_is_refused_alone_and_loses_nothing() {
     let cluster = Cluster::start(2, &[MEMORY]);
-    let (url, millis) = (cluster.url(0), now_millis() - 1000);
+    let url = cluster.url(0);
+    let millis = now_millis() - 1000;
     let faults = format!("{}/_faults", cluster.nodes[0].env["AWS_ENDPOINT"]);
     let no_flushes = json!({"rules": [{"fault": "slow_down", "key_contains": "/segments/"}]});
     HTTP.put(&faults).json(&no_flushes).send().unwrap().error_for_status().unwrap();
@@ -115,7 +116,8 @@ fn a_storm_that_fills_the_writers_is_refused_alone_and_loses_nothing() {
 #[test]
 fn many_bombs_and_large_requests_at_once_stay_within_the_memory() {
     let cluster = Cluster::start(1, &[MEMORY]);
-    let (url, millis) = (cluster.url(0), now_millis() - 1000);
+    let url = cluster.url(0);
+    let millis = now_millis() - 1000;
     let bomb = zstd::encode_all(&vec![0; 100 << 20][..], 1).unwrap();
     thread::scope(|scope| {
         for number in 0..8 {
@@ -144,14 +146,16 @@ fn each_limit_is_named_by_its_refusal() {
         ("TREERING_QUERY_MEMORY", "1MiB"),
     ];
     let cluster = Cluster::start(1, &limits);
-    let (url, millis) = (cluster.url(0), now_millis() - 1000);
+    let url = cluster.url(0);
+    let millis = now_millis() - 1000;
     let write = |tenant, series| remote_write(url, series).header("x-scope-orgid", tenant);
     let wide: Vec<_> = (0..200).map(|label| format!("label{label}")).collect();
     let wide = wide.iter().map(|name| (name.as_str(), "x")).chain([("__name__", "wide")]);
     let wide = series(&wide.collect::<Vec<_>>(), &[(millis, 1.0)]);
     let one = |id: u32| series(&[("__name__", "m"), ("id", &id.to_string())], &[(millis, 1.0)]);
     let query = |text: &str| {
-        let (start, end) = ((millis / 1000).to_string(), (millis / 1000 + 290).to_string());
+        let start = (millis / 1000).to_string();
+        let end = (millis / 1000 + 290).to_string();
         let form = [("query", text), ("start", &start), ("end", &end), ("step", "0.1")];
         HTTP.post(format!("{url}/api/v1/query_range")).form(&form).header("x-scope-orgid", "b")
     };
@@ -182,11 +186,13 @@ fn each_limit_is_named_by_its_refusal() {
 fn many_heavy_queries_and_clients_that_read_nothing_stay_within_the_memory() {
     const SERIES: u64 = 150_000;
     let cluster = Cluster::start(2, &[MEMORY, ("TREERING_CORES", "4")]);
-    let (url, millis) = (cluster.url(0), now_millis() - 1000);
+    let url = cluster.url(0);
+    let millis = now_millis() - 1000;
     let padding = "p".repeat(150);
     let write = |ids: Range<u64>, millis| {
         let one = |id: u64| {
-            let (name, id) = (format!("m{}", id % 100), id.to_string());
+            let name = format!("m{}", id % 100);
+            let id = id.to_string();
             series(&[("__name__", &name), ("id", &id), ("padding", &padding)], &[(millis, 1.0)])
         };
         let request = remote_write(url, ids.map(one).collect());
@@ -206,7 +212,8 @@ fn many_heavy_queries_and_clients_that_read_nothing_stay_within_the_memory() {
         }
     });
 
-    let (all, streams) = (r#"{__name__=~".+"}"#, r#"{service_name=~".+"}"#);
+    let all = r#"{__name__=~".+"}"#;
+    let streams = r#"{service_name=~".+"}"#;
     let heavy = [
         ("/api/v1/query", "query", all.to_owned()),
         ("/api/v1/query", "query", r#"{__name__=~"m1.*"}[5m]"#.to_owned()),
@@ -259,10 +266,12 @@ fn many_heavy_queries_and_clients_that_read_nothing_stay_within_the_memory() {
 #[test]
 fn on_an_idle_node_a_hot_name_is_summed_and_an_answer_that_cannot_fit_names_its_limit() {
     const SERIES: u64 = 120_000;
-    let (dir, millis) = (tempfile::tempdir().unwrap(), now_millis() - 3_600_000);
+    let dir = tempfile::tempdir().unwrap();
+    let millis = now_millis() - 3_600_000;
     let history = ["--history", "2020-01-01T00:00:00Z=8"];
     let cluster = Cluster::start_with(dir, 1, &history, &[MEMORY, ("TREERING_CORES", "4")]);
-    let (url, padding) = (cluster.url(0), "p".repeat(100));
+    let url = cluster.url(0);
+    let padding = "p".repeat(100);
     for first in (0..SERIES).step_by(10_000) {
         let one = |id: u64| {
             let (id, part) = (id.to_string(), (id % 10).to_string());
@@ -272,7 +281,8 @@ fn on_an_idle_node_a_hot_name_is_summed_and_an_answer_that_cannot_fit_names_its_
         assert_eq!(deliver(remote_write(url, (first..first + 10_000).map(one).collect())).0, 204);
     }
     let ask = |text: &str| {
-        let (start, end) = ((millis / 1000 + 1).to_string(), (millis / 1000 + 250).to_string());
+        let start = (millis / 1000 + 1).to_string();
+        let end = (millis / 1000 + 250).to_string();
         let form = [("query", text), ("start", &start), ("end", &end), ("step", "1")];
         attempt(HTTP.post(format!("{url}/api/v1/query_range")).form(&form))
     };
@@ -290,11 +300,13 @@ fn on_an_idle_node_a_hot_name_is_summed_and_an_answer_that_cannot_fit_names_its_
 fn a_backlog_larger_than_the_memory_for_requests_waits_instead_of_being_sent_again_at_once() {
     const REQUESTS: u64 = 150;
     let cluster = Cluster::start(1, &[MEMORY, ("TREERING_CORES", "1")]);
-    let (url, millis) = (cluster.url(0), now_millis() - 1000);
+    let url = cluster.url(0);
+    let millis = now_millis() - 1000;
     let faults = hold_logs(&cluster);
     let request = |number| push(url, "backlog", number, 4000, millis);
     let time_refusal = |number| {
-        let (request, began) = (request(number), Instant::now());
+        let request = request(number);
+        let began = Instant::now();
         let (status, text) = attempt(request);
         assert!(status == 503 && began.elapsed() > Duration::from_secs(3), "{status} {text}");
     };
@@ -330,7 +342,8 @@ fn senders_whose_requests_have_arrived_are_answered_though_their_buffers_pass_th
     use std::io::{BufRead, BufReader};
 
     let cluster = Cluster::start(1, &[MEMORY]);
-    let (url, millis) = (cluster.url(0), now_millis() - 1000);
+    let url = cluster.url(0);
+    let millis = now_millis() - 1000;
     assert_eq!(deliver(push(url, "many", 0, 1, millis)).0, 204);
     hold_logs(&cluster);
     let send = |number: u32| {

@@ -36,7 +36,9 @@ fn the_page_shows_the_cluster_and_links_a_line_to_its_trace() {
     let Some(mut browser) = browser("browse.js") else { return };
 
     // Through the node that the browser does not talk to.
-    let (url, now, id) = (cluster.url(1), now_millis() - 5000, format!("{:032x}", 42));
+    let url = cluster.url(1);
+    let now = now_millis() - 5000;
+    let id = format!("{:032x}", 42);
     let lines = json!([
         [nanos(now), format!("{MARKUP} in the text {id}")],
         [nanos(now), "in the metadata", {"trace_id": id}],
@@ -141,7 +143,8 @@ fn tenants_rates_reach_back_only_to_when_a_gateway_last_left() {
 
 fn browser(script: &str) -> Option<Command> {
     let web = Path::new(env!("CARGO_MANIFEST_DIR")).join("web");
-    let (chromium, mut node) = (client("chromium")?, Command::new(client("node")?));
+    let chromium = client("chromium")?;
+    let mut node = Command::new(client("node")?);
     if !web.join("node_modules/playwright-core").exists() {
         skip("playwright-core");
         return None;

@@ -212,7 +212,8 @@ fn a_gateway_that_cannot_confirm_its_rules_acknowledges_no_drop() {
 fn known_issue_the_labels_of_a_deleted_series_leave_the_bucket() {
     // It only shortens the wait for `processed`.
     let cluster = Cluster::start(1, &[("TREERING_QUERY_TIMEOUT", "5s")]);
-    let (shop, secret) = (shop(&cluster), "qZ7xK2vW9pLm");
+    let shop = shop(&cluster);
+    let secret = "qZ7xK2vW9pLm";
     let load = series(&[("__name__", "load"), ("user", secret)], &[(shop.now, 1.0)]);
     assert_eq!(shop.send(remote_write(shop.url, vec![load])).0, 204);
     assert_eq!(shop.post("/api/v1/admin/tsdb/delete_series", &[("match[]", "load")]).0, 204);

@@ -25,8 +25,8 @@ fn commands(first: fn(&str) -> Response) -> [Output; 2] {
         path if path.starts_with("/moved/") => StatusCode::ACCEPTED.into_response(),
         path => first(path),
     };
-    let ((_runtime, url), dir) =
-        (stand_in(Router::new().fallback(answer)), tempfile::tempdir().unwrap());
+    let (_runtime, url) = stand_in(Router::new().fallback(answer));
+    let dir = tempfile::tempdir().unwrap();
     let rules = write_file(dir.path(), "rules.yml", "groups: []");
     let source = format!("{url}/source");
     [&["import", &source, "--start", "1", "--end", "2"][..], &["rules", "load", &rules]].map(

@@ -28,7 +28,8 @@ pub fn await_flushed(url: &str) {
 #[test]
 fn remembered_results_hide_no_late_record_and_serve_no_other_tenant() {
     let cluster = Cluster::start(1, &[("TREERING_FLUSH_INTERVAL", "3s")]);
-    let (url, end) = (cluster.url(0), now_millis() - 600_000);
+    let url = cluster.url(0);
+    let end = now_millis() - 600_000;
     for round in 1..=3 {
         write_all_signals(url, 10 * round..10 * round + 10, end - 60_000 * round as i64);
         assert_eq!(count_all_signals(url, end), [10 * round; 3]);
@@ -40,7 +41,8 @@ fn remembered_results_hide_no_late_record_and_serve_no_other_tenant() {
     }
 
     let count_with = |header: &str, value: &str| {
-        let (query, time) = ("count(last_over_time({id=~'.+'}[1d]))", (end / 1000).to_string());
+        let query = "count(last_over_time({id=~'.+'}[1d]))";
+        let time = (end / 1000).to_string();
         let request = HTTP.get(format!("{url}/api/v1/query")).header(header, value);
         let reply = request.query(&[("query", query), ("time", &time)]).send().unwrap();
         only_value(&reply.json::<Value>().unwrap()["data"]["result"])
@@ -61,7 +63,8 @@ fn a_disk_cache_outlives_a_crash_and_its_damage_changes_no_answer() {
         ("TREERING_CACHE_DISK_SIZE", "64MiB"),
     ];
     let cluster = Cluster::start(1, &variables);
-    let (node, end) = (&cluster.nodes[0], now_millis());
+    let node = &cluster.nodes[0];
+    let end = now_millis();
     write_all_signals(&node.url, 0..50, end - 1000);
     await_flushed(&node.url);
     let empty = HTTP.post(format!("{}/admin/empty-caches?keep_disk=true", node.url));
@@ -162,7 +165,9 @@ fn new_files_are_read_from_their_writers_disk_and_from_the_bucket_once_that_lack
 fn a_worker_that_dies_or_hangs_with_a_task_costs_a_retry_and_not_the_query() {
     for last_signal in [Signal::KILL, Signal::STOP] {
         let cluster = Cluster::start(3, &[]);
-        let (querier, worker, end) = (cluster.url(0), cluster.nodes[1].pid, now_millis());
+        let querier = cluster.url(0);
+        let worker = cluster.nodes[1].pid;
+        let end = now_millis();
         write_all_signals(querier, 0..200, end - 1000);
         signal(worker, Signal::STOP);
         thread::scope(|scope| {
@@ -179,7 +184,8 @@ fn a_worker_that_dies_or_hangs_with_a_task_costs_a_retry_and_not_the_query() {
 #[test]
 fn a_query_of_flushed_records_leaves_a_paused_worker_before_the_map_does() {
     let cluster = Cluster::start(2, &[("TREERING_FLUSH_INTERVAL", "1s")]);
-    let (querier, old) = (cluster.url(0), now_millis() - 600_000);
+    let querier = cluster.url(0);
+    let old = now_millis() - 600_000;
     write_all_signals(querier, 0..200, old);
     await_flushed(querier);
     cluster.hold_map();
@@ -193,7 +199,8 @@ fn a_query_of_flushed_records_leaves_a_paused_worker_before_the_map_does() {
 fn a_series_is_listed_after_its_first_unflushed_sample_has_expired() {
     let cluster =
         Cluster::start(1, &[("TREERING_RETENTION", "1h"), ("TREERING_FLUSH_INTERVAL", "1h")]);
-    let (url, now) = (cluster.url(0), now_millis());
+    let url = cluster.url(0);
+    let now = now_millis();
     let samples = [(now - 3_600_000 + 15_000, 1.0), (now, 2.0)];
     let ageing = series(&[("__name__", "ageing"), ("id", "a")], &samples);
     assert_eq!(deliver(remote_write(url, vec![ageing])).0, 204);

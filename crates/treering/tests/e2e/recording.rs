@@ -21,7 +21,8 @@ fn values(url: &str, metric: &str) -> Option<Vec<String>> {
 fn late_samples_and_lines_revise_chained_rules_across_a_cutover_and_a_takeover() {
     let cluster =
         Cluster::start(3, &[("TREERING_MAX_FUTURE", "10s"), ("TREERING_FLUSH_INTERVAL", "5s")]);
-    let (url, start) = (cluster.url(0), now_millis());
+    let url = cluster.url(0);
+    let start = now_millis();
     let send = |url, sender, value| {
         let load = series(&[("__name__", "load"), ("sender", sender)], &[(start, value)]);
         assert_eq!(deliver(remote_write(url, vec![load])).0, 204);

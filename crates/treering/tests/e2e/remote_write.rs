@@ -14,7 +14,8 @@ pub const STALE: f64 = f64::from_bits(0x7ff0_0000_0000_0002);
 #[test]
 fn labels_are_put_in_order_and_a_bad_series_does_not_sink_its_neighbours() {
     let cluster = Cluster::start(1, &[]);
-    let (url, now) = (cluster.url(0), now_millis());
+    let url = cluster.url(0);
+    let now = now_millis();
     let at = |seconds: i64| now - 10_000 + seconds * 1000;
     let mut not_utf8 = series(&[("__name__", "m"), ("a", "")], &[(now, 1.0)]);
     not_utf8.labels[1].value = vec![0xff];
@@ -118,7 +119,8 @@ pub struct Metadata {
 #[test]
 fn version_two_stores_histograms_exemplars_and_metadata_and_counts_a_resend_as_written() {
     let cluster = Cluster::start(1, &[]);
-    let (url, millis) = (cluster.url(0), now_millis() - 1000);
+    let url = cluster.url(0);
+    let millis = now_millis() - 1000;
     let symbols = ["", "__name__", "hits_total", "wait", "trace_id", "abc", "Hits <so> far."];
     let span = Some(Span { offset: -1, length: 2 });
     let request = Request {
@@ -179,7 +181,8 @@ fn post_as_version_two(url: &str, request: &impl Message) -> RequestBuilder {
 #[test]
 fn a_finer_schema_is_merged_down_and_a_body_of_the_other_version_is_refused() {
     let cluster = Cluster::start(1, &[]);
-    let (url, millis) = (cluster.url(0), now_millis() - 1000);
+    let url = cluster.url(0);
+    let millis = now_millis() - 1000;
     // Buckets 0 to 3 hold 1, 2, 3 and 4. At half the resolution, 1 and 2 are one.
     let span = Some(Span { offset: 0, length: 4 });
     let histogram = Histogram { count: 10, sum: 10.0, schema: 9, span, deltas: vec![1; 4], millis };
@@ -248,7 +251,8 @@ fn what_a_rule_drops_is_counted_as_written() {
     let cluster = Cluster::start(1, &[]);
     let rule = "{source_labels: [__name__], regex: debug, action: drop}";
     let limits = format!("overrides: {{anonymous: {{metric_relabel_configs: [{rule}]}}}}");
-    let (url, millis) = (cluster.url(0), now_millis() - 1000);
+    let url = cluster.url(0);
+    let millis = now_millis() - 1000;
     treering(&["limits", &write_file(cluster.dir.path(), "limits.yaml", &limits), "--url", url]);
     let series = vec![Series {
         labels: vec![1, 2],
@@ -273,7 +277,8 @@ fn field(number: u8, content: &[u8]) -> Vec<u8> {
 #[test]
 fn a_message_that_cannot_be_read_refuses_only_its_own_records() {
     let cluster = Cluster::start(1, &[]);
-    let (url, now) = (cluster.url(0), now_millis() - 1000);
+    let url = cluster.url(0);
+    let now = now_millis() - 1000;
     let sound = |id: &str| series(&[("__name__", "m"), ("id", id)], &[(now, 1.0)]).encode_to_vec();
     let time = Sample { value: 0.0, millis: now + 1 }.encode_to_vec();
     let odd = [
@@ -314,7 +319,8 @@ fn a_message_that_cannot_be_read_refuses_only_its_own_records() {
 #[test]
 fn requests_that_travel_together_each_get_their_own_outcome() {
     let cluster = Cluster::start(2, &[]);
-    let (url, now) = (cluster.url(0), now_millis() - 60_000);
+    let url = cluster.url(0);
+    let now = now_millis() - 60_000;
     let send = |sender: i64, round: i64| {
         // Every third sender brings a new series, and every fourth contradicts its last round.
         let new = (sender % 3 == 0).then(|| format!("new-{round}"));

@@ -13,7 +13,8 @@ use crate::{
 #[test]
 fn a_repeated_export_keeps_the_rows_that_the_cluster_no_longer_has_and_doubles_none() {
     let cluster = Cluster::start(1, &[]);
-    let (url, start) = (cluster.url(0), (now_millis() / 7_200_000 - 1) * 7_200_000);
+    let url = cluster.url(0);
+    let start = (now_millis() / 7_200_000 - 1) * 7_200_000;
     let folder = cluster.dir.path().join("out").display().to_string();
     let assert_exports = |signal, rows: u32| {
         let said = transfer(&["export", &folder], signal, [start, start + 600_000], url);
@@ -37,7 +38,8 @@ fn a_repeated_export_keeps_the_rows_that_the_cluster_no_longer_has_and_doubles_n
 #[test]
 fn a_repeated_export_adds_late_records_to_a_whole_hours_file() {
     let cluster = Cluster::start(1, &[]);
-    let (url, start) = (cluster.url(0), (now_millis() / 3_600_000 - 3) * 3_600_000);
+    let url = cluster.url(0);
+    let start = (now_millis() / 3_600_000 - 3) * 3_600_000;
     let folder = cluster.dir.path().join("out").display().to_string();
     for (numbers, outcome) in [(0..5, "5 rows"), (5..9, "9 rows"), (5..9, "there already")] {
         write_all_signals(url, numbers, start + 1000);
@@ -49,7 +51,8 @@ fn a_repeated_export_adds_late_records_to_a_whole_hours_file() {
 #[test]
 fn a_repeated_export_has_one_replica_of_a_pair_whose_first_was_behind() {
     let cluster = Cluster::start(1, &[]);
-    let (url, start) = (cluster.url(0), (now_millis() / 7_200_000 - 1) * 7_200_000);
+    let url = cluster.url(0);
+    let start = (now_millis() / 7_200_000 - 1) * 7_200_000;
     let folder = cluster.dir.path().join("out").display().to_string();
     let replica = |name, phase: i64, scrapes: i64| {
         let samples = Vec::from_iter((0..scrapes).map(|at| (start + phase + at * 15_000, 1.0)));
@@ -71,7 +74,8 @@ fn an_export_refuses_a_folder_that_another_is_writing_to() {
     std::fs::create_dir(&logs).unwrap();
     let other = File::open(logs).unwrap();
     other.lock().unwrap();
-    let (mut export, start) = (Command::new(TREERING), (now_millis() / 1000 - 60).to_string());
+    let mut export = Command::new(TREERING);
+    let start = (now_millis() / 1000 - 60).to_string();
     export.args(["export", "--signal", "logs", "--start", &start, "--url", cluster.url(0)]);
     let said = String::from_utf8(export.arg(cluster.dir.path()).output().unwrap().stderr).unwrap();
     assert!(said.contains("another export"), "{said}");

@@ -17,7 +17,8 @@ use crate::{
 
 #[test]
 fn lines_count_once_however_imports_overlap_each_other_and_the_time_of_sending_to_both() {
-    let (old, new) = (Cluster::start(1, &[]), Cluster::start(1, &[]));
+    let old = Cluster::start(1, &[]);
+    let new = Cluster::start(1, &[]);
     let start = (now_millis() / 3_600_000 - 2) * 3_600_000;
     for (app, tick) in [("coarse", 1000), ("fine", 999)] {
         let push = |cluster: &Cluster, lines: Range<i64>, metadata| {
@@ -41,9 +42,11 @@ fn lines_count_once_however_imports_overlap_each_other_and_the_time_of_sending_t
 
 #[test]
 fn a_span_that_was_sent_to_both_counts_once_although_the_source_has_changed_it() {
-    let (old, new) = (Cluster::start(1, &[]), Cluster::start(1, &[]));
+    let old = Cluster::start(1, &[]);
+    let new = Cluster::start(1, &[]);
     let start = now_millis() - 60_000;
-    let (sent, mut earlier) = (span("shop", 1, start), span("shop", 1, start - 1000));
+    let sent = span("shop", 1, start);
+    let mut earlier = span("shop", 1, start - 1000);
     earlier["scopeSpans"][0]["spans"][0]["spanId"] = json!("00000000000000bb");
     let with = |query: &str| {
         let mut own = sent.clone();
@@ -66,7 +69,8 @@ fn count_lines(cluster: &Cluster, app: &str) -> f64 {
 
 #[test]
 fn twins_of_which_the_target_has_some_are_made_up_to_their_number() {
-    let (old, new) = (Cluster::start(1, &[]), Cluster::start(1, &[]));
+    let old = Cluster::start(1, &[]);
+    let new = Cluster::start(1, &[]);
     let start = past_second();
     let mut total = 0;
     for more in [1, 1, 1, 2] {
@@ -89,7 +93,8 @@ fn twins_of_which_the_target_has_some_are_made_up_to_their_number() {
 
 /// The source has these twins, and the target those. Returns the lines of both after each import.
 fn import_twins(in_source: &[Value], in_target: &[Value]) -> [[Value; 2]; 2] {
-    let (old, new) = (Cluster::start(1, &[]), Cluster::start(1, &[]));
+    let old = Cluster::start(1, &[]);
+    let new = Cluster::start(1, &[]);
     let start = past_second();
     for (cluster, all) in [(&old, in_source), (&new, in_target)] {
         let values = Vec::from_iter(all.iter().map(|own| json!([nanos(start + 7), "x", own])));
@@ -121,7 +126,8 @@ fn of_twins_with_other_levels_the_one_that_is_lacking_is_copied() {
 
 #[test]
 fn a_crowded_second_of_another_service_in_the_target_stops_no_import() {
-    let (old, new) = (Cluster::start(1, &[]), Cluster::start(1, &[]));
+    let old = Cluster::start(1, &[]);
+    let new = Cluster::start(1, &[]);
     let start = past_second();
     for (cluster, app, lines) in [(&old, "small", 2), (&new, "other", 120_000)] {
         let values = vec![json!([nanos(start), "GET /"]); lines];
@@ -134,7 +140,8 @@ fn a_crowded_second_of_another_service_in_the_target_stops_no_import() {
 
 #[test]
 fn a_second_with_more_lines_than_a_reply_may_have_is_copied_stream_by_stream() {
-    let (old, new) = (Cluster::start(1, &[]), Cluster::start(1, &[]));
+    let old = Cluster::start(1, &[]);
+    let new = Cluster::start(1, &[]);
     let start = past_second();
     for stream in [json!({"app": "a"}), json!({"app": "a", "zone": "\"é\"\n"}), json!({"app": "b"})]
     {
@@ -168,7 +175,8 @@ fn with_low_limit(cluster: &Cluster) -> (tokio::runtime::Runtime, String) {
 
 #[test]
 fn one_stream_with_more_lines_at_an_instant_than_a_reply_may_have_is_copied_by_text() {
-    let (old, new) = (Cluster::start(1, &[]), Cluster::start(1, &[]));
+    let old = Cluster::start(1, &[]);
+    let new = Cluster::start(1, &[]);
     let start = past_second();
     let line = |at| json!([nanos(start), format!("\"é\"\n`}}}} {}", at % 4000), {"a": "b"}]);
     let streams =
@@ -201,7 +209,8 @@ fn all_lines(cluster: &Cluster) -> Value {
 
 /// Each line is sent to the source, then imported, and only then sent to the target.
 fn send_after_import(nanos_past_second: i64, late_by_otlp: bool) -> [Value; 2] {
-    let (old, new) = (Cluster::start(1, &[]), Cluster::start(1, &[]));
+    let old = Cluster::start(1, &[]);
+    let new = Cluster::start(1, &[]);
     let start = past_second();
     let [first, second] =
         [start, start + 1000].map(|at| (at * 1_000_000 + nanos_past_second).to_string());
@@ -254,7 +263,8 @@ fn lines_of_otlp_count_once_if_their_sender_comes_after_the_import() {
 
 #[test]
 fn a_stream_with_a_label_of_its_level_is_imported_again_and_again() {
-    let (old, new) = (Cluster::start(1, &[]), Cluster::start(1, &[]));
+    let old = Cluster::start(1, &[]);
+    let new = Cluster::start(1, &[]);
     let start = past_second() / 600_000 * 600_000;
     for millis in [start, start + 1000, start + 2000] {
         let stream =
@@ -277,7 +287,8 @@ fn a_level_is_left_out_only_if_an_upgraded_target_would_add_it_too() {
 
 #[test]
 fn a_line_with_its_own_level_counts_once_if_its_sender_comes_after_the_import() {
-    let (old, new) = (Cluster::start(1, &[]), Cluster::start(1, &[]));
+    let old = Cluster::start(1, &[]);
+    let new = Cluster::start(1, &[]);
     let start = past_second();
     let line =
         json!([(start * 1_000_000 + 7).to_string(), "level=error", {"detected_level": "error"}]);

@@ -25,7 +25,8 @@ fn a_twin_at_a_batchs_edge_is_named_in_the_reply_or_counts_if_requests_have_keys
         let reply = get_json(cluster.url(1), "/loki/api/v1/query", &[("query", &query)]);
         only_value(&reply["data"]["result"])
     };
-    let (first, second) = ([(1, "began"), (2, "retrying")], [(2, "retrying"), (3, "ended")]);
+    let first = [(1, "began"), (2, "retrying")];
+    let second = [(2, "retrying"), (3, "ended")];
     let agent = Client::new();
 
     for (app, next, node) in [("stays", &agent, 0), ("restarts", &Client::new(), 1)] {
@@ -106,7 +107,8 @@ fn a_tenant_that_rejects_unidentified_lines_counts_each_line_exactly_or_refuses_
 #[test]
 fn lines_that_differ_in_an_empty_attribute_its_origin_or_an_added_service_name_all_count() {
     let cluster = Cluster::start(1, &[]);
-    let (url, time) = (cluster.url(0), (now_millis() * 1_000_000 - 1).to_string());
+    let url = cluster.url(0);
+    let time = (now_millis() * 1_000_000 - 1).to_string();
     let push =
         |stream, own| loki_push(url, json!([{"stream": stream, "values": [[time, "x", own]]}]));
     let export = |place: usize| {

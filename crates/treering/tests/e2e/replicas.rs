@@ -24,11 +24,13 @@ fn a_hot_range_gets_a_replica_that_has_each_acknowledged_record_through_flushes(
         ("TREERING_FLUSH_INTERVAL", "2s"),
     ];
     let cluster = Cluster::start(1, &variables);
-    let (owner, address) = (cluster.url(0), format!("127.0.0.1:{}", free_ports(1)));
+    let owner = cluster.url(0);
+    let address = format!("127.0.0.1:{}", free_ports(1));
     let mut serve = Command::new(TREERING);
     serve.args(["serve", "--store=s3://treering/dev", "--roles=querier", "--listen", &address]);
     let _node = Running::start(serve.envs(&cluster.nodes[0].env).envs(variables));
-    let (replica, start) = (format!("http://{address}"), now_millis());
+    let replica = format!("http://{address}");
+    let start = now_millis();
     await_ready(&format!("{replica}/ready"));
 
     let samples = Vec::from_iter((-600..0).map(|at| (start + at * 100, at as f64)));

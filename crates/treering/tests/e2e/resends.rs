@@ -10,7 +10,8 @@ use crate::{
 #[test]
 fn resends_that_are_joined_with_new_samples_new_series_and_conflicts_each_get_their_own_answer() {
     let cluster = Cluster::start(1, &[]);
-    let (url, millis) = (cluster.url(0), now_millis() - 5000);
+    let url = cluster.url(0);
+    let millis = now_millis() - 5000;
     let send = |id: u32, sample| {
         let labels = [("__name__", "m"), ("id", &id.to_string())];
         deliver(remote_write(url, vec![series(&labels, &[sample])])).0

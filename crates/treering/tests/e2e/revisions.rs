@@ -11,7 +11,8 @@ use crate::{
 /// Deletes the user of a metric or stream `gone`, while a rule's input gets late records.
 fn assert_is_revised(expr: &str, gone: &str, deleted: &str) {
     let cluster = Cluster::start(1, &[]);
-    let (team, is_logql) = (shop(&cluster), gone == "lines");
+    let team = shop(&cluster);
+    let is_logql = gone == "lines";
     let send = |name: &str, app: &str, user: &str| {
         let millis = team.now - 1000;
         let samples = series(&[("__name__", name), ("app", app), ("user", user)], &[(millis, 1.0)]);

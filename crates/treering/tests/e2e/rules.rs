@@ -43,8 +43,8 @@ fn alertmanager(dir: &Path) -> Option<(Running, String)> {
     let mut command = Command::new(client("prometheus-alertmanager")?);
     command.args(["--config.file", &config, "--web.listen-address", &address]);
     command.arg("--cluster.listen-address=").arg("--storage.path").arg(dir);
-    let (running, url) =
-        (Running::start(command.stderr(Stdio::null())), format!("http://{address}"));
+    let running = Running::start(command.stderr(Stdio::null()));
+    let url = format!("http://{address}");
     await_ready(&format!("{url}/-/ready"));
     Some((running, url))
 }
@@ -62,7 +62,8 @@ fn alerts_reach_alertmanager_through_the_loss_of_their_evaluator() {
     let cluster = Cluster::start_in(dir, 3, &[("TREERING_ALERTMANAGER", &manager)]);
     let heard = |name| heard(&manager, name);
 
-    let (url, start) = (cluster.url(0), now_millis());
+    let url = cluster.url(0);
+    let start = now_millis();
     let up = |millis, value| series(&[("__name__", "up"), ("job", "shop")], &[(millis, value)]);
     assert_eq!(deliver(remote_write(url, vec![up(start - 5000, 0.0)])).0, 204);
     let point = json!({"timeUnixNano": nanos(start - 5000), "count": 7, "sum": 9, "scale": 1,
@@ -146,7 +147,8 @@ fn rules_wait_for_senders_while_no_gateway_is_up() {
         let mut serve = Command::new(TREERING);
         serve.args(["serve", "--store", "s3://treering/dev", "--listen", &address]);
         serve.envs(&cluster.nodes[0].env).env("TREERING_ROLES", "gateway");
-        let (node, url) = (Running::start(&mut serve), format!("http://{address}"));
+        let node = Running::start(&mut serve);
+        let url = format!("http://{address}");
         await_ready(&format!("{url}/ready"));
         (node, url)
     };
@@ -155,7 +157,8 @@ fn rules_wait_for_senders_while_no_gateway_is_up() {
         let beats = series(&[("__name__", "beat")], &samples);
         assert_eq!(deliver(remote_write(url, vec![beats])).0, 204);
     };
-    let ((gateway, gateway_url), url) = (start_gateway(), cluster.url(0));
+    let (gateway, gateway_url) = start_gateway();
+    let url = cluster.url(0);
     let rules = json!([
         {"record": "beats", "expr": "count_over_time(beat[5s])"},
         {"alert": "Beating", "expr": "count_over_time(beat[5s])"},

@@ -119,7 +119,8 @@ pub fn count_all_signals(url: &str, millis: i64) -> [u64; 3] {
     let samples = promql(url, r#"sum(count_over_time({__name__=~"probe_.*"}[1d]))"#, millis);
     let query = r#"sum(count_over_time({probe="yes"}[1d]))"#;
     let lines = get_json(url, "/loki/api/v1/query", &[("query", query), ("time", &nanos(millis))]);
-    let (start, end) = ((millis / 1000 - 86_400).to_string(), (millis / 1000 + 1).to_string());
+    let start = (millis / 1000 - 86_400).to_string();
+    let end = (millis / 1000 + 1).to_string();
     let search = [
         ("q", r#"{resource.service.name="probe"}"#),
         ("start", &start),

@@ -27,8 +27,8 @@ fn join_and_fail(
     let mut serve = Command::new(TREERING);
     serve.args(["serve", "--store", "s3://treering/dev", "--listen", &address]);
     serve.envs(&cluster.nodes[0].env).env("TREERING_ROLES", roles);
-    let (node, url) =
-        (Running::start(serve.env("AWS_ACCESS_KEY_ID", "sick")), format!("http://{address}"));
+    let node = Running::start(serve.env("AWS_ACCESS_KEY_ID", "sick"));
+    let url = format!("http://{address}");
     eventually("the node to be ready", || {
         HTTP.get(format!("{url}/ready")).send().ok()?.error_for_status().ok()
     });
@@ -76,7 +76,8 @@ fn a_querier_that_cannot_list_runs_its_share_of_new_groups() {
 #[test]
 fn queries_stop_waiting_for_a_worker_that_is_cordoned() {
     let cluster = Cluster::start(3, &[]);
-    let (url, sick) = (cluster.url(0), &cluster.nodes[2].env);
+    let url = cluster.url(0);
+    let sick = &cluster.nodes[2].env;
     write_all_signals(url, 0..100, now_millis());
     let rule = json!({"fault": "black_hole", "key_id": sick["AWS_ACCESS_KEY_ID"]});
     let faults = HTTP.put(format!("{}/_faults", sick["AWS_ENDPOINT"]));

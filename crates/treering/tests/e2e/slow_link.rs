@@ -28,12 +28,14 @@ fn start_link(store: SocketAddr) -> (SocketAddr, Arc<Mutex<usize>>) {
     socket.set_recv_buffer_size(64 << 10).unwrap();
     socket.bind(&SocketAddr::from(([127, 0, 0, 1], 0)).into()).unwrap();
     socket.listen(128).unwrap();
-    let (listener, carried) = (TcpListener::from(socket), Arc::new(Mutex::new(0)));
+    let listener = TcpListener::from(socket);
+    let carried = Arc::new(Mutex::new(0));
     let link = (listener.local_addr().unwrap(), carried.clone());
     spawn(move || {
         for mut near in listener.incoming().flatten() {
             let Ok(mut far) = TcpStream::connect(store) else { return };
-            let (mut from, mut to) = (far.try_clone().unwrap(), near.try_clone().unwrap());
+            let mut from = far.try_clone().unwrap();
+            let mut to = near.try_clone().unwrap();
             spawn(move || std::io::copy(&mut from, &mut to));
             let carried = carried.clone();
             spawn(move || {
@@ -76,6 +78,7 @@ fn a_large_slot_and_its_file_cross_the_link_once() {
     let total = |name| counter(&node.url, &format!("treering_{name}_total"));
     eventually("the slot", || (*carried.lock().unwrap() > 4_000_000).then_some(()));
     eventually("the flush", || (total("flushes") > 0).then_some(()));
-    let (needed, carried) = (total("log_bytes") + total("flushed_bytes"), *carried.lock().unwrap());
+    let needed = total("log_bytes") + total("flushed_bytes");
+    let carried = *carried.lock().unwrap();
     assert!(needed > 8_000_000 && carried as u64 <= needed * 5 / 4, "{carried} for {needed}");
 }

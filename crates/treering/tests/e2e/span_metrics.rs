@@ -32,7 +32,8 @@ fn trace(number: u64, millis: i64, has_failed: bool) -> Vec<Value> {
 #[test]
 fn the_service_graph_counts_a_resent_span_once_and_a_late_one_at_once() {
     let cluster = Cluster::start(2, &[]);
-    let (url, end) = (format!("{}/span-metrics", cluster.url(1)), now_millis() / 1000 * 1000);
+    let url = format!("{}/span-metrics", cluster.url(1));
+    let end = now_millis() / 1000 * 1000;
     let send = |spans| assert_eq!(deliver(otlp_spans(cluster.url(0), spans)).0, 200);
     let ask = |query: &str| {
         let result = promql(&url, query, end);
@@ -70,7 +71,8 @@ fn the_service_graph_counts_a_resent_span_once_and_a_late_one_at_once() {
         0.384
     );
 
-    let (first, last) = ((end / 1000 - 120).to_string(), (end / 1000).to_string());
+    let first = (end / 1000 - 120).to_string();
+    let last = (end / 1000).to_string();
     let query = format!("round(sum(increase({calls}[1m])))");
     let params = [("query", &*query), ("start", &first), ("end", &last), ("step", "60")];
     let points =
@@ -88,7 +90,8 @@ fn with_spans(
     variables: &[(&str, &str)],
     spans: impl Fn(i64) -> Vec<Value>,
 ) -> (Cluster, String, i64) {
-    let (cluster, end) = (Cluster::start(1, variables), now_millis() / 1000 * 1000);
+    let cluster = Cluster::start(1, variables);
+    let end = now_millis() / 1000 * 1000;
     assert_eq!(deliver(otlp_spans(cluster.url(0), spans(end))).0, 200);
     let url = format!("{}/span-metrics", cluster.url(0));
     (cluster, url, end)

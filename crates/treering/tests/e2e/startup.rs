@@ -127,8 +127,10 @@ fn assert_waits_after(answer: (u16, &'static str)) {
 
 #[test]
 fn a_node_with_a_wrong_address_says_so_and_the_cluster_works() {
-    let (cluster, port) = (Cluster::start(1, &[]), free_ports(2));
-    let (url, now) = (cluster.url(0), now_millis());
+    let cluster = Cluster::start(1, &[]);
+    let port = free_ports(2);
+    let url = cluster.url(0);
+    let now = now_millis();
     let mut serve = Command::new(TREERING);
     serve.args(["serve", "--store", "s3://treering/dev", "--listen", &format!("127.0.0.1:{port}")]);
     serve.args(["--advertise", &format!("127.0.0.1:{}", port + 1)]);

@@ -82,7 +82,8 @@ fn any_node_tells_each_tenants_use_and_who_was_refused() {
     let url = cluster.url(2);
     let report: Value =
         serde_json::from_str(&treering(&["tenants", "--json", "--url", url])).unwrap();
-    let (usage, refused) = (&report["tenants"]["anonymous"], &report["tenants"]["red"]["refusals"]);
+    let usage = &report["tenants"]["anonymous"];
+    let refused = &report["tenants"]["red"]["refusals"];
     assert_eq!(usage["active_series"], 400);
     assert!((8.0..=80.0).contains(&usage["records_per_second"][0].as_f64().unwrap()), "{usage}");
     let refused =
@@ -274,7 +275,8 @@ overrides:
 fn a_query_is_found_and_cancelled_through_another_node_and_then_blocked() {
     const HEAVY: &str = "sum(quantile_over_time(0.9, common[4m:10ms]))";
     let cluster = Cluster::start(2, &[]);
-    let (url, other) = (cluster.url(0), cluster.url(1));
+    let url = cluster.url(0);
+    let other = cluster.url(1);
     assert_eq!(deliver(pods(url, "anonymous", 2000)).0, 204);
     let ask = || {
         let [start, end] = [0, 240].map(|later| (now_millis() / 1000 + later).to_string());
@@ -321,7 +323,8 @@ fn a_query_is_found_and_cancelled_through_another_node_and_then_blocked() {
 #[test]
 fn a_writer_without_a_grant_fails_no_write_within_the_limit() {
     let cluster = Cluster::start(1, &[]);
-    let (url, limits) = (cluster.url(0), "overrides: {a: {max_global_series_per_user: 1000000}}");
+    let url = cluster.url(0);
+    let limits = "overrides: {a: {max_global_series_per_user: 1000000}}";
     assert_eq!(deliver(pods(url, "b", 100)).0, 204);
     load_limits(&cluster, limits);
     assert_eq!(pods(url, "a", 10).send().unwrap().text().unwrap(), "");

@@ -72,7 +72,8 @@ fn equal_lines_of_streams_that_translate_alike_each_count_once_in_any_requests()
 #[test]
 fn a_kube_prometheus_pair_counts_once() {
     let cluster = Cluster::start(2, &[]);
-    let (url, now) = (cluster.url(0), now_millis());
+    let url = cluster.url(0);
+    let now = now_millis();
     let scrape = |replica, pod: u32| {
         let labels =
             [("__name__", "up"), ("pod", &pod.to_string()), ("prometheus_replica", replica)];
@@ -95,7 +96,8 @@ fn a_kube_prometheus_pair_counts_once() {
 #[test]
 fn a_line_keeps_every_attribute_whose_name_collides() {
     let cluster = Cluster::start(1, &[]);
-    let (url, time) = (cluster.url(0), nanos(now_millis() - 1000));
+    let url = cluster.url(0);
+    let time = nanos(now_millis() - 1000);
     let mut own = [
         ("cart.item_id", "1"),
         ("cart.item.id", "2"),
@@ -133,8 +135,10 @@ fn a_line_keeps_every_attribute_whose_name_collides() {
 #[test]
 fn an_odd_record_in_json_refuses_only_itself() {
     let cluster = Cluster::start(1, &[]);
-    let (url, now) = (cluster.url(0), now_millis() - 1000);
-    let (time, texts) = (nanos(now), |service| lines(url, service).into_iter().map(|line| line.0));
+    let url = cluster.url(0);
+    let now = now_millis() - 1000;
+    let time = nanos(now);
+    let texts = |service| lines(url, service).into_iter().map(|line| line.0);
     let values = json!([
         [time, "a"], [time, "x", {"o": {"k": 1}}], [time, {"o": 1}], [time], "x", [time, "x", {}, 4],
         [time, "b", {"n": 1}],

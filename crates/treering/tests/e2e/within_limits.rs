@@ -20,7 +20,8 @@ fn new_series_far_below_the_clusters_limit_wait_for_no_share_while_nodes_stop() 
     let mut ids = 0..;
     let mut new_series = || {
         let one = |id: u64| {
-            let (name, id) = (format!("m{}", id % 20), id.to_string());
+            let name = format!("m{}", id % 20);
+            let id = id.to_string();
             series(&[("__name__", &name), ("id", &id)], &[(now_millis(), 1.0)])
         };
         remote_write(cluster.url(3), ids.by_ref().take(20).map(one).collect())
@@ -103,7 +104,8 @@ fn a_tenant_has_its_whole_rate_at_one_gateway_and_no_more_at_all_of_them() {
         let samples = Vec::from_iter((0..3000).map(|back| (now_millis() - back, 1.0)));
         remote_write(cluster.url(node), vec![series(&[("__name__", "m")], &samples)])
     };
-    let (began, mut stored) = (Instant::now(), 0.0);
+    let began = Instant::now();
+    let mut stored = 0.0;
     // As a share of the rate and of a burst of 10 s.
     let mut press = |node: usize| {
         match request(node).send().unwrap().status().as_u16() {

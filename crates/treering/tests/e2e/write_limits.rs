@@ -88,7 +88,8 @@ fn a_sender_that_writes_a_whole_large_body_first_hears_why_it_is_turned_away() {
     let cluster = Cluster::start(1, &[]);
     for (header, status) in [("Content-Type: text/plain", "415"), ("X-Scope-OrgID: a/b", "400")] {
         let mut socket = TcpStream::connect(cluster.url(0).trim_start_matches("http://")).unwrap();
-        let (body, mut reply) = (vec![b'x'; 32 * MIB], String::new());
+        let body = vec![b'x'; 32 * MIB];
+        let mut reply = String::new();
         let head = format!("Host: a\r\nConnection: close\r\nContent-Length: {}", body.len());
         write!(socket, "POST /v1/logs HTTP/1.1\r\n{head}\r\n{header}\r\n\r\n").unwrap();
         socket.write_all(&body).unwrap();
@@ -116,7 +117,8 @@ fn added_labels_do_not_count_against_a_streams_or_a_lines_limit() {
 #[test]
 fn a_record_far_past_a_limit_is_too_large_and_not_malformed() {
     let cluster = Cluster::start(1, &[]);
-    let (url, long) = (cluster.url(0), "v".repeat(5 * MIB));
+    let url = cluster.url(0);
+    let long = "v".repeat(5 * MIB);
     let stream = [field(1, format!("{{a=\"{long}\"}}")), field(2, field(2, "x"))].concat();
     let deep = (0..70).fold(Vec::new(), |inner, _| field(5, field(1, inner)));
     let attribute = [field(1, "a"), field(2, deep.clone())].concat();

@@ -31,7 +31,8 @@ fn gzip(bytes: &[u8]) -> Vec<u8> {
 #[test]
 fn old_and_future_records_are_refused_by_name_and_their_neighbours_are_stored() {
     let cluster = Cluster::start(1, &[]);
-    let (url, now) = (cluster.url(0), now_millis() - 1000);
+    let url = cluster.url(0);
+    let now = now_millis() - 1000;
     let times = [now - 31 * DAY_MILLIS, now, now + 365 * DAY_MILLIS];
     let explains = |text: &str| {
         text.contains("2 refused") && text.contains("1 too_old") && text.contains("1 too_new")
@@ -84,7 +85,8 @@ fn equal_lines_in_one_push_all_count_and_a_resend_adds_none() {
 #[test]
 fn otlp_logs_become_streams_with_structured_metadata() {
     let cluster = Cluster::start(1, &[]);
-    let (url, time) = (cluster.url(0), nanos(now_millis() - 1000));
+    let url = cluster.url(0);
+    let time = nanos(now_millis() - 1000);
     let text = |key: &str, value: &str| json!({"key": key, "value": {"stringValue": value}});
     let request = json!({"resourceLogs": [{
         "resource": {"attributes": [text("service.name", "shop"), text("host.name", "h1")]},
@@ -121,7 +123,8 @@ fn a_bad_body_gets_a_message_that_names_the_cause() {
             HTTP.post(format!("{}{path}", cluster.url(0))).header("content-type", content_type);
         deliver(request.header("content-encoding", encoding).body(body))
     };
-    let (protobuf, json) = ("application/x-protobuf", "application/json");
+    let protobuf = "application/x-protobuf";
+    let json = "application/json";
     for ((status, text), expected, cause) in [
         (send("/api/v1/write", protobuf, "snappy", b"\x05plain text".into()), 400, "Snappy"),
         (send("/api/v1/write", json, "", b"{}".into()), 415, "application/json"),
@@ -204,9 +207,11 @@ fn grpc_takes_25_mib_and_refuses_more_than_the_limit_with_a_final_code() {
 #[test]
 fn new_series_take_little_of_the_log() {
     let cluster = Cluster::start(1, &[]);
-    let (url, now) = (cluster.url(0), now_millis());
+    let url = cluster.url(0);
+    let now = now_millis();
     let one = |n: u64| {
-        let (name, pod) = (format!("m{}", n % 50), format!("{:x>200}", n / 50));
+        let name = format!("m{}", n % 50);
+        let pod = format!("{:x>200}", n / 50);
         series(&[("__name__", &name), ("pod", &pod)], &[(now, 1.0)])
     };
     let reply = remote_write(url, (0..1000).map(one).collect()).send().unwrap();

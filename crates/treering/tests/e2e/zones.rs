@@ -29,7 +29,8 @@ fn the_active_zone_owns_and_only_writes_from_outside_it_cross_zones() {
         serve.envs(&cluster.nodes[0].env).args(["--zone", "a", "--active-zone", "a"]);
         (Running::start(&mut serve), format!("http://{address}"))
     };
-    let (active, reserve) = ([0, 1].map(join), cluster.url(0));
+    let active = [0, 1].map(join);
+    let reserve = cluster.url(0);
     let wanted = Some([["a", "b"].map(String::from)].into());
     eventually("the active zone to own", || (layout(reserve) == wanted).then_some(()));
 
@@ -38,7 +39,8 @@ fn the_active_zone_owns_and_only_writes_from_outside_it_cross_zones() {
         write_all_signals(url, numbers, now_millis());
         counter(url, "treering_cross_zone_bytes_total") - before
     };
-    let (inside, outside) = (crossed_by(&active[0].1, 0..2000), crossed_by(reserve, 2000..4000));
+    let inside = crossed_by(&active[0].1, 0..2000);
+    let outside = crossed_by(reserve, 2000..4000);
     assert!(inside * 3 < outside, "{inside} and {outside} bytes");
 
     drop(active);

@@ -35,7 +35,8 @@ impl Passed {
         (list, floor): (&[FileMeta], Timestamp),
         report: &mut FsckReport,
     ) -> Result<()> {
-        let (signal, problems) = (engine.signal(), report.problems.len());
+        let signal = engine.signal();
+        let problems = report.problems.len();
         // The newest are the first to be replaced.
         let mut stored = Vec::from_iter((0..list.len()).filter(|&index| list[index].size > 0));
         stored.sort_by_key(|&index| std::cmp::Reverse((list[index].sequence, index)));

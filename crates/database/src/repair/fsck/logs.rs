@@ -68,7 +68,8 @@ impl Logs<'_> {
 
     /// Names every slot of a gap that is lost now, which the manifest may not know yet.
     async fn check_gap(&self, signal: Signal, gap: &Gap, report: &mut FsckReport) -> Result<()> {
-        let (bucket, wanted) = (&self.checker.bucket, Signal::ALL.map(|own| own == signal));
+        let bucket = &self.checker.bucket;
+        let wanted = Signal::ALL.map(|own| own == signal);
         let look = |slot: Slot| async move {
             let cause =
                 treering_log::fetch(bucket, &slot, wanted).await?[signal as usize].clone().err();
@@ -80,7 +81,9 @@ impl Logs<'_> {
         if let Some(open) = gap.awaiting_command().filter(|_| lost.is_empty()) {
             report.problems.push(open.error().to_string());
         } else if lost.is_empty() {
-            let (signal, id, cause) = (signal.as_str(), self.id, &gap.cause);
+            let signal = signal.as_str();
+            let id = self.id;
+            let cause = &gap.cause;
             let state = format!("{signal} of database {id} have a gap whose slots are all there");
             report
                 .problems
@@ -96,7 +99,8 @@ impl Logs<'_> {
         tables: &mut [Replayed; 3],
         report: &mut FsckReport,
     ) -> Result<()> {
-        let (bucket, first_needed) = (&self.checker.bucket, self.manifest.first_needed(log.token));
+        let bucket = &self.checker.bucket;
+        let first_needed = self.manifest.first_needed(log.token);
         let slots = self.manifest.scanner(bucket.clone(), self.id, log).read_on().await;
         let room = &Semaphore::new(PIECE_BYTES as usize);
         let admit = |slot: Slot| async move {
@@ -140,8 +144,8 @@ impl Logs<'_> {
         records: Vec<Record>,
     ) -> Result<()> {
         if matches!(table, Replayed::Nothing) && !records.is_empty() {
-            let (engine, list) =
-                (&self.checker.engines[signal as usize], self.manifest.table(signal).files.list());
+            let engine = &self.checker.engines[signal as usize];
+            let list = self.manifest.table(signal).files.list();
             *table = match engine.open(self.files.clone(), list.clone()).await {
                 // The check of its files will name the object.
                 Err(Error::Stale(_) | Error::Corrupt(_)) => Replayed::Broken,
@@ -154,7 +158,8 @@ impl Logs<'_> {
     }
 
     async fn verify_frozen(&self, signal: Signal, table: &dyn Table) -> Result<u64> {
-        let (engine, memory) = (&self.checker.engines[signal as usize], Arc::new(InMemory::new()));
+        let engine = &self.checker.engines[signal as usize];
+        let memory = Arc::new(InMemory::new());
         let scratch = Files::new(memory.clone(), Cache::new(0), Path::default());
         let listed = self.manifest.table(signal).files.list().iter();
         let mut list: Vec<_> = listed.filter(|file| engine.is_dictionary(file)).cloned().collect();

@@ -93,7 +93,8 @@ impl FsckReport {
 
     /// Such a file was rightly deleted, but the check is still not complete.
     fn blame_no_replaced_file(&mut self, id: DatabaseId, checked: &Manifest, newest: &Manifest) {
-        let (listed, count) = (BTreeSet::from_iter(newest.needed_files()), self.problems.len());
+        let listed = BTreeSet::from_iter(newest.needed_files());
+        let count = self.problems.len();
         for name in checked.needed_files().filter(|name| !listed.contains(name)) {
             let object = format!("{} ", layout::segments(id).join(name));
             self.problems.retain(|problem| !problem.contains(&object));
@@ -191,7 +192,8 @@ struct Checker<'a> {
 impl Checker<'_> {
     async fn check(&self, database: Placement, least_version: u64) -> Result<FsckReport> {
         let mut stored = Stored::load(&self.bucket, database.id, least_version).await;
-        let (mut attempts, mut passed) = (0, Passed::default());
+        let mut attempts = 0;
+        let mut passed = Passed::default();
         let mut least_left = u64::MAX;
         loop {
             let mut report = FsckReport { databases: 1, ..FsckReport::default() };

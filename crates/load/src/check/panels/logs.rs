@@ -16,7 +16,8 @@ fn service_selector(focus: &Focus) -> String {
 
 /// Calls `take` with each line of some slots in a window.
 fn each_line(scope: &Scope, slots: &[usize], window_ns: Range<i64>, mut take: impl FnMut(&Line)) {
-    let (window_ns, mut line) = (scope.sent(window_ns), Line::default());
+    let window_ns = scope.sent(window_ns);
+    let mut line = Line::default();
     for &slot in slots {
         for number in scope.world.lines(slot).within(&window_ns) {
             scope.world.line(slot, number, &mut line);
@@ -35,7 +36,8 @@ fn expect_page(
 ) -> Expected {
     let times_ns = answer.names().filter_map(|name| name.split(' ').next()?.parse::<i64>().ok());
     let oldest_ns = times_ns.min().filter(|_| answer.len() == PAGE_LINES);
-    let (mut required, mut optional) = (Vec::new(), Vec::new());
+    let mut required = Vec::new();
+    let mut optional = Vec::new();
     for (slot, window_ns) in slots {
         let from_ns = oldest_ns.unwrap_or(i64::MIN).max(window_ns.start);
         each_line(scope, &[slot], from_ns..window_ns.end, |line| {
@@ -49,7 +51,8 @@ fn expect_page(
 }
 
 fn newest_with(focus: Focus, phrase: Option<&'static str>, one_in: u64) -> Panel {
-    let (window_ns, selector) = (focus.window_ns(), service_selector(&focus));
+    let window_ns = focus.window_ns();
+    let selector = service_selector(&focus);
     let Focus { scope, service, .. } = focus;
     let question = page(&scope, selector, phrase, &window_ns, Expected::default());
     let records = PAGE_LINES as u64 * one_in + scope.world.services[service].slots.len() as u64;
@@ -73,7 +76,9 @@ pub fn filtered(focus: Focus) -> Panel {
 
 /// Names no service.
 pub fn of_pod(mut focus: Focus) -> Panel {
-    let (slot, window_ns, mut pod) = (focus.some_slot(), focus.window_ns(), Pod::default());
+    let slot = focus.some_slot();
+    let window_ns = focus.window_ns();
+    let mut pod = Pod::default();
     let scope = focus.scope;
     scope.world.pod(slot, scope.window_ns.end, &mut pod);
     let selector = format!("{{pod=\"{}\"}}", pod.name);
@@ -86,7 +91,8 @@ pub fn of_pod(mut focus: Focus) -> Panel {
 
 /// Looks for an id that one line has, and names no service.
 pub fn id_in_namespace(mut focus: Focus) -> Panel {
-    let (window_ns, mut line) = (focus.window_ns(), Line::default());
+    let window_ns = focus.window_ns();
+    let mut line = Line::default();
     let mut draw = || {
         let slot = focus.some_slot();
         let Scope { world, random, window_ns: known_ns, .. } = &mut focus.scope;
@@ -113,12 +119,14 @@ fn counts(
     let times_ns = focus.steps_to_check(&steps);
     let Focus { scope, service, .. } = focus;
     let parameters = [("query", query)].into_iter().chain(steps.parameters()).collect();
-    let (path, format) = ("/loki/api/v1/query_range", Format::Points(labels));
+    let path = "/loki/api/v1/query_range";
+    let format = Format::Points(labels);
     let question = Question::new(path, parameters, format, Expected::default());
     let last_step_ns = scope.window_ns.end - STEP_NS..scope.window_ns.end;
     let records = line_count(&scope, &scope.world.services[service], &last_step_ns) * LINE_COST;
     Panel::at_times(question, times_ns, records, move |time_ns| {
-        let (slots, mut groups) = (&scope.world.services[service].slots, Vec::new());
+        let slots = &scope.world.services[service].slots;
+        let mut groups = Vec::new();
         let window_ns = left_open(&(time_ns - STEP_NS..time_ns));
         each_line(&scope, slots, window_ns, |line| groups.extend(group(line)));
         let counted = groups.into_iter().counts().into_iter();
@@ -163,7 +171,8 @@ mod tests {
         let second = |number: i64| (1_800_000_000 + number) * SECOND_NS;
         let surge = Some(Surge { ramp_ns: second(30)..second(70), factor: 3, fall_ns: None });
         let world = Arc::new(World::new(Spec { surge, ..Spec::larkspur(0.125, second(0)) }));
-        let (now_ns, mut pod) = (second(69), Pod::default());
+        let now_ns = second(69);
+        let mut pod = Pod::default();
         let named = (0..world.slot_count()).into_group_map_by(|&slot| {
             world.pod(slot, now_ns, &mut pod);
             (pod.service, format!("{{pod=\"{}\"}}", pod.name))

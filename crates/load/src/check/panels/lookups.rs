@@ -29,7 +29,8 @@ fn of_services<I: IntoIterator<Item = String>>(
     has_record: impl Fn(&Service) -> bool,
     names: impl Fn(usize, &Service) -> I,
 ) -> Expected {
-    let (mut required, mut optional) = (BTreeSet::new(), BTreeSet::new());
+    let mut required = BTreeSet::new();
+    let mut optional = BTreeSet::new();
     for (number, service) in scope.world.services.iter().enumerate() {
         if has_record(service) { &mut required } else { &mut optional }
             .extend(names(number, service));
@@ -38,7 +39,8 @@ fn of_services<I: IntoIterator<Item = String>>(
 }
 
 pub fn all_jobs(focus: Focus) -> Panel {
-    let ((parameters, known_ns), scope) = (window(&focus), focus.scope);
+    let (parameters, known_ns) = window(&focus);
+    let scope = focus.scope;
     let question =
         api(&scope, "label/job/values", parameters, Format::Strings, Expected::default());
     Panel::new(question, scope.world.services.len() as u64, move |_| {
@@ -48,12 +50,13 @@ pub fn all_jobs(focus: Focus) -> Panel {
 }
 
 pub fn metric_names(focus: Focus) -> Panel {
-    let ((parameters, known_ns), scope) = (window(&focus), focus.scope);
+    let (parameters, known_ns) = window(&focus);
+    let scope = focus.scope;
     let call = "label/__name__/values";
     let question = api(&scope, call, parameters, Format::Strings, Expected::default());
     Panel::new(question, (scope.world.services.len() * SERIES_PER_POD) as u64, move |_| {
-        let (world, has_record) =
-            (&scope.world, |own: &Service| is_scraped(&scope, own, &known_ns));
+        let world = &scope.world;
+        let has_record = |own: &Service| is_scraped(&scope, own, &known_ns);
         let mut expected = of_services(&scope, has_record, |service, _| {
             (0..SERIES_PER_POD).map(move |index| world.series(service, index).name.to_owned())
         });
@@ -71,8 +74,11 @@ pub fn instances(focus: Focus) -> Panel {
     let question = api(&scope, call, parameters, Format::Strings, Expected::default());
     let records = 2 * SERIES_PER_POD * scope.world.services[service].slots.len();
     Panel::new(question, records as u64, move |_| {
-        let (world, mut scrape, mut pod) = (&scope.world, Scrape::default(), Pod::default());
-        let (mut required, mut optional) = (BTreeSet::new(), BTreeSet::new());
+        let world = &scope.world;
+        let mut scrape = Scrape::default();
+        let mut pod = Pod::default();
+        let mut required = BTreeSet::new();
+        let mut optional = BTreeSet::new();
         for &slot in &world.services[service].slots {
             let numbers = world.scrapes(slot, &known_ns);
             for number in numbers.clone().take(1).chain(numbers.rev().take(1)) {
@@ -92,7 +98,8 @@ pub fn instances(focus: Focus) -> Panel {
 }
 
 pub fn logging_services(focus: Focus) -> Panel {
-    let ((parameters, known_ns), scope) = (window(&focus), focus.scope);
+    let (parameters, known_ns) = window(&focus);
+    let scope = focus.scope;
     let path = "/loki/api/v1/label/service_name/values";
     let question = Question::new(path, parameters, Format::Strings, Expected::default());
     Panel::new(question, scope.world.slot_count() as u64, move |_| {

@@ -103,7 +103,8 @@ fn panel(
     expect: impl Fn(&Scope, &Grid) -> Expected + Send + 'static,
 ) -> Panel {
     let steps = focus.steps();
-    let (times_ns, scope) = (focus.steps_to_check(&steps), focus.scope);
+    let times_ns = focus.steps_to_check(&steps);
+    let scope = focus.scope;
     let parameters = [("query", query)].into_iter().chain(steps.parameters()).collect();
     let question =
         api(&scope, "query_range", parameters, Format::Points(labels), Expected::default());
@@ -127,7 +128,9 @@ pub fn requests_by_code(focus: Focus) -> Panel {
 }
 
 pub fn latency_quantile(focus: Focus) -> Panel {
-    let (quantile, job, slots) = (focus.view.pick(&[0.5, 0.9, 0.99]), job(&focus), slots(&focus));
+    let quantile = focus.view.pick(&[0.5, 0.9, 0.99]);
+    let job = job(&focus);
+    let slots = slots(&focus);
     let query = format!(
         "histogram_quantile({quantile}, sum by (le) (rate({BUCKETS}{{{job}}}{})))",
         range(&focus)
@@ -208,7 +211,9 @@ pub fn namespace_cpu(focus: Focus) -> Panel {
 }
 
 pub fn cluster_requests(mut focus: Focus) -> Panel {
-    let (slot, world, mut pod) = (focus.some_slot(), focus.scope.world.clone(), Pod::default());
+    let slot = focus.some_slot();
+    let world = focus.scope.world.clone();
+    let mut pod = Pod::default();
     world.pod(slot, focus.now_ns, &mut pod);
     let query =
         format!("sum by (code) (rate({REQUESTS}{{cluster=\"{}\"}}{}))", pod.cluster, range(&focus));
@@ -221,8 +226,10 @@ pub fn cluster_requests(mut focus: Focus) -> Panel {
 
 /// Names no metric and no service.
 pub fn pod_samples(mut focus: Focus) -> Panel {
-    let (slot, mut pod) = (focus.some_slot(), Pod::default());
-    let (end_ns, scope) = (focus.acknowledged_ns(), focus.scope);
+    let slot = focus.some_slot();
+    let mut pod = Pod::default();
+    let end_ns = focus.acknowledged_ns();
+    let scope = focus.scope;
     scope.world.pod(slot, end_ns, &mut pod);
     let parameters =
         vec![("query", format!("{{pod=\"{}\"}}[30s]", pod.name)), ("time", seconds(end_ns))];

@@ -179,8 +179,8 @@ impl Mix {
     /// [`Self::per_second`] must not be zero.
     pub fn draw<'a>(&'a self, company: &'a Company, now_ns: i64, random: &mut Random) -> Visit<'a> {
         let is_incident = company.largest().is_incident(now_ns);
-        let (lists, mut place) =
-            (self.lists(is_incident), random.unit() * self.per_second(is_incident));
+        let lists = self.lists(is_incident);
+        let mut place = random.unit() * self.per_second(is_incident);
         let asked = lists.into_iter().filter(|(_, rate)| *rate > 0.0).take_while(|(_, rate)| {
             let is_reached = place >= 0.0;
             place -= rate;

@@ -42,7 +42,8 @@ pub struct View {
 impl View {
     /// One for each of so many panels that are shown together.
     pub fn draw(panels: usize, random: &mut Random) -> impl Iterator<Item = Self> + use<> {
-        let (minutes, first) = (random.pick(&WINDOW_MINUTES), random.below(1 << 16) as usize);
+        let minutes = random.pick(&WINDOW_MINUTES);
+        let first = random.below(1 << 16) as usize;
         let is_aligned = panels > 1 || random.chance(0.75);
         (first..first + panels).map(move |variant| Self { minutes, is_aligned, variant })
     }
@@ -107,7 +108,8 @@ impl Focus {
 
     /// A slot of the service that has been running, and a time at which it was.
     fn some_slot(&mut self) -> usize {
-        let (world, time_ns) = (&self.scope.world, self.scope.window_ns.end);
+        let world = &self.scope.world;
+        let time_ns = self.scope.window_ns.end;
         let slots = &world.services[self.service].slots;
         let running = slots.partition_point(|&slot| world.is_running(slot, time_ns));
         self.scope.random.pick(&slots[..running.max(1)])

@@ -19,7 +19,8 @@ pub fn by_id(mut focus: Focus) -> Panel {
 }
 
 fn search(query: String, window_ns: &Range<i64>, expected: Expected) -> Question {
-    let (start, end) = (seconds(window_ns.start), seconds(window_ns.end));
+    let start = seconds(window_ns.start);
+    let end = seconds(window_ns.end);
     let parameters =
         vec![("q", query), ("start", start), ("end", end), ("limit", SEARCH_LIMIT.to_string())];
     Question::new("/api/search", parameters, Format::TempoSearch, expected)
@@ -33,7 +34,8 @@ fn expect_found(
     is_wanted: fn(&Span) -> bool,
     answer: &Answer,
 ) -> Expected {
-    let (world, mut spans) = (&scope.world, Vec::new());
+    let world = &scope.world;
+    let mut spans = Vec::new();
     let mut matches = |lane: usize, number: u64, inside_ns: &Range<i64>| {
         spans.clear();
         world.trace(lane, number, &mut spans);
@@ -60,7 +62,8 @@ fn expect_found(
 }
 
 fn of_service(focus: Focus, condition: &str, is_wanted: fn(&Span) -> bool) -> Panel {
-    let (window_ns, Focus { scope, service, .. }) = (focus.window_ns(), focus);
+    let window_ns = focus.window_ns();
+    let Focus { scope, service, .. } = focus;
     let name = &scope.world.services[service].name;
     let query = format!("{{ resource.service.name = \"{name}\" && {condition} }}");
     let question = search(query, &window_ns, Expected::default());
@@ -91,8 +94,8 @@ fn request_id(world: &World, root: &Span) -> String {
 
 /// Looks for an id that one span has, and names no service.
 pub fn by_attribute(mut focus: Focus) -> Panel {
-    let (window_ns, Scope { world, random, window_ns: known_ns, .. }) =
-        (focus.window_ns(), &mut focus.scope);
+    let window_ns = focus.window_ns();
+    let Scope { world, random, window_ns: known_ns, .. } = &mut focus.scope;
     let lane = random.below(world.usual_lane_count() as u64) as usize;
     let numbers =
         world.traces(lane).within(&(window_ns.start + SECOND_NS..known_ns.end - SECOND_NS));
@@ -116,12 +119,13 @@ pub fn span_counts(mut focus: Focus) -> Panel {
     let name = scope.world.services[service].name.clone();
     let query = format!("{{ resource.service.name = \"{name}\" }} | count_over_time()");
     let parameters = [("q", query)].into_iter().chain(steps.parameters()).collect();
-    let (path, format) = ("/api/metrics/query_range", Format::TempoSamples);
+    let path = "/api/metrics/query_range";
+    let format = Format::TempoSamples;
     let question = Question::new(path, parameters, format, Expected::default());
     let spans = scope.world.spec.spans_per_second * (STEP_NS + LONGEST_TRACE_NS) as f64 / 1e9;
     Panel::at_times(question, times_ns, spans as u64 * SPAN_COST, move |time_ns| {
-        let (roots_ns, first_ns) =
-            (time_ns - STEP_NS - LONGEST_TRACE_NS..time_ns + 1, time_ns - STEP_NS + 1);
+        let roots_ns = time_ns - STEP_NS - LONGEST_TRACE_NS..time_ns + 1;
+        let first_ns = time_ns - STEP_NS + 1;
         let counts = spans_by_service(&scope, roots_ns, |span| {
             (first_ns..=time_ns).contains(&span.start_ns)
         });

@@ -79,12 +79,16 @@ impl Plan {
     ) -> Result<()> {
         let Settled::Open(likeness) = streams.settled[run.stream] else { return Ok(()) };
         let reads_numbers = self.pipeline.unwraps(Unit::Number);
-        let (mut stream, measures, mut slot) = (Vec::new(), block.measures(), 0);
+        let mut stream = Vec::new();
+        let measures = block.measures();
+        let mut slot = 0;
         for row in run.rows.clone() {
-            let (time, kind) = (block.times()[row], block.kinds()[row] as usize);
+            let time = block.times()[row];
+            let kind = block.kinds()[row] as usize;
             slot = counter.slot_of(time, slot);
             let Some(pane) = counter.slot(slot).0 else { continue };
-            let (known, number) = (scratch.outcomes.of(block, row), measures.get(kind, row));
+            let known = scratch.outcomes.of(block, row);
+            let number = measures.get(kind, row);
             if std::mem::replace(&mut known.likeness, likeness) != likeness {
                 known.outcome = Outcome::Unknown;
             }
@@ -117,7 +121,8 @@ impl Plan {
                         }
                         (_, before) => before,
                     };
-                    (has_run, known.position) = (true, None);
+                    has_run = true;
+                    known.position = None;
                     value
                 }
             };

@@ -62,7 +62,8 @@ struct Change {
 impl Default for Decoded {
     fn default() -> Self {
         let (windows, pages, numbers, texts, last_change, list_bytes) = Default::default();
-        let (from_ms, kept_from_ms) = (i64::MIN, i64::MIN);
+        let from_ms = i64::MIN;
+        let kept_from_ms = i64::MIN;
         Self { from_ms, kept_from_ms, windows, pages, numbers, texts, last_change, list_bytes }
     }
 }
@@ -134,7 +135,8 @@ impl Decoded {
     pub fn part(&self, query: &Query, window: Millis) -> HotPart {
         let window = Arc::new(window);
         self.windows.lock().push(Arc::downgrade(&window));
-        let (pages, label_count) = (self.pages.clone(), self.texts.len());
+        let pages = self.pages.clone();
+        let label_count = self.texts.len();
         HotPart { pages, label_count, window, query: query.clone() }
     }
 }
@@ -209,7 +211,8 @@ impl HotReader<'_> {
         let scanned = mem::take(&mut self.scanned) as u64;
         self.part.query.record(|stats| stats.records_scanned += scanned);
         let Some(page) = self.later_pages.split_off_first() else { return false };
-        (self.page, self.next) = (page.lock().clone(), 0);
+        self.page = page.lock().clone();
+        self.next = 0;
         true
     }
 
@@ -218,7 +221,8 @@ impl HotReader<'_> {
     pub(in crate::read) fn advance(&mut self) -> bool {
         while let Some(own) = self.page.get(self.next) {
             self.next += 1;
-            let (Millis { first, last }, times) = (*self.part.window, &*own.times);
+            let Millis { first, last } = *self.part.window;
+            let times = &*own.times;
             let end = times.len() - times.iter().rev().take_while(|&&time| time > last).count();
             let mut start = times.len().saturating_sub(self.recent);
             start -= times[..start].iter().rev().take_while(|&&time| time >= first).count();
@@ -243,7 +247,8 @@ impl HotReader<'_> {
 
     #[inline]
     pub(in crate::read) fn series(&self) -> Series<'_> {
-        let (own, kept) = (&self.page[self.next - 1], self.kept.clone());
+        let own = &self.page[self.next - 1];
+        let kept = self.kept.clone();
         Series {
             labels: LabelsRef::from_packed(&own.labels),
             labels_number: own.labels_number,

@@ -101,7 +101,8 @@ struct Ask<'a> {
 
 /// The series that a plain read would give, with only the named `labels` if there are any.
 pub async fn select(selector: &Selector, labels: Option<&[String]>) -> Result<Found> {
-    let (Selector { shard, matchers, .. }, window) = (selector, Millis::within(selector.time));
+    let Selector { shard, matchers, .. } = selector;
+    let window = Millis::within(selector.time);
     // A query that takes no cached result wants to be timed alone.
     let may_be_hot = shard.databases.results().is_some()
         && window.last.saturating_sub(window.first) <= MAX_HOT_SPAN_MS;
@@ -120,8 +121,8 @@ impl Ask<'_> {
         {
             return Ok(Found::Hot(part));
         }
-        let (snapshots, window) =
-            (selector.snapshots(Detail::All).await?, Millis::within(selector.time));
+        let snapshots = selector.snapshots(Detail::All).await?;
+        let window = Millis::within(selector.time);
         let is_live = |own: &Snapshot| {
             // A new epoch is empty until the next scrape, and that is when plain reads cost most.
             let is_new = snapshots[0].bounds.time.start < own.bounds.time.start;
@@ -131,7 +132,8 @@ impl Ask<'_> {
             return Ok(Found::Cold(snapshots));
         }
         let entry = cache.get_or_load(*key, Extent::default(), async { Ok(Entry::new()) }).await?;
-        let (is_hot, copied) = (entry.asks.is_hot(), snapshots.iter().rfind(|own| has_copy(own)));
+        let is_hot = entry.asks.is_hot();
+        let copied = snapshots.iter().rfind(|own| has_copy(own));
         if copied.is_some() || selector.time.start < *entry.copied_until.lock() {
             *entry.copied_until.lock() = copied.map_or(Timestamp::MIN, |own| own.bounds.time.end);
         }
@@ -150,8 +152,8 @@ impl Ask<'_> {
 
     /// Answers with no further copy of other nodes' samples but the late ones, if their epochs have ended.
     async fn after_past(&self, entry: &Arc<Entry>) -> Result<Option<HotPart>> {
-        let (selector @ &Selector { time, .. }, until) =
-            (self.selector, *entry.copied_until.lock());
+        let selector @ &Selector { time, .. } = self.selector;
+        let until = *entry.copied_until.lock();
         let Some(mut past) = Past::survey(selector, until).await? else { return Ok(None) };
         let snapshots_from = async |start| {
             Selector { time: TimeRange::new(start, time.end), ..selector.clone() }
@@ -216,8 +218,11 @@ impl Ask<'_> {
         mut snapshots: Vec<Snapshot>,
         past: Option<Past>,
     ) -> Option<OwnedMutexGuard<Held>> {
-        let (mut selector, labels) = (self.selector.clone(), self.labels.map(Vec::from));
-        let (query, cache, key) = (selector.shard.query.for_many(), self.cache.clone(), self.key);
+        let mut selector = self.selector.clone();
+        let labels = self.labels.map(Vec::from);
+        let query = selector.shard.query.for_many();
+        let cache = self.cache.clone();
+        let key = self.key;
         selector.shard.query = query.clone();
         snapshots.iter_mut().for_each(|own| own.files = own.files.for_query(&query));
         let most_bytes = cache.largest_entry_bytes().min(query.limits().memory_bytes / 2) as usize;

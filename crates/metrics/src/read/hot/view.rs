@@ -64,8 +64,8 @@ impl Followed {
     /// If it has read all that a snapshot has outside its generations, how many of its own have been
     /// flushed since.
     fn flushed_by(&self, snapshot: &Snapshot) -> Option<usize> {
-        let (Snapshot { database, bounds, list, .. }, new) =
-            (snapshot, || generations_of(snapshot));
+        let Snapshot { database, bounds, list, .. } = snapshot;
+        let new = || generations_of(snapshot);
         if self.id != *database || self.start > bounds.time.start {
             return None;
         }
@@ -93,7 +93,8 @@ impl Followed {
             self.tailers.push(self.tailers[0].continued_in(generation));
         }
         // What lies below a floor that has risen is no longer read.
-        (self.start, self.list) = (snapshot.bounds.time.start, snapshot.list.clone());
+        self.start = snapshot.bounds.time.start;
+        self.list = snapshot.list.clone();
     }
 }
 
@@ -160,8 +161,8 @@ impl View {
         let time = TimeRange::new(Timestamp::from_millis(self.decoded.from_ms), Timestamp::MAX);
         self.add_series(Selector { time, ..selector.clone() }, snapshots, is_first).await?;
         for snapshot in snapshots {
-            let (at, window) =
-                (self.position(snapshot.database), Millis::within(snapshot.bounds.time));
+            let at = self.position(snapshot.database);
+            let window = Millis::within(snapshot.bounds.time);
             let tailers = self.databases[at].tailers.iter_mut();
             let generations = Vec::from_iter(generations_of(snapshot));
             for (at, (tailer, generation)) in tailers.zip(&generations).enumerate() {

@@ -59,7 +59,8 @@ pub struct Timelines<'a> {
 impl<'a> Timeline<'a> {
     fn of(series: &Series<'a>) -> Self {
         let Series { times, values, histogram_times, histograms, .. } = *series;
-        let (mut markers, pauses) = (Vec::new(), Vec::new());
+        let mut markers = Vec::new();
+        let pauses = Vec::new();
         if histograms.is_empty() && !values.iter().fold(false, |any, &own| any | is_stale(own)) {
             return Self { values: times.into(), markers, pauses };
         }
@@ -78,7 +79,8 @@ impl<'a> Timeline<'a> {
 
     fn interval_ms(&self, within: &Range<usize>) -> Option<i64> {
         let steps = within.len().checked_sub(1).filter(|&steps| steps > 0)?;
-        let (count, mut measured) = (steps.min(STEPS_MEASURED), [0; STEPS_MEASURED]);
+        let count = steps.min(STEPS_MEASURED);
+        let mut measured = [0; STEPS_MEASURED];
         for (number, step_ms) in measured[..count].iter_mut().enumerate() {
             let at = within.start + number * steps / count;
             *step_ms = self.values[at + 1] - self.values[at];
@@ -93,7 +95,8 @@ impl<'a> Timeline<'a> {
         let gaps = pauses.map(|&at| [self.values[at], self.values[at + 1]]);
         let gaps = gaps.filter(move |[before, after]| after - before > longest_ms);
         let values = &self.values[within];
-        let (first, last) = (values.first().copied(), values.last().copied());
+        let first = values.first().copied();
+        let last = values.last().copied();
         first.into_iter().chain(gaps.flatten()).chain(last).tuples()
     }
 
@@ -104,14 +107,17 @@ impl<'a> Timeline<'a> {
         (start, end): (i64, i64),
         (interval_ms, is_counter): (i64, bool),
     ) -> impl Iterator<Item = (i64, i64)> {
-        let (from, to) = (before.unwrap_or(start), after.unwrap_or(end));
+        let from = before.unwrap_or(start);
+        let to = after.unwrap_or(end);
         let longest_ms = with_jitter(interval_ms);
-        let (hole_ms, near_ms) = (longest_ms.max(MAX_HOLE_MS), (longest_ms - interval_ms) / 2);
+        let hole_ms = longest_ms.max(MAX_HOLE_MS);
+        let near_ms = (longest_ms - interval_ms) / 2;
         let cuts_rate =
             is_counter && before.and(after).is_none() && !is_reached(to - from, interval_ms);
         let is_hole = to - from > hole_ms || before.or(after).is_none() || cuts_rate;
         // A sample that is this near to one that is read is the same scrape again.
-        let (first, last) = (before.map(|own| own + near_ms), after.map(|own| own - near_ms - 1));
+        let first = before.map(|own| own + near_ms);
+        let last = after.map(|own| own - near_ms - 1);
         let within = between(&self.values, first.unwrap_or(start), last.unwrap_or(end));
         // So is one that merely saw the series end or begin at another point of the same interval.
         let adds = move |&(first_ms, last_ms): &(i64, i64)| {
@@ -319,7 +325,8 @@ impl<'a> Timelines<'a> {
             }
             let quick_ms = self.interval_ms(time - LOOKAHEAD_MS, time + LOOKAHEAD_MS);
             let reach_ms = quick_ms.map_or(reach_ms, |_| LOOKAHEAD_MS);
-            let (from, to) = (time - reach_ms, time + reach_ms);
+            let from = time - reach_ms;
+            let to = time + reach_ms;
             let interval_ms = quick_ms.or_else(|| self.interval_ms(from, to)).unwrap_or(reach_ms);
             let near = self.all[..replica].iter().map(|own| around(&own.values, from, time));
             let before = near.clone().filter_map(|own| own.0).max();
@@ -328,7 +335,8 @@ impl<'a> Timelines<'a> {
             let near_ms = (with_jitter(interval_ms) - interval_ms) / 2;
             let is_missed = match (before, after) {
                 (Some(before), Some((_, after))) => {
-                    let (values, step_ms) = (&self.all[replica].values, with_jitter(interval_ms));
+                    let values = &self.all[replica].values;
+                    let step_ms = with_jitter(interval_ms);
                     let is_last = between(values, time, time + step_ms).is_empty();
                     let is_first = between(values, time - step_ms - 1, time - 1).is_empty();
                     // Beside a hole that it has too, it only saw the same scrape at another moment.

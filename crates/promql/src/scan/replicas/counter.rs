@@ -28,7 +28,8 @@ impl Switches {
 ///
 /// Returns with each run how much later the clock of the first run would have dated it.
 pub fn in_order(readings: Readings<'_>, runs: &[Run], switches: &mut Switches) -> Vec<(Run, i64)> {
-    let (mut ordered, mut shifts) = (Vec::<(Run, i64)>::new(), vec![None; readings.replicas.len()]);
+    let mut ordered = Vec::<(Run, i64)>::new();
+    let mut shifts = vec![None; readings.replicas.len()];
     let mut newest: Option<(Pick, i64)> = None;
     for &(mut run) in runs {
         let (from_ms, shift_ms) = newest.map_or((run.first_ms, 0), |(pick, shift_ms)| {

@@ -48,7 +48,8 @@ pub fn samples(
     }
     all.sort_unstable_by_key(|&(replica, time)| (time, replica));
     all.dedup_by_key(|own| own.1);
-    let (mut kept, mut switched_ms) = (Vec::new(), i64::MIN);
+    let mut kept = Vec::new();
+    let mut switched_ms = i64::MIN;
     for (at, &own) in all.iter().enumerate() {
         if at > 0 && all[at - 1].0 != own.0 {
             switched_ms = all[at - 1].1;

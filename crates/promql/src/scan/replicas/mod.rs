@@ -90,8 +90,11 @@ pub fn with_history(extent: &Extent) -> Extent {
 
 /// What a query for a range selector itself returns.
 pub fn points(series: &Series<'_>, extent: &Extent) -> Result<Vec<(i64, Value)>> {
-    let (mut buffers, mut runs, mut spliced) = (Vec::new(), Vec::new(), Spliced::default());
-    let (pair, (ends, width)) = (Pair::new(series, &mut buffers, false)?, extent.with_margins());
+    let mut buffers = Vec::new();
+    let mut runs = Vec::new();
+    let mut spliced = Spliced::default();
+    let pair = Pair::new(series, &mut buffers, false)?;
+    let (ends, width) = extent.with_margins();
     let readings = pair.readings(ends.start - width, ends.start);
     pair.timelines.window((readings.start, readings.end), false, &mut runs);
     let is_counter = |run: &Run| {
@@ -118,8 +121,9 @@ pub fn needs_to_merge() -> Needs {
 /// A reader with a lookback gets no sample while the series is ended, since that would revive it. It
 /// gets one wherever the series returns, by whichever replica.
 pub fn merged(series: &Series<'_>, extent: &Extent) -> Result<Vec<(i64, Option<Value>)>> {
-    let (mut buffers, start, end) =
-        (Vec::new(), extent.ends.start - extent.width, extent.ends.start);
+    let mut buffers = Vec::new();
+    let start = extent.ends.start - extent.width;
+    let end = extent.ends.start;
     let pair = Pair::new(series, &mut buffers, false)?;
     let is_counter = |readings: Readings<'_>| pair.looks_like_a_counter(readings);
     let shows = |time: i64| pair.timelines.instant(time - LOOKAHEAD_MS, time).is_some();
@@ -231,7 +235,8 @@ impl<'a> Pair<'a> {
         out: &mut Values,
         context: &mut Context,
     ) -> Result<()> {
-        let ((ends, width), mut spliced) = (windows.extent.with_margins(), Spliced::default());
+        let (ends, width) = windows.extent.with_margins();
+        let mut spliced = Spliced::default();
         let time = (ends.start - width, ends.end());
         for (replica, time) in
             merge::samples(&self.timelines, &self.samples, time, LOOKAHEAD_MS, |_| true)
@@ -252,9 +257,12 @@ impl<'a> Pair<'a> {
         context: &mut Context,
     ) -> Result<()> {
         let (ends, width) = windows.extent.with_margins();
-        let (mut chosen, mut runs) = (Vec::with_capacity(ends.len), Vec::new());
-        let (mut spliced, mut of_spliced) = (Spliced::default(), Values::absent(ends.len));
-        let (labels, is_counter) = (&self.series.labels, windows.looks_for_resets());
+        let mut chosen = Vec::with_capacity(ends.len);
+        let mut runs = Vec::new();
+        let mut spliced = Spliced::default();
+        let mut of_spliced = Values::absent(ends.len);
+        let labels = &self.series.labels;
+        let is_counter = windows.looks_for_resets();
         for (step, is_whole) in self.timelines.first_is_whole(ends, width).enumerate() {
             if is_whole {
                 chosen.push(Some(0));

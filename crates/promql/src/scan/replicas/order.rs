@@ -149,7 +149,8 @@ impl Outline {
                     || falls(&before.1, &now.1)
             })
         };
-        let (mut landmarks, mut next) = (Vec::new(), 0);
+        let mut landmarks = Vec::new();
+        let mut next = 0;
         for (at, (time, value)) in all.iter().enumerate() {
             if *time == asked_ms || breaks_before(at) || breaks_before(at + 1) {
                 landmarks.push(Landmark {

@@ -39,10 +39,8 @@ async fn with_right_clocks_a_restart_anywhere_in_a_handover_reads_as_in_one_prom
         itertools::iproduct!([-10 * MINUTE, 0, 2 * MINUTE, 5 * MINUTE], (430..1500).step_by(35))
     {
         let world = handover(late_ms, 0, Vec::from([second * 1000 + 500..second * 1000 + 501; 1]));
-        let (pair, one) = (
-            store(&world.data(), Layout::Head).await,
-            store(&as_one(&world.data()), Layout::Head).await,
-        );
+        let pair = store(&world.data(), Layout::Head).await;
+        let one = store(&as_one(&world.data()), Layout::Head).await;
         for text in [
             "increase(hits[20m])",
             "increase(sum(hits)[20m:1m])",
@@ -211,7 +209,8 @@ async fn but_a_gauge_that_is_named_like_one_shows_all_its_samples() {
     {
         let collections = (0..40 * MINUTE).step_by(period_ms).map(|time| time..time).collect();
         let world = handover(late_ms * 1000, 0, collections);
-        let (local, all) = (store(&world.data(), Layout::Head).await, 0..world.end_ms);
+        let local = store(&world.data(), Layout::Head).await;
+        let all = 0..world.end_ms;
         assert_eq!(over(&local, "hits_total$", &all).await, over(&local, "hits$", &all).await);
         let steps = Timing::range(0, world.end_ms, 5000);
         assert_eq!(ask(&local, "hits_total != hits", steps).await, [], "{period_ms} {late_ms}");

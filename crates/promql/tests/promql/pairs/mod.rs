@@ -112,7 +112,8 @@ impl World {
         let mut all = Data::new();
         for (number, replica) in self.replicas.iter().enumerate() {
             let mut add = |labels: &[(&str, &str)], read: &dyn Fn(i64) -> Option<Sample>| {
-                let (mut samples, mut is_live) = (Vec::new(), false);
+                let mut samples = Vec::new();
+                let mut is_live = false;
                 for ((date, time), remembers) in self.scrapes(replica) {
                     let sample = time.and_then(read);
                     let ends = std::mem::replace(&mut is_live, sample.is_some()) && remembers;
@@ -265,7 +266,8 @@ async fn no_hole_passes_a_minute_and_no_scrape_counts_twice() {
 
 #[tokio::test]
 async fn a_switch_is_never_taken_for_a_reset() {
-    let (mut spliced, mut stepped_back) = (0, 0);
+    let mut spliced = 0;
+    let mut stepped_back = 0;
     for (seed, world) in worlds(400) {
         let local = store(&world.data(), Layout::Head).await;
         let skews = world.replicas.iter().map(|own| own.skew_ms).minmax().into_option().unwrap();
@@ -274,17 +276,15 @@ async fn a_switch_is_never_taken_for_a_reset() {
         let all = over(&local, "source$", &(0..world.end_ms)).await;
         let switched = all.array_windows().filter(|[a, b]| a.1 != b.1).map(|[_, b]| 0..b.0);
         for window in world.windows(seed).into_iter().chain(switched) {
-            let (case, shown) =
-                (format!("{window:?} {world:?}"), over(&local, "hits$", &window).await);
+            let case = format!("{window:?} {world:?}");
+            let shown = over(&local, "hits$", &window).await;
             let sources = over(&local, "source$", &window).await;
             let switches = sources.array_windows().filter(|[a, b]| a.1 != b.1).count();
             if switches == 0 {
                 continue;
             }
-            let (increase, resets) = (
-                number(&local, "increase(hits_total$)", &window).await,
-                number(&local, "resets(hits_total$)", &window).await,
-            );
+            let increase = number(&local, "increase(hits_total$)", &window).await;
+            let resets = number(&local, "resets(hits_total$)", &window).await;
             // A scrape's jitter of under 7 ms depends on its replica's skew.
             let jitter_ms = if skews == (0, 0) { 0 } else { 7 };
             let by_any_clock = window.start - skews.1 - jitter_ms..window.end - skews.0 + jitter_ms;
@@ -353,7 +353,8 @@ async fn nor_is_it_beside_a_restart_or_where_the_target_answers_for_less_than_th
             replicas,
             deploys: Vec::new(),
         };
-        let (local, window) = (store(&world.data(), Layout::Head).await, -600_000..3_000_000);
+        let local = store(&world.data(), Layout::Head).await;
+        let window = -600_000..3_000_000;
         assert_eq!(
             number(&local, "resets(hits_total$)", &window).await,
             world.restarts.len() as f64
@@ -371,7 +372,8 @@ async fn nor_is_it_in_a_subquery_of_a_selector() {
     let mut stepped_back = 0;
     for (_, world) in worlds(200) {
         let world = World { restarts: Vec::new(), ..world };
-        let (local, end) = (store(&world.data(), Layout::Head).await, world.end_ms);
+        let local = store(&world.data(), Layout::Head).await;
+        let end = world.end_ms;
         let step = world.interval_ms;
         let shown = ask(&local, "hits", Timing::range(0, end, step)).await;
         stepped_back += usize::from(!shown.is_sorted_by_key(|own| own.1));
@@ -436,7 +438,8 @@ async fn an_instant_selector_follows_the_replicas_that_are_live() {
 
 #[tokio::test]
 async fn a_series_and_its_successor_take_turns_even_at_the_live_edge() {
-    let (interval_ms, deploy) = (30_000, 300_000);
+    let interval_ms = 30_000;
+    let deploy = 300_000;
     let phases = itertools::iproduct!((0..30).step_by(4), (0..30).step_by(5), [0, 20_000, -20_000]);
     for (first, second, skew_ms) in phases {
         let replica =
@@ -474,7 +477,8 @@ async fn a_handover_and_a_scrape_missed_at_a_windows_edge_cost_nothing() {
         World { interval_ms, end_ms: 30 * MINUTE, replicas, ..World::default() }
     };
     for (interval_ms, phase) in itertools::iproduct!([30_000, MINUTE, 2 * MINUTE], 1..8) {
-        let (phase_ms, at) = (interval_ms * phase / 8, 10 * MINUTE);
+        let phase_ms = interval_ms * phase / 8;
+        let at = 10 * MINUTE;
         let steps = Timing::range(6 * MINUTE, 20 * MINUTE, 1000);
         let world = pair(interval_ms, phase_ms, at + 1..i64::MAX, -MINUTE..at);
         let shown = ask(&store(&world.data(), Layout::Head).await, "hits_total", steps).await;
@@ -513,8 +517,10 @@ async fn a_healthy_pair_reads_as_its_first_replica_however_seldom_it_scrapes() {
 #[tokio::test]
 async fn a_step_is_the_same_in_every_range_layout_and_cached_result() {
     for (seed, world) in worlds(24) {
-        let (data, interval) = (world.data(), world.interval_ms);
-        let (whole, step) = (store(&data, Layout::Head).await, 5 * interval + 1);
+        let data = world.data();
+        let interval = world.interval_ms;
+        let whole = store(&data, Layout::Head).await;
+        let step = 5 * interval + 1;
         let local = store(&data, LAYOUTS[seed as usize % LAYOUTS.len()]).await;
         let growing = store(&Data::new(), Layout::Head).await.reusing_results();
         let texts = [
@@ -567,7 +573,8 @@ async fn a_switch_is_no_reset_in_a_subquery_of_any_expression() {
     let given = (0, skewed(Vec::from([5 * MINUTE..10 * MINUTE; 1]), Vec::new()));
     for (_, world) in [given].into_iter().chain(worlds(120)) {
         let world = World { restarts: Vec::new(), ..world };
-        let (local, step) = (store(&world.data(), Layout::Head).await, world.interval_ms);
+        let local = store(&world.data(), Layout::Head).await;
+        let step = world.interval_ms;
         for inner in [
             "sum(hits_total)",
             "sum(native)",
@@ -595,7 +602,8 @@ async fn and_a_restart_there_counts_once_wherever_the_switches_are() {
         let mut world = skewed(Vec::from([5 * MINUTE..10 * MINUTE; 1]), Vec::new());
         world.restarts.push(second * 1000..second * 1000 + 1);
         world.replicas[1].skew_ms = skew_ms;
-        let (local, end) = (store(&world.data(), Layout::Head).await, Timing::instant(20 * MINUTE));
+        let local = store(&world.data(), Layout::Head).await;
+        let end = Timing::instant(20 * MINUTE);
         let resets = ask(&local, "resets(sum(hits_total)[19m:15s])", end).await[0].1;
         let increase = ask(&local, "increase(sum(hits_total)[19m:15s])", end).await[0].1;
         let error_ms = (increase as i64 - 19 * MINUTE).abs();

@@ -182,8 +182,10 @@ async fn the_copy_has_each_scrape_once_of_a_target_that_keeps_failing() {
 #[tokio::test]
 async fn a_read_for_a_range_has_the_last_scrapes_of_a_replica_whose_clock_is_ahead() {
     let mut world = skewed(Vec::new(), vec![5 * MINUTE]);
-    (world.replicas[0].skew_ms, world.replicas[1].skew_ms) = (40_000, 0);
-    let (local, window) = (store(&world.data(), Layout::Head).await, -1..world.end_ms + MINUTE);
+    world.replicas[0].skew_ms = 40_000;
+    world.replicas[1].skew_ms = 0;
+    let local = store(&world.data(), Layout::Head).await;
+    let window = -1..world.end_ms + MINUTE;
     let copy = hinted_read(&local, "build", window.clone(), Some(Hints { range_ms: MINUTE })).await;
     let first = copy.iter().find(|own| own.0.get("version") == Some("0")).unwrap();
     let dates = world.dates(&world.replicas[0], &(0..5 * MINUTE + 39_000));

@@ -89,7 +89,8 @@ impl Opened<Labels> for Dictionary {
             let mut stored = String::with_capacity(512);
             self.stored(row, &mut stored);
             self.variant(row).mark(&mut stored);
-            let (labels, life) = (Labels::from_packed(&stored), self.life(row));
+            let labels = Labels::from_packed(&stored);
+            let life = self.life(row);
             out.times.push(life.first);
             if life.last < i64::MAX {
                 out.times.push(life.last);
@@ -100,7 +101,8 @@ impl Opened<Labels> for Dictionary {
             && life.last < i64::MAX
         {
             // A restored gap gives a series that has ended a second life.
-            (*first, *last) = (life.first.min(*first), life.last.max(*last));
+            *first = life.first.min(*first);
+            *last = life.last.max(*last);
         }
         Ok(())
     }
@@ -145,7 +147,8 @@ impl Dictionary {
     fn take_pairs(cursor: &mut Cursor<'_>) -> Result<Self> {
         let mut this = Self { row_starts: vec![0], pair_starts: vec![0], ..Self::default() };
         for _ in 0..cursor.count()? {
-            let (name, mut values) = (cursor.text()?, Cursor(cursor.bytes()?));
+            let name = cursor.text()?;
+            let mut values = Cursor(cursor.bytes()?);
             let first = this.pair_count() as u32;
             while !values.0.is_empty() {
                 Labels::pack(&mut this.text, name, values.text()?);
@@ -179,7 +182,8 @@ impl Dictionary {
             readers.push((Cursor(cursor.bytes()?), pairs.start, pairs.start));
         }
         this.pairs.reserve(readers.iter().map(|reader| reader.0.0.len()).sum());
-        let (mut shapes, mut encoded) = (Vec::new(), Cursor(cursor.bytes()?));
+        let mut shapes = Vec::new();
+        let mut encoded = Cursor(cursor.bytes()?);
         while !encoded.0.is_empty() {
             let columns = (0..encoded.count()?).map(|_| encoded.varint());
             let shape = columns.collect::<Result<Vec<_>>>()?;
@@ -188,7 +192,8 @@ impl Dictionary {
             }
             shapes.push(shape);
         }
-        let (rows, mut id) = (cursor.count()?, Id::MIN);
+        let rows = cursor.count()?;
+        let mut id = Id::MIN;
         this.ids.reserve(rows);
         this.row_starts.reserve(rows);
         this.column_rows = vec![0; this.columns.len()];
@@ -294,9 +299,11 @@ impl Dictionary {
         // fails a test that an absent label passes.
         const FATAL: i64 = i32::MIN as i64;
         let mut scores = vec![0i64; self.pair_count()];
-        let (mut needed, mut passes_all) = (0, true);
+        let mut needed = 0;
+        let mut passes_all = true;
         // The pairs of which a row must have one, from the test that leaves least of its column.
-        let (mut rare, mut rare_share) = (None, MAX_RARE_SHARE);
+        let mut rare = None;
+        let mut rare_share = MAX_RARE_SHARE;
         let mut apply = |pairs: Range<u32>, absent_passes: bool, passing: Vec<u32>| {
             let mut rest = passing.iter().peekable();
             for pair in pairs.clone() {
@@ -317,7 +324,8 @@ impl Dictionary {
             }
             let share = passing.len() as f32 / pairs.len() as f32;
             if !absent_passes && share < rare_share {
-                (rare, rare_share) = (Some(passing), share);
+                rare = Some(passing);
+                rare_share = share;
             }
             true
         };
@@ -327,7 +335,8 @@ impl Dictionary {
             return Vec::new();
         }
         for matcher in matchers {
-            let (pairs, mut passing) = (self.column(matcher.name()), Vec::new());
+            let pairs = self.column(matcher.name());
+            let mut passing = Vec::new();
             for pair in pairs.clone() {
                 if pacer.matches(matcher, self.label(pair).1).await {
                     passing.push(pair);
@@ -337,7 +346,8 @@ impl Dictionary {
                 return Vec::new();
             }
         }
-        let (mut rows, rare) = (Vec::new(), rare.map(|pairs| self.stretches_of(pairs)));
+        let mut rows = Vec::new();
+        let rare = rare.map(|pairs| self.stretches_of(pairs));
         for range in prefixes.ranges() {
             let start = self.ids.partition_point(|id| id.prefix() < range.first.0);
             let end = self.ids.partition_point(|id| id.prefix() <= range.last.0);
@@ -388,7 +398,9 @@ impl Dictionary {
         rows: Range<usize>,
         pairs: &Range<u32>,
     ) -> impl Iterator<Item = Range<usize>> {
-        let (first, count, end) = (pairs.start, pairs.len() as u32, rows.end);
+        let first = pairs.start;
+        let count = pairs.len() as u32;
+        let end = rows.end;
         let runs = rows.step_by(RUN_ROWS).map(move |start| start..end.min(start + RUN_ROWS));
         runs.filter(move |run| {
             let used = self.row_starts[run.start] as usize..self.row_starts[run.end] as usize;

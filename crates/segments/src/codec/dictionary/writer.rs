@@ -72,7 +72,8 @@ impl<'a> Writer<'a> {
                 && let Some(after) = rest.strip_prefix(column.last.0)
             {
                 column.codes.push(SAME_VALUE);
-                (labels, width) = (LabelsRef::from_packed(after), width + 1);
+                labels = LabelsRef::from_packed(after);
+                width = width + 1;
                 continue;
             }
             let Some((name, value)) = labels.next() else { break };
@@ -154,8 +155,10 @@ impl<'a> Writer<'a> {
 
 /// Writes a hash for each series, of which few are distinct.
 fn put_hashes(hashes: impl Iterator<Item = u32>, out: &mut Vec<u8>) {
-    let (mut numbers, mut distinct, mut steps, mut last) =
-        (HashMap::new(), Vec::new(), Vec::new(), 0);
+    let mut numbers = HashMap::new();
+    let mut distinct = Vec::new();
+    let mut steps = Vec::new();
+    let mut last = 0;
     for hash in hashes {
         let number = *numbers.entry(hash).or_insert_with(|| {
             distinct.push(hash.to_le_bytes());

@@ -49,7 +49,8 @@ pub fn trace_id(id: &[u8]) -> String {
 }
 
 pub async fn push_trace(out: &mut String, query: &Query, id: &[u8], trace: Bytes) -> Result<()> {
-    let (mut processes, mut known) = (Vec::new(), HashMap::default());
+    let mut processes = Vec::new();
+    let mut known = HashMap::default();
     _ = write!(out, "{{\"traceID\":\"{}\",\"spans\":", trace_id(id));
     let push = |out: &mut String, batch: &ResourceSpans| {
         let process = process(batch.resource.as_ref().map_or(&[], |resource| &resource.attributes));

@@ -51,7 +51,8 @@ impl IntoResponse for Failure {
 type Reply = Result<Response, Failure>;
 
 fn listing(items: impl IntoIterator<Item = impl Into<JsonValue>>) -> Reply {
-    let (mut body, mut total) = (String::from("{\"data\":"), 0);
+    let mut body = String::from("{\"data\":");
+    let mut total = 0;
     push_array(&mut body, items.into_iter().map(Into::into).inspect(|_| total += 1));
     Ok(json_reply(format!("{body},\"total\":{total},\"limit\":0,\"offset\":0,\"errors\":null}}")))
 }

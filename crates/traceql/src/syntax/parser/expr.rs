@@ -50,7 +50,8 @@ impl Parser<'_> {
             while let Some((_, right_loosest)) =
                 precedence(parser.symbol()).filter(|&(own, _)| own >= loosest)
             {
-                let (symbol, offset) = (parser.symbol(), parser.offset());
+                let symbol = parser.symbol();
+                let offset = parser.offset();
                 parser.next += 1;
                 left = if matches!(symbol, "=" | "!=") && parser.eat_word("nil") {
                     let exists = Expr::Exists { operand: Box::new(left), wanted: symbol == "!=" };

@@ -19,7 +19,8 @@ impl Parser<'_> {
         let function = self.function()?;
         let compares = matches!(function, Function::Compare { .. });
         let by = if !compares && self.eat_word("by") { self.list(Self::field)? } else { vec![] };
-        let (offset, mut then) = (self.offset(), Vec::new());
+        let offset = self.offset();
+        let mut then = Vec::new();
         while let Some(stage) = self.series_stage()? {
             then.push(stage);
         }
@@ -48,7 +49,8 @@ impl Parser<'_> {
     }
 
     fn quantiles(&mut self) -> Result<Function> {
-        let (field, mut quantiles) = (self.field()?, Vec::new());
+        let field = self.field()?;
+        let mut quantiles = Vec::new();
         while quantiles.is_empty() || self.symbol() == "," {
             self.expect(",")?;
             let offset = self.offset();
@@ -65,7 +67,8 @@ impl Parser<'_> {
     fn comparison(&mut self) -> Result<Function> {
         let selection = self.filter()?;
         let top = if self.eat(",") { self.count()? } else { DEFAULT_COMPARED_VALUES };
-        let (offset, mut window) = (self.offset(), None);
+        let offset = self.offset();
+        let mut window = None;
         if self.eat(",") {
             let start = self.integer()?;
             self.expect(",")?;
@@ -103,7 +106,8 @@ impl Parser<'_> {
     }
 
     fn count(&mut self) -> Result<usize> {
-        let (offset, count) = (self.offset(), self.integer()?);
+        let offset = self.offset();
+        let count = self.integer()?;
         if count == 0 {
             self.refuse(Refusal::Invalid, offset, "the limit must be greater than 0");
         }

@@ -43,11 +43,13 @@ impl<'a> Parser<'a> {
             let cause = format!("the query is longer than {} bytes", limits.length_bytes);
             return Err(ParseError::new(Refusal::Limit, text, 0, cause));
         }
-        let (mut lexer, mut tokens) = (Lexer::new(text), Vec::<Spanned>::new());
+        let mut lexer = Lexer::new(text);
+        let mut tokens = Vec::<Spanned>::new();
         while tokens.last().is_none_or(|last| last.token != Token::End) {
             tokens.push(if is_lenient { lexer.next_or_broken() } else { lexer.next()? });
         }
-        let (max_depth, failed_check) = (limits.nesting, None);
+        let max_depth = limits.nesting;
+        let failed_check = None;
         Ok(Self {
             text,
             tokens,

@@ -58,7 +58,8 @@ impl Parser<'_> {
 
     /// All stages but the last, which may yet be a number.
     fn pipeline(&mut self) -> Result<(Vec<Stage>, Term)> {
-        let (mut stages, mut last) = (Vec::new(), self.term(LOGIC)?);
+        let mut stages = Vec::new();
+        let mut last = self.term(LOGIC)?;
         while self.symbol() == "|" && !self.metrics_function_follows() {
             stages.push(self.stage(last)?);
             self.next += 1;
@@ -91,7 +92,8 @@ impl Parser<'_> {
         self.nested(|parser| {
             let mut left = parser.primary()?;
             loop {
-                let (symbol, offset) = (parser.symbol(), parser.offset());
+                let symbol = parser.symbol();
+                let offset = parser.offset();
                 let structural = set_operator(symbol).map(|_| (COMPARISON, COMPARISON + 1));
                 let Some((_, right_loosest)) =
                     precedence(symbol).or(structural).filter(|&(own, _)| own >= loosest)

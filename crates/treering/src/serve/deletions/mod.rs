@@ -188,7 +188,8 @@ async fn traces(
         &["q", "start", "end"]
     })?;
     let named = async |params, time| {
-        let (backend, limit) = (api.backend.clone(), MAX_TRACES + 1);
+        let backend = api.backend.clone();
+        let limit = MAX_TRACES + 1;
         treering_traceql::named_traces(backend, query.clone(), &params, time, limit).await
     };
     let time = params.time(TEMPO_TIME, api.node.latest_time().await?)?;
@@ -232,7 +233,8 @@ async fn tenant(
             Error::Invalid("a whole tenant has no dry run: try each signal's".into()).into()
         );
     }
-    let (query, present) = (api.queries.query(tenant, false), api.node.latest_time().await?);
+    let query = api.queries.query(tenant, false);
+    let present = api.node.latest_time().await?;
     let map = api.node.map();
     let reach =
         present.plus_nanos(nanos(map.max_future.saturating_add(HORIZON_STEP))).max(map.horizon);
@@ -280,7 +282,8 @@ impl Api {
         subjects: Vec<Subject>,
         time: TimeRange,
     ) -> Reply {
-        let (id, requested) = (format!("{:016x}", rand::random::<u64>()), self.node.time());
+        let id = format!("{:016x}", rand::random::<u64>());
+        let requested = self.node.time();
         let matchers = subjects.iter().flat_map(Subject::all_matchers);
         let compiled_bytes = matchers.map(Matcher::compiled_bytes).sum();
         let subjects = subjects.into_iter().map(Arc::new).collect();
@@ -299,9 +302,11 @@ impl Api {
     }
 
     async fn store(&self, tenant: Tenant, deletion: Deletion) -> Result<()> {
-        let (owner, id) = (tenant.clone(), deletion.id.clone());
+        let owner = tenant.clone();
+        let id = deletion.id.clone();
         let add = move |Draft { policy, erases, reach, .. }: Draft<'_>| {
-            let (version, terms) = (policy.version, policy.terms_mut(&owner));
+            let version = policy.version;
+            let terms = policy.terms_mut(&owner);
             if terms.deletions.iter().all(|own| own.id != deletion.id) {
                 *erases = deletion.time.intersect(reach);
                 terms.deletions.push(Deletion { version, time: *erases, ..deletion.clone() });

@@ -70,7 +70,8 @@ impl StrictParams {
 
     fn bound(&self, name: &str, grammar: Grammar<Timestamp>) -> Result<Option<Timestamp>> {
         let in_its_unit = |text: &str| {
-            let (time, number) = ((grammar.parse)(text)?, text.parse::<f64>().unwrap_or(0.0));
+            let time = (grammar.parse)(text)?;
+            let number = text.parse::<f64>().unwrap_or(0.0);
             let is_likely = |seconds| LIKELY_SECONDS.contains(&seconds);
             let has_other_unit = [1e3, 1e6, 1e9].iter().any(|unit| is_likely(number / unit));
             (is_likely(time.0 as f64 / 1e9) || !has_other_unit).then_some(time)
