@@ -6,7 +6,7 @@
 
 **Cause.** Only followers and dormant databases waited for a turn. Every other opening began its replay at once, nothing in a replay looked at memory, and a table cannot flush before its replay has ended.
 
-**Fix.** `database/src/admission.rs`. An opening reserves memory before it loads its files, before it fetches each slot, and before it applies each section. It keeps that until its first flush.
+**Fix.** `database/src/memory/admission.rs`. An opening reserves memory before it loads its files, before it fetches each slot, and before it applies each section. It keeps that until its first flush.
 While the reservations are within the measured headroom, all go on together as before. Past it only the oldest does, so each ends, flushes and makes room for the next.
 If even the oldest finds no room, followers are shed, and after 5 s the waiting databases go back to the coordinator. So do those that have waited that long while another writer has under half as many.
 

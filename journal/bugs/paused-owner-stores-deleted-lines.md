@@ -14,7 +14,7 @@
 
 ## An owner that wakes after `processed`
 
-Its file stayed for up to six hours, or for as long as the database was dormant. Now an owner that loses its database deletes the files that it was storing, unless its successor's manifest lists them (`database/strays.rs`).
+Its file stayed for up to six hours, or for as long as the database was dormant. Now an owner that loses its database deletes the files that it was storing, unless its successor's manifest lists them (`database/gc/strays.rs`).
 It first waits as for any replaced file, since a commit whose reply it never heard may have shown them to a query.
 
 `sim::fencing::the_files_that_a_replaced_owner_stores_as_it_wakes_are_deleted` fails without that, and the test after it keeps such a commit's files. It costs two GETs and a listing for each flush or compaction that a move interrupts.

@@ -107,8 +107,8 @@ impl Table {
         let shares = counts.map(|count| {
             let start = end;
             if count > 0 {
-                sum = sum + count;
-                bins = bins + 1;
+                sum += count;
+                bins += 1;
                 end = bins + (sum * spare / rows) as u16;
             }
             Share { start, width: end - start }
@@ -183,8 +183,8 @@ pub(crate) fn encode(values: &[i64], out: &mut Vec<u8>) -> usize {
         let Share { start, width } = shares[bin_of(distance, fineness).0];
         let (width, is_full) = (u32::from(width), state >> (32 - precision) >= width.into());
         words[used] = (state as u16).to_le_bytes();
-        used = used + usize::from(is_full);
-        state = state >> (16 * u32::from(is_full));
+        used += usize::from(is_full);
+        state >>= 16 * u32::from(is_full);
         [state, other] = [other, ((state / width) << precision) + state % width + u32::from(start)];
     }
     put_signed(out, base);

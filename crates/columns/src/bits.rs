@@ -16,8 +16,8 @@ impl BitWriter {
     pub fn put(&mut self, mut value: u64, mut count: u32) {
         if count > 56 {
             self.put_short(value, 32);
-            value = value >> 32;
-            count = count - 32;
+            value >>= 32;
+            count -= 32;
         }
         self.put_short(value, count);
     }

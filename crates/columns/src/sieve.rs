@@ -226,7 +226,7 @@ fn minimizers(id: &[u8], span: usize, ranks: &mut [u64]) -> impl Iterator<Item =
         let count = ranks.len().saturating_sub(reach);
         (0..count).for_each(|at| ranks[at] = ranks[at].min(ranks[at + reach]));
         ranks = &mut ranks[..count];
-        covered = covered + reach;
+        covered += reach;
     }
     let mut kept = 0;
     let mut before = 1;

@@ -1,6 +1,7 @@
 //! A searchable column of text, such as log lines, that is decoded only as far as needed.
 
-use treering_core::{Result, Weigh};
+use treering_core::Result;
+use treering_files::Weigh;
 
 use crate::{
     Dictionary, Encoder, FieldNames, Measures, Needle, Sieve, Strings, Verdict,

@@ -7,7 +7,9 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use object_store::ObjectStore;
 use rustix::time::{ClockId, clock_gettime};
-use treering_core::{Cache, Engine, Result, Timestamp};
+use treering_core::{Result, Timestamp};
+use treering_engine::Engine;
+use treering_files::Cache;
 
 /// One engine for each signal, in the order of [`treering_core::Signal::ALL`].
 pub type Engines = [Arc<dyn Engine>; 3];

@@ -35,7 +35,9 @@ use serde::de::DeserializeOwned;
 use tokio::{sync::oneshot, time::timeout};
 use tokio_util::sync::CancellationToken;
 use treering_bucket::{Bucket, FileStore};
-use treering_core::{DatabaseId, Engine, Error, Files, Result, Signal};
+use treering_core::{DatabaseId, Error, Result, Signal};
+use treering_engine::Engine;
+use treering_files::Files;
 use treering_map::{
     Counters, MemberId, Token, layout,
     message::{self, Request},

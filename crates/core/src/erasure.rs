@@ -144,7 +144,7 @@ impl Erased {
 }
 
 impl Erasure {
-    pub(crate) fn reaches(&self, time: TimeRange) -> bool {
+    pub fn reaches(&self, time: TimeRange) -> bool {
         self.time.overlaps(time) || !self.subject.traces.is_empty()
     }
 }

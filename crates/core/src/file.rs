@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::{Error, KeyRange, Result, TimeRange};
 
 const HEADER: &[u8; 8] = b"TRFILE\x01\x00";
-pub(crate) const CHECKSUM_BYTES: usize = 4;
+pub const CHECKSUM_BYTES: usize = 4;
 
 /// One signal's files in one database, as a manifest lists them.
 pub type FileList = Arc<[FileMeta]>;
@@ -16,7 +16,7 @@ pub type FileList = Arc<[FileMeta]>;
 /// A manifest's entry for a file: enough to prune it, and to find its index without a request.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FileMeta {
-    /// Set by [`crate::FileWriter::put`], as are `size` and `checksum`.
+    /// Set by `FileWriter::put`, as are `size` and `checksum`.
     pub name: String,
     pub size: u64,
     /// XXH3-64. A CRC of blocks that end in their own CRCs would depend only on their lengths.
@@ -42,7 +42,7 @@ impl FileMeta {
     }
 
     /// The mark of the node that wrote it.
-    pub(crate) fn author(&self) -> Option<u32> {
+    pub fn author(&self) -> Option<u32> {
         u32::from_str_radix(self.name.rsplit_once('.')?.1, 16).ok()
     }
 }
@@ -105,14 +105,14 @@ impl FileBuilder {
         self.0.len()
     }
 
-    pub(crate) fn finish(mut self) -> Bytes {
+    pub fn finish(mut self) -> Bytes {
         self.0.shrink_to_fit();
         self.0.into()
     }
 }
 
 /// Verifies a stored block and strips its checksum.
-pub(crate) fn open_block(stored: Bytes) -> Result<Bytes> {
+pub fn open_block(stored: Bytes) -> Result<Bytes> {
     match stored.split_last_chunk::<CHECKSUM_BYTES>() {
         Some((block, sum)) if crc32fast::hash(block).to_le_bytes() == *sum => {
             Ok(strip_checksum(stored))
@@ -121,7 +121,7 @@ pub(crate) fn open_block(stored: Bytes) -> Result<Bytes> {
     }
 }
 
-pub(crate) fn strip_checksum(mut stored: Bytes) -> Bytes {
+pub fn strip_checksum(mut stored: Bytes) -> Bytes {
     stored.truncate(stored.len().saturating_sub(CHECKSUM_BYTES));
     stored
 }

@@ -17,7 +17,7 @@ pub trait Batch: Send + Sync + 'static {
     /// Each row's key and time, which alone decide its database.
     fn places(&self) -> &[(Key, Timestamp)];
 
-    /// Encodes some rows, given in rising order, as a part for [`crate::Table::write`].
+    /// Encodes some rows, given in rising order, as a part for `Table::write`.
     ///
     /// The part may leave out what its database probably has, such as a series' labels, except
     /// at the rising positions in `rows` that `complete` names (see [`crate::Outcome`]).

@@ -2,66 +2,48 @@
 //!
 //! Durability rests on conditional writes alone. Nothing here trusts a lease or a clock.
 
-mod admission;
-mod announce;
-mod arrivals;
-mod at_work;
-mod backups;
-pub mod bootstrap;
-mod collect;
-mod commit;
-mod compaction;
+mod cluster;
 mod copy;
-mod deferred;
-mod erasure;
-mod expiry;
-mod fill;
-mod flush;
-mod follower;
-mod handoff;
+mod follow;
+mod gc;
 pub mod manifest;
 mod memory;
 mod open;
-mod refill;
-mod relief;
 pub mod repair;
-mod replay;
-mod showing;
-mod state;
-mod strays;
+mod serve;
 pub mod summary;
-mod sweep;
-mod upgrade;
-mod write;
 
 use std::{sync::Arc, time::Duration};
 
-pub use announce::{Announcement, Heard, Quiet, Release};
-pub use backups::add_missing_backups;
-pub use bootstrap::init;
-pub use collect::{keep_collecting_logs, keep_unpinning, seal_abandoned_logs, seal_dropped_logs};
-pub use compaction::Compactor;
+pub use cluster::backups::add_missing_backups;
+pub use cluster::bootstrap::{self, init};
+pub use cluster::upgrade::Newcomer;
 pub use copy::{Copied, OtherObjects, copy_cluster};
-pub(crate) use fill::is_sequential;
-pub use follower::Follower;
+pub use follow::announce::{Announcement, Heard, Quiet, Release};
+pub use follow::follower::Follower;
+pub use follow::showing::Shown;
+pub use gc::collect::{
+    keep_collecting_logs, keep_unpinning, seal_abandoned_logs, seal_dropped_logs,
+};
 use manifest::{Backup, Manifest, Position, Stored};
-pub use memory::Budget;
-pub use open::{Opening, explain};
+pub use memory::budget::Budget;
+pub use memory::relief::relieve_memory;
+pub use open::claim::{Opening, explain};
+pub(crate) use open::fill::is_sequential;
+use open::replay::Replay;
+pub use open::replay::Seal;
 use parking_lot::Mutex;
-pub use relief::relieve_memory;
 pub use repair::{
     FsckReport, fsck, keep_noting_leases, lacks_a_claim, rest_after_restore, restore_lost_claims,
 };
-use replay::Replay;
-pub use replay::Seal;
-pub use showing::Shown;
-use state::{State, TableState};
+pub use serve::compaction::Compactor;
+use serve::state::{State, TableState};
 use tokio_util::sync::CancellationToken;
 use treering_context::{Context, Lane, watched::Watched};
-use treering_core::{Changes, Error, Rate, Result, Seeds, Signal, Table};
-use treering_log::{Replayers, Stream, Tails, Wal};
+use treering_core::{Changes, Error, Rate, Result, Signal};
+use treering_engine::{Seeds, Table};
 use treering_map::{Dormant, Usage, message::Target};
-pub use upgrade::Newcomer;
+use treering_wal::{Replayers, Stream, Tails, Wal};
 
 /// What a node's databases have in common.
 pub struct Shared {
@@ -69,8 +51,8 @@ pub struct Shared {
     pub wal: Wal,
     replayers: Replayers,
     tails: Tails,
-    arrivals: arrivals::Arrivals,
-    pub admission: Arc<admission::Admission>,
+    arrivals: follow::arrivals::Arrivals,
+    pub admission: Arc<memory::admission::Admission>,
     pub budget: Arc<Budget>,
     pub compactor: Compactor,
     /// When the next flush that only its age calls for may start.
@@ -83,8 +65,8 @@ impl Shared {
             wal: Wal::new(cx.clone()),
             replayers: Replayers::default(),
             tails: Tails::default(),
-            arrivals: arrivals::Arrivals::new(&cx.config),
-            admission: admission::Admission::new(cx.clone()),
+            arrivals: follow::arrivals::Arrivals::new(&cx.config),
+            admission: memory::admission::Admission::new(cx.clone()),
             budget: Arc::new(Budget::new(cx.config.memory_bytes, cx.config.headroom.clone())),
             compactor: Compactor::new(cx.clone()),
             timed_flush_at: Default::default(),
@@ -94,7 +76,7 @@ impl Shared {
 }
 
 pub struct Database {
-    passes: erasure::Passes,
+    passes: gc::erasure::Passes,
     cx: Arc<Context>,
     shared: Arc<Shared>,
     target: Target,
@@ -105,7 +87,7 @@ pub struct Database {
     changes: [Mutex<Changes>; 3],
     stream: Stream,
     /// Held while any table applies or freezes.
-    applied: Mutex<announce::Applied>,
+    applied: Mutex<follow::announce::Applied>,
     /// Held for the whole of a commit.
     stored: tokio::sync::Mutex<Stored>,
     /// Held while it is written, and while garbage is judged by it.
@@ -147,7 +129,7 @@ impl Database {
         self.changes[signal as usize].lock().clone()
     }
 
-    /// See [`treering_core::Table::seeds`].
+    /// See [`treering_engine::Table::seeds`].
     pub fn seeds(&self, since: u32) -> (Seeds, u32) {
         self.tables[Signal::Metrics as usize].seeds(since)
     }
@@ -276,7 +258,7 @@ impl Drop for Database {
         self.shared.budget.replace_series(*self.series_bytes.get_mut(), 0);
         let stems = self.state.read(|state| state.stems_in_use.clone());
         if !stems.is_empty() {
-            self.cx.spawn(Lane::Flush, strays::delete(self.cx.clone(), self.target, stems));
+            self.cx.spawn(Lane::Flush, gc::strays::delete(self.cx.clone(), self.target, stems));
         }
     }
 }

@@ -8,8 +8,9 @@ use std::sync::Arc;
 use futures::{StreamExt, TryStreamExt, stream};
 use treering_context::{Context, Lane};
 use treering_core::{
-    DatabaseId, Error, Extent, FileBuilder, FileMeta, Files, Query, Result, Selection, Signal, wire,
+    DatabaseId, Error, Extent, FileBuilder, FileMeta, Query, Result, Selection, Signal, wire,
 };
+use treering_files::Files;
 use treering_map::{Epoch, Holding, Usage, archive::Summary, layout};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 

@@ -10,8 +10,8 @@ use treering_bucket::Bucket;
 use treering_context::archive::decode_map;
 use treering_core::{Error, Result, Timestamp, nanos};
 use treering_database::{Newcomer, bootstrap::load_map};
-use treering_log::is_seal;
 use treering_map::{Holding, Map, Roles, layout, version::LATEST};
+use treering_wal::is_seal;
 
 const FIXTURES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../treering/tests/fixtures");
 const KILLED: [&str; 3] = ["format-2", "killed-0.4.0", "format-3"];

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
-use treering_core::results::Piece;
+use treering_engine::results::Piece;
 
 use crate::{
     ABSENT, is_absent,

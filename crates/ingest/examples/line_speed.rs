@@ -14,7 +14,8 @@ use opentelemetry_proto::tonic::{
 };
 use prost::Message;
 use tower::ServiceExt;
-use treering_core::{Phase, Result, Tenant, Timestamp, local::Local};
+use treering_core::{Result, Tenant, Timestamp};
+use treering_engine::{Phase, local::Local};
 use treering_ingest::{Config, Ingest};
 use treering_load::{
     data::{SECOND_NS, Spec, World},
@@ -107,8 +108,8 @@ async fn main() -> Result<()> {
                     let request = request.body(Body::from(body)).expect("it is valid");
                     let start = ProcessTime::now();
                     let Ok(reply) = router.clone().oneshot(request).await;
-                    writing = writing + start.elapsed();
-                    lines = lines + plain.records;
+                    writing += start.elapsed();
+                    lines += plain.records;
                     assert!(reply.status().is_success(), "{}", reply.status());
                 }
             }

@@ -9,7 +9,8 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use axum::{body::Body, http::Request};
 use cpu_time::ProcessTime;
 use tower::ServiceExt;
-use treering_core::{Result, Tenant, Timestamp, local::Local};
+use treering_core::{Result, Tenant, Timestamp};
+use treering_engine::local::Local;
 use treering_ingest::{Config, Ingest};
 use treering_load::{
     data::{SECOND_NS, SERIES_PER_POD, Spec, World},

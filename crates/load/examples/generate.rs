@@ -51,8 +51,8 @@ fn main() -> std::io::Result<()> {
     for slot in 0..slots {
         for number in world.lines(slot).within(&(start_ns..start_ns + 6 * SECOND_NS)) {
             world.line(slot, number, &mut line);
-            bytes = bytes + line.text.len();
-            lines = lines + 1;
+            bytes += line.text.len();
+            lines += 1;
         }
         if slot < 10 {
             println!("{}", line.text);

@@ -2,9 +2,10 @@
 
 use itertools::Itertools;
 use treering_core::{
-    Backend, Error, LINE, MatchOp, Matcher, Query, QueryLimits, Result, Subject, TimeRange,
-    Timestamp, policy::Deletion, re2,
+    Error, LINE, MatchOp, Matcher, Query, QueryLimits, Result, Subject, TimeRange, Timestamp,
+    policy::Deletion, re2,
 };
+use treering_engine::Backend;
 use treering_logs::Order;
 
 use crate::{

@@ -14,9 +14,8 @@ mod worker;
 
 use std::collections::BTreeSet;
 
-use treering_core::{
-    Backend, Error, Labels, Matcher, Query, QueryLimits, Result, TimeRange, Timestamp,
-};
+use treering_core::{Error, Labels, Matcher, Query, QueryLimits, Result, TimeRange, Timestamp};
+use treering_engine::Backend;
 use treering_eval::{Column, Grid};
 use treering_logs::Order;
 use treering_template::convert;

@@ -7,7 +7,8 @@ use std::{collections::BTreeMap, ops::Range};
 
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
-use treering_core::{Error, Result, TimeRange, Timestamp, budget::give_way, results::Piece};
+use treering_core::{Error, Result, TimeRange, Timestamp, budget::give_way};
+use treering_engine::results::Piece;
 use treering_eval::{
     ABSENT, Grid, OverTime,
     distribution::{self, Bracket, Distribution},
@@ -358,7 +359,7 @@ impl Panes {
             while let Some(&(_, cell)) = cells.get(end).filter(|(pane, _)| pane.first_step <= step)
             {
                 newer = Some(joined(newer, cell));
-                end = end + 1;
+                end += 1;
             }
             oldest +=
                 cells[oldest..end].iter().take_while(|(pane, _)| pane.end_step <= step).count();

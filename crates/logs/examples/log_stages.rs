@@ -8,9 +8,10 @@ use std::{sync::Arc, time::Duration};
 
 use cpu_time::ProcessTime;
 use treering_core::{
-    Batch, Labels, LabelsRef, Matcher, Phase, Query, Result, SERVICE_NAME, Sink, Tenant, TimeRange,
-    Timestamp, local::Local,
+    Batch, Labels, LabelsRef, Matcher, Query, Result, SERVICE_NAME, Sink, Tenant, TimeRange,
+    Timestamp,
 };
+use treering_engine::{Phase, local::Local};
 use treering_load::data::{Line, Pod, SECOND_NS, Spec, World};
 use treering_logs::{LogBatchBuilder, LogEngine, Order, Prefilter, Select, scan};
 
@@ -169,8 +170,8 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
             timed(&mut write, local.write(timed(&mut build, building).await)).await?;
             timed(&mut pack, local.tidy()).await?;
             for line in request.iter().flat_map(|(_, lines)| lines) {
-                lines = lines + 1.0;
-                line_bytes = line_bytes + line.text.len() as f64;
+                lines += 1.0;
+                line_bytes += line.text.len() as f64;
                 trace_id = trace_id.or(line.trace_id);
                 let short = line.unique_word.clone().filter(|place| place.len() == 16);
                 word = word.or_else(|| short.map(|place| line.text[place].to_owned()));

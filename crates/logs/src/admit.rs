@@ -4,9 +4,8 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use treering_columns::cursor::damaged;
-use treering_core::{
-    Bounds, Labels, Reason, Refusals, Result, Tenant, TimeRange, Timestamp, internal,
-};
+use treering_core::{Labels, Reason, Refusals, Result, Tenant, TimeRange, Timestamp, internal};
+use treering_engine::Bounds;
 
 use crate::{
     active::{ActiveStreams, Tenure},
@@ -104,7 +103,7 @@ fn check(part: Part<'_>, tenant_seed: u64, bounds: Bounds) -> Result<Checked<'_>
             let own = Timestamp(entry?.time);
             first = first.min(own);
             last = last.max(own);
-            row = row + 1;
+            row += 1;
         }
         if (first, last) != (section.first, section.last) || first > last {
             return Err(damaged("a section's times"));

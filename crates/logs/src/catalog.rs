@@ -4,7 +4,8 @@
 use futures::{StreamExt, TryStreamExt, stream};
 use hashbrown::HashMap;
 use serde::{Deserialize, Serialize};
-use treering_core::{Charge, Labels, Matcher, Result, Shard, TimeRange, budget::give_way};
+use treering_core::{Charge, Labels, Matcher, Result, TimeRange, budget::give_way};
+use treering_engine::Shard;
 
 use crate::{
     Order, Scan, Scans, Select, Totals, Unit,

@@ -4,9 +4,8 @@ use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
 use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use treering_columns::Strings;
-use treering_core::{
-    ErasedByTenant, FileMeta, FileWriter, Files, Result, Timestamp, budget::give_way,
-};
+use treering_core::{ErasedByTenant, FileMeta, Result, Timestamp, budget::give_way};
+use treering_files::{FileWriter, Files};
 
 use crate::{
     block::{COLUMNS, Encoded, Finished},

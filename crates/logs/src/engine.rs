@@ -7,10 +7,11 @@ use bytes::Bytes;
 use hashbrown::HashMap;
 use treering_columns::LANES;
 use treering_core::{
-    Bounds, Engine, ErasedByTenant, ErasedOf, Error, FileList, FileMeta, FileWriter, Files, Job,
-    Phase, Result, Signal, Table, Timestamp, Workspace, budget::give_way, tiers, tiers::Tiers,
-    wire,
+    ErasedByTenant, Error, FileList, FileMeta, Result, Signal, Timestamp, Workspace,
+    budget::give_way, wire,
 };
+use treering_engine::{Bounds, Engine, ErasedOf, Job, Phase, Table, tiers, tiers::Tiers};
+use treering_files::{FileWriter, Files};
 
 use crate::{
     active::ActiveStreams,

@@ -3,8 +3,10 @@
 
 use itertools::Itertools;
 use treering_core::{
-    Erased, ErasedByTenant, ErasedOf, FileMeta, Files, Result, Tenant, Timestamp, budget::give_way,
+    Erased, ErasedByTenant, FileMeta, Result, Tenant, Timestamp, budget::give_way,
 };
+use treering_engine::ErasedOf;
+use treering_files::Files;
 
 use crate::{compact::sources_of, entry::field_of, piece::Piece, rows::Columns};
 

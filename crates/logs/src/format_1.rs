@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use serde::Deserialize;
 use treering_columns::{LANES, Text, decode_integers};
-use treering_core::{Extent, Result, Weigh, wire};
+use treering_core::{Extent, Result, wire};
+use treering_files::Weigh;
 
 use crate::{
     block::TEXT,

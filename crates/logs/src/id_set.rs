@@ -12,7 +12,8 @@ use treering_columns::{
     cursor::{damaged, put_varint, take_count},
     decode_integers,
 };
-use treering_core::{Extent, FileBuilder, FileMeta, Files, Result, Weigh, budget::give_way};
+use treering_core::{Extent, FileBuilder, FileMeta, Result, budget::give_way};
+use treering_files::{Files, Weigh};
 
 use crate::summary::Summary;
 

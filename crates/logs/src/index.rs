@@ -17,7 +17,8 @@ use treering_columns::{
     cursor::{damaged, put_varint, take_count},
     decode_dictionary, decode_integers, decode_strings,
 };
-use treering_core::{Extent, Labels, Result, SERVICE_NAME, Tenant, TimeRange, Timestamp, Weigh};
+use treering_core::{Extent, Labels, Result, SERVICE_NAME, Tenant, TimeRange, Timestamp};
+use treering_files::Weigh;
 
 use crate::{
     block::{self, COLUMNS},

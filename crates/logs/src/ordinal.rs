@@ -347,7 +347,7 @@ pub(crate) fn count_identical(rows: &mut [Row], texts: &[u8]) {
             while *before == 0 || !is_known_by_position(text) {
                 let count = (u64::from(count) + *before) % (1 << COUNT_BITS);
                 row.ordinal = origin.first_ordinal() | count;
-                *before = *before + 1;
+                *before += 1;
                 // A twin whose origin is an alias of its own may have taken this count.
                 if has_one_origin || seen.insert_one(key, xxh3_128(line.2), row.ordinal) {
                     break;

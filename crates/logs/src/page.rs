@@ -8,7 +8,8 @@ use std::sync::{
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use treering_columns::{Sieve, Strings, cursor::damaged};
-use treering_core::{Result, Weigh};
+use treering_core::Result;
+use treering_files::Weigh;
 
 use crate::{levels::Levels, rows::Times};
 

@@ -8,7 +8,8 @@ use std::{
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use treering_columns::{Encoder, Strings, Text, cursor::damaged, decode_integers};
-use treering_core::{Result, TimeRange, Timestamp, Weigh};
+use treering_core::{Result, TimeRange, Timestamp};
+use treering_files::Weigh;
 
 use crate::{
     edge::Edge,

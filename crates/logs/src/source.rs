@@ -5,7 +5,8 @@ use std::sync::{Arc, OnceLock};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use treering_columns::{LANES, Probe, Text};
-use treering_core::{Error, Extent, FileMeta, Files, Result, budget::give_way};
+use treering_core::{Error, Extent, FileMeta, Result, budget::give_way};
+use treering_files::Files;
 
 use crate::{
     block::{COLUMNS, LEVELS, TEXT, TIMES},

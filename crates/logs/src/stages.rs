@@ -4,7 +4,9 @@ use std::{cmp::Reverse, collections::VecDeque, sync::Arc};
 
 use futures::{TryStreamExt, stream::BoxStream};
 use hashbrown::HashMap;
-use treering_core::{Charge, Labels, Result, Shard, TimeRange, Weigh, budget::give_way};
+use treering_core::{Charge, Labels, Result, TimeRange, budget::give_way};
+use treering_engine::Shard;
+use treering_files::Weigh;
 
 use crate::{
     Order, Scan, Select, Totals, Unit,

@@ -5,7 +5,8 @@ use bytes::Bytes;
 use hashbrown::HashMap;
 use serde::{Deserialize, Serialize};
 use treering_columns::Filter;
-use treering_core::{Error, Extent, FileMeta, Result, Weigh, wire};
+use treering_core::{Error, Extent, FileMeta, Result, wire};
+use treering_files::Weigh;
 
 use crate::{format_1, id_set::IdSet, index::Index, stream::label_key, totals::TotalsPage};
 

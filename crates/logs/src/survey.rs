@@ -9,9 +9,9 @@ use futures::{
 };
 use hashbrown::HashMap;
 use treering_core::{
-    Charge, Erased, Error, FileMeta, Query, Result, Shard, Signal, Snapshot, TimeRange, budget,
-    wire,
+    Charge, Erased, Error, FileMeta, Query, Result, Signal, TimeRange, budget, wire,
 };
+use treering_engine::{Shard, Snapshot};
 
 use crate::{
     Order, Select,

@@ -11,9 +11,10 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use treering_core::{
-    Bounds, Error, Extent, FileList, FileMeta, FileWriter, Files, Log, Outcome, Query, Refusals,
-    Result, Selection, Table, Timestamp, View, Weigh, wire,
+    Error, Extent, FileList, FileMeta, Query, Refusals, Result, Selection, Timestamp, wire,
 };
+use treering_engine::{Bounds, Log, Outcome, Table, View};
+use treering_files::{FileWriter, Files, Weigh};
 use xxhash_rust::xxh3::xxh3_128;
 
 use crate::{

@@ -154,7 +154,7 @@ impl TotalsWriter {
     }
 
     fn coarsened(mut self) -> Option<Self> {
-        self.finest = self.finest + 1;
+        self.finest += 1;
         self.cells = 0;
         let minutes = *CELL_MINUTES.get(self.finest)?;
         for cells in self.streams.values_mut().flat_map(|own| own.series.values_mut()) {

@@ -9,9 +9,10 @@ use bytes::Bytes;
 use itertools::Itertools;
 use treering_columns::{long_id_keys, token_hash};
 use treering_core::{
-    FileBuilder, FileMeta, FileWriter, KeyRange, Result, TimeRange, Weigh, Workspace,
+    FileBuilder, FileMeta, KeyRange, Result, TimeRange, Workspace,
     budget::{self, give_way},
 };
+use treering_files::{FileWriter, Weigh};
 
 use crate::{
     block::{Draft, Encoded, Finished, LEVELS, Room, TEXT},

@@ -11,10 +11,9 @@ use object_store::{
 };
 use peak_alloc::PeakAlloc;
 use tokio::time::{Instant, sleep};
-use treering_core::{
-    Batch, Bounds, Cache, Engine, Files, Labels, Log, Result, SERVICE_NAME, Table, Tenant,
-    TimeRange, Timestamp,
-};
+use treering_core::{Batch, Labels, Result, SERVICE_NAME, Tenant, TimeRange, Timestamp};
+use treering_engine::{Bounds, Engine, Log, Table};
+use treering_files::{Cache, Files};
 use treering_logs::{LogBatchBuilder, LogEngine};
 
 #[global_allocator]

@@ -4,8 +4,8 @@ use std::{ops::Range, sync::Arc, time::Duration};
 
 use treering_core::{
     Labels, LabelsRef, Query, Reason, SERVICE_NAME, Sink, Tenant, TimeRange, Timestamp,
-    local::Local,
 };
+use treering_engine::local::Local;
 use treering_logs::{LogBatchBuilder, LogEngine, volumes};
 
 /// Sends two lines for each stream, and returns how many were refused.

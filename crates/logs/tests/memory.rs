@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use peak_alloc::PeakAlloc;
-use treering_core::{Labels, Phase, SERVICE_NAME, Sink, Tenant, Timestamp, local::Local};
+use treering_core::{Labels, SERVICE_NAME, Sink, Tenant, Timestamp};
+use treering_engine::{Phase, local::Local};
 use treering_logs::{LogBatchBuilder, LogEngine};
 
 #[global_allocator]

@@ -11,9 +11,10 @@ use rand::{
     seq::{IndexedRandom, SliceRandom},
 };
 use treering_core::{
-    Labels, MatchOp, Matcher, Phase, Query, QueryLimits, SERVICE_NAME, Shard, Sink, Tenant,
-    TimeRange, Timestamp, Workspace, local::Local,
+    Labels, MatchOp, Matcher, Query, QueryLimits, SERVICE_NAME, Sink, Tenant, TimeRange, Timestamp,
+    Workspace,
 };
+use treering_engine::{Phase, Shard, local::Local};
 use treering_logs::{
     LogBatchBuilder, LogEngine, Order, Prefilter, Select, each_stream, scan, volumes,
 };

@@ -7,9 +7,11 @@ use futures::{FutureExt, TryStreamExt, future::BoxFuture};
 use object_store::{ObjectStoreExt, memory::InMemory};
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use treering_core::{
-    Batch, Bounds, Cache, Engine, Error, Files, Labels, LabelsRef, Log, Matcher, Phase, Query,
-    Result, SERVICE_NAME, Sink, Table, Tenant, TimeRange, Timestamp, local::Local,
+    Batch, Error, Labels, LabelsRef, Matcher, Query, Result, SERVICE_NAME, Sink, Tenant, TimeRange,
+    Timestamp,
 };
+use treering_engine::{Bounds, Engine, Log, Phase, Table, local::Local};
+use treering_files::{Cache, Files};
 use treering_logs::{
     LogBatch, LogBatchBuilder, LogEngine, Order, Prefilter, Select, scan, volumes,
 };

@@ -9,7 +9,8 @@ use std::{
 };
 
 use serde::{Deserialize, Serialize};
-use treering_core::{Bounds, DatabaseId, Key, KeyRange, KeySet, TimeRange, Timestamp, nanos};
+use treering_core::{DatabaseId, Key, KeyRange, KeySet, TimeRange, Timestamp, nanos};
+use treering_engine::Bounds;
 
 use crate::{
     Cordon, Dormant, Holding, Lease,

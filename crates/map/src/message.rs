@@ -13,9 +13,9 @@ use serde::{
     de::{DeserializeOwned, EnumAccess, Visitor},
 };
 use treering_core::{
-    DatabaseId, Error, Job, Key, Outcome, Result, Selection, Signal, Timestamp, quota, throttle,
-    wire,
+    DatabaseId, Error, Key, Result, Selection, Signal, Timestamp, quota, throttle, wire,
 };
+use treering_engine::{Job, Outcome};
 
 use crate::{
     Counters, Dormant, Holding, Lease, MemberId, Scaling, Settings, SettingsChange, Token, Usage,

@@ -5,7 +5,8 @@
 use std::{error::Error, io, sync::Arc};
 
 use futures::TryStreamExt;
-use treering_core::{Labels, Phase, Query, Sink, Tenant, TimeRange, local::Local};
+use treering_core::{Labels, Query, Sink, Tenant, TimeRange};
+use treering_engine::{Phase, local::Local};
 use treering_metrics::{MetricsEngine, SampleBatch, select};
 
 /// Parses `{a="1", b="2"} value milliseconds`, leaving escapes in the labels as they are.
@@ -36,7 +37,8 @@ async fn main() -> Result<(), Box<dyn Error>> {
     local.flush().await?;
     local.compact(Phase::Closed).await?;
 
-    let mut parts = select(&local.shard(&Query::default()), &[], TimeRange::ALL, Default::default()).await?;
+    let mut parts =
+        select(&local.shard(&Query::default()), &[], TimeRange::ALL, Default::default()).await?;
     let mut series = 0;
     while let Some(part) = parts.try_next().await? {
         let mut reader = part.read();

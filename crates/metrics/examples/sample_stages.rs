@@ -7,9 +7,8 @@ use std::{collections::BTreeMap, ops::Range, sync::Arc, time::Duration};
 
 use cpu_time::ProcessTime;
 use futures::TryStreamExt;
-use treering_core::{
-    Labels, LabelsRef, Matcher, Phase, Query, Result, Sink, Tenant, TimeRange, local::Local,
-};
+use treering_core::{Labels, LabelsRef, Matcher, Query, Result, Sink, Tenant, TimeRange};
+use treering_engine::{Phase, local::Local};
 use treering_load::data::{SECOND_NS, SERIES_PER_POD, Scrape, Spec, World};
 use treering_metrics::{MetricsEngine, SampleBatch, label_values, select};
 
@@ -82,8 +81,8 @@ async fn report_read(local: &Local, title: &str, matchers: &[Matcher]) -> Result
         while let Some(part) = parts.try_next().await? {
             let mut reader = part.read();
             while let Some(own) = reader.next().await? {
-                series = series + 1;
-                samples = samples + own.times.len();
+                series += 1;
+                samples += own.times.len();
             }
         }
         if warm {

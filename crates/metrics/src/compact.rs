@@ -1,6 +1,8 @@
 //! Merges segments of one kind, a series or a piece of one at a time, so that memory stays bounded.
 
-use treering_core::{FileMeta, FileWriter, Files, KeySet, Result, TimeRange, Timestamp, tiers};
+use treering_core::{FileMeta, KeySet, Result, TimeRange, Timestamp};
+use treering_engine::tiers;
+use treering_files::{FileWriter, Files};
 
 use crate::{
     codec::{Effort, Value},

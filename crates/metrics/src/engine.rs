@@ -6,9 +6,10 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use treering_core::{
-    Bounds, Engine, ErasedOf, FileList, FileMeta, FileWriter, Files, Job, Labels, Phase, Result,
-    Selection, Signal, Table, TimeRange, Timestamp, Workspace, tiers::Tiers, wire,
+    FileList, FileMeta, Labels, Result, Selection, Signal, TimeRange, Timestamp, Workspace, wire,
 };
+use treering_engine::{Bounds, Engine, ErasedOf, Job, Phase, Table, tiers::Tiers};
+use treering_files::{FileWriter, Files};
 
 use crate::{
     codec::Value,

@@ -5,10 +5,9 @@ use std::collections::BTreeMap;
 
 use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
-use treering_core::{
-    ErasedOf, FileMeta, FileWriter, Files, KeySet, Labels, LabelsRef, Result, Tenant, TimeRange,
-    Timestamp, tiers,
-};
+use treering_core::{FileMeta, KeySet, Labels, LabelsRef, Result, Tenant, TimeRange, Timestamp};
+use treering_engine::{ErasedOf, tiers};
+use treering_files::{FileWriter, Files};
 
 use crate::{
     codec::{Effort, Value},

@@ -20,7 +20,8 @@
 use std::{cell::Cell, ops::Range};
 
 use bytes::Bytes;
-use treering_core::{Bounds, Error, Result, Tenant, Timestamp};
+use treering_core::{Error, Result, Tenant, Timestamp};
+use treering_engine::Bounds;
 
 use crate::{
     codec::cursor::{Cursor, PADDING, Put},
@@ -294,7 +295,7 @@ impl<'a> ParsedPart<'a> {
             if code.flag {
                 self.series.get_mut(started).ok_or_else(malformed)?.first_row =
                     self.rows.len() as u32;
-                started = started + 1;
+                started += 1;
                 value = 0.0;
             } else if started == first {
                 return Err(malformed());

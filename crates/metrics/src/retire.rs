@@ -1,7 +1,9 @@
 //! The compaction that moves ended series' labels out of the files that every query and takeover
 //! reads, into files that have an end in time, which pruning and retention then treat like any.
 
-use treering_core::{FileMeta, FileWriter, Files, Labels, Phase, Result, tiers};
+use treering_core::{FileMeta, Labels, Result};
+use treering_engine::{Phase, tiers};
+use treering_files::{FileWriter, Files};
 
 use crate::{
     codec::{Effort, Value},

@@ -1,6 +1,7 @@
 //! The labels that a database's series have, and those that a selector names, as hashes.
 
-use treering_core::{FileMeta, Files, KeySet, Labels, Result, Selection, wire};
+use treering_core::{FileMeta, KeySet, Labels, Result, Selection, wire};
+use treering_files::Files;
 
 use crate::{
     codec::dictionary::Dictionary,

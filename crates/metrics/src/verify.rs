@@ -1,7 +1,9 @@
 //! Checks a database's files against each other, against their indexes and against its bounds.
 
 use foldhash::{HashMap, HashMapExt};
-use treering_core::{Bounds, FileMeta, Files, KeySet, Labels, Result, Timestamp};
+use treering_core::{FileMeta, KeySet, Labels, Result, Timestamp};
+use treering_engine::Bounds;
+use treering_files::Files;
 
 use crate::{
     Histogram,
@@ -105,8 +107,8 @@ fn verify_block<V: Value>(
             && !run.times.is_empty()
             && run.times.iter().all(|&ms| time.contains(ms))
             && is_valid(&run);
-        records = records + run.times.len() as u64;
-        weight = weight + V::weight(run.values);
+        records += run.times.len() as u64;
+        weight += V::weight(run.values);
     }
     if !is_sound || weight != block.weight as usize {
         return Err(damaged("a record that does not belong there"));

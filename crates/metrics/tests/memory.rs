@@ -18,9 +18,9 @@ use rand::{
 };
 use tokio::sync::Mutex;
 use treering_core::{
-    Labels, Phase, Query, QueryLimits, Result, Sink, Tenant, TimeRange, Timestamp, Workspace,
-    local::Local,
+    Labels, Query, QueryLimits, Result, Sink, Tenant, TimeRange, Timestamp, Workspace,
 };
+use treering_engine::{Phase, local::Local};
 use treering_metrics::{Histogram, MetricsEngine, SampleBatch, Span, select};
 
 const MIB: usize = 1 << 20;

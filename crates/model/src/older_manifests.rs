@@ -1,5 +1,5 @@
 //! An owner that flushes and frees a slot, two successors, and a manifest and backup that both go back to
-//! before that flush, at any moment (`Manifest::skipped` and `database/open.rs`).
+//! before that flush, at any moment (`Manifest::skipped` and `database/open/claim.rs`).
 //!
 //! The successors' maps may be as old as their leases, so any manifest loads. Reports may be late.
 

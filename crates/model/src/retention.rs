@@ -1,5 +1,5 @@
 //! One old record, which is deleted and sent again while the retention is shortened and raised
-//! (`leases::renew_tokens`, `database/expiry.rs` and `Writer::store`).
+//! (`leases::renew_tokens`, `database/gc/expiry.rs` and `Writer::store`).
 
 use stateright::{Model, Property};
 

@@ -6,9 +6,9 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 use async_trait::async_trait;
 use serde::{Deserialize, Serialize};
 use treering_context::within;
-use treering_core::{
-    Cache, DatabaseId, Databases, KeySet, Query, Result, Scope, Selection, Snapshot, Survey,
-};
+use treering_core::{DatabaseId, KeySet, Query, Result, Selection, Survey};
+use treering_engine::{Databases, Scope, Snapshot};
+use treering_files::Cache;
 use treering_map::{Lease, Map, MemberId, timers::READ_DEADLINE};
 
 use super::Node;

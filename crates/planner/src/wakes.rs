@@ -227,7 +227,7 @@ impl<'a> Room<'a> {
             shares.retain(|&share| share > 0.0);
             let sum = shares.iter().sum::<f32>();
             let known = shares.len() as f32 * weight(map, index);
-            held = held + sum;
+            held += sum;
             largest = largest.max(sum / known.max(ROUNDING));
             if has_ended && known > 0.0 {
                 open += known;

@@ -12,9 +12,8 @@ use std::{
 
 use cpu_time::ProcessTime;
 use object_store::throttle::{ThrottleConfig, ThrottledStore};
-use treering_core::{
-    Labels, Matcher, Phase, Query, Result, Sink, Tenant, TimeRange, Timestamp, local::Local,
-};
+use treering_core::{Labels, Matcher, Query, Result, Sink, Tenant, TimeRange, Timestamp};
+use treering_engine::{Phase, local::Local};
 use treering_metrics::{MetricsEngine, SampleBatch};
 use treering_promql::{Data, Timing, Value, evaluate};
 use xxhash_rust::xxh3::xxh3_64;
@@ -177,8 +176,8 @@ impl World {
                 && let labels = pod.labels(metric)
                 && selector.iter().all(|&(name, value)| labels.get(name) == Some(value))
             {
-                expected = expected + pod.increase(number, metric.2, window);
-                series = series + 1;
+                expected += pod.increase(number, metric.2, window);
+                series += 1;
             }
         }
         let count = steps.0;

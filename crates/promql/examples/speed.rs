@@ -8,7 +8,8 @@
 use std::{error::Error, fmt::Write, sync::Arc, time::Instant};
 
 use rand::prelude::*;
-use treering_core::{Labels, Phase, Query, Sink, Tenant, Timestamp, local::Local};
+use treering_core::{Labels, Query, Sink, Tenant, Timestamp};
+use treering_engine::{Phase, local::Local};
 use treering_eval::http::now;
 use treering_metrics::{MetricsEngine, SampleBatch};
 

@@ -7,7 +7,8 @@
 
 use std::collections::BTreeSet;
 
-use treering_core::{KeyRange, Scope, Signal, Timestamp};
+use treering_core::{KeyRange, Signal, Timestamp};
+use treering_engine::Scope;
 use treering_map::{Map, MemberId, Placement};
 
 /// Reading all of a query's blocks twice costs about as much as the copies do.

@@ -5,7 +5,8 @@ use std::{
     collections::{BTreeMap, BTreeSet},
 };
 
-use treering_core::{KeyRange, KeySet, Scope, Signal};
+use treering_core::{KeyRange, KeySet, Signal};
+use treering_engine::Scope;
 use treering_map::{Holding, MemberId, Placement};
 use treering_node::Node;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -185,7 +186,8 @@ fn score(address: &str, keys: KeyRange) -> u64 {
 
 #[cfg(test)]
 mod tests {
-    use treering_core::{Bounds, DatabaseId, Key, Tenant};
+    use treering_core::{DatabaseId, Key, Tenant};
+    use treering_engine::Bounds;
     use treering_map::{Lease, Token};
 
     use super::*;

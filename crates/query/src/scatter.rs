@@ -8,7 +8,8 @@ use std::pin::pin;
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::{FutureExt, future, future::BoxFuture};
-use treering_core::{Backend, Charge, Error, KeySet, Query, Result, Scope};
+use treering_core::{Charge, Error, KeySet, Query, Result};
+use treering_engine::{Backend, Scope};
 use treering_map::MemberId;
 use treering_node::Basis;
 

@@ -6,12 +6,15 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use scopeguard::{ScopeGuard, defer, guard};
 use treering_core::{
-    Asks, Cache, Databases, Error, Extent, Query, Result, Scope, Selection, Shard, Signal,
-    Snapshot, Stats, Survey,
+    Error, Extent, Query, Result, Selection, Signal, Stats, Survey,
     budget::{Account, Budget},
-    results::{Helpers, Results},
     wire,
 };
+use treering_engine::{
+    Databases, Scope, Shard, Snapshot,
+    results::{Helpers, Results},
+};
+use treering_files::{Asks, Cache};
 use treering_node::{Node, Reading};
 use treering_rpc::Client;
 use xxhash_rust::xxh3::xxh3_128;
@@ -41,7 +44,7 @@ pub struct Worker {
     pub budget: Budget,
     pub results: Arc<Results>,
     /// Gives the code that runs a signal's tasks.
-    pub language: fn(Signal) -> treering_core::Worker,
+    pub language: fn(Signal) -> treering_engine::Worker,
     /// Gives a hash of the selector of a task about samples, if that may turn hot.
     pub hot_selector: fn(&[u8]) -> Option<u64>,
 }

@@ -40,9 +40,8 @@ use futures::future::BoxFuture;
 use object_store::ObjectStore;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
-use treering_core::{
-    Backend, Error, Query, Result, Scope, Sink, Survey, Tenant, Timestamp, policy::Policy,
-};
+use treering_core::{Error, Query, Result, Sink, Survey, Tenant, Timestamp, policy::Policy};
+use treering_engine::{Backend, Scope};
 
 pub use self::catalog::{GROUPS_FOLDER, check_groups, have_same_groups, missing_groups};
 pub use self::recorder::Readers;

@@ -12,9 +12,10 @@ use std::{
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tokio::time::{Instant, sleep};
 use treering_core::{
-    Backend, Error, Labels, LabelsRef, MatchOp, Matcher, Query, Result, SERVICE_NAME, Tenant,
-    TimeRange, Timestamp,
+    Error, Labels, LabelsRef, MatchOp, Matcher, Query, Result, SERVICE_NAME, Tenant, TimeRange,
+    Timestamp,
 };
+use treering_engine::Backend;
 use treering_logs::LogBatchBuilder;
 
 use crate::{Ruler, catalog::Stored, health::allowed_age_ms};

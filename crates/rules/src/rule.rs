@@ -8,9 +8,10 @@ use std::{
 
 use foldhash::{HashMap, HashSet};
 use treering_core::{
-    Backend, Charge, Error, Labels, METRIC_NAME, Matcher, Query, QueryLimits, Result, Tenant,
-    Timestamp, budget::give_way,
+    Charge, Error, Labels, METRIC_NAME, Matcher, Query, QueryLimits, Result, Tenant, Timestamp,
+    budget::give_way,
 };
+use treering_engine::Backend;
 use treering_eval::{Grid, Pacer};
 use treering_promql::{Data, MayHave, Points, Timing, Value};
 use treering_template::alert::{AlertTemplate, Expansion, Subject};

@@ -5,7 +5,8 @@
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-use treering_core::{Backend, Error, METRIC_NAME, Matcher, Query, Result, TimeRange, Timestamp};
+use treering_core::{Error, METRIC_NAME, Matcher, Query, Result, TimeRange, Timestamp};
+use treering_engine::Backend;
 
 /// A collector that is running has stored a sample within this time, which spares a search of all history.
 const RECENT_MS: i64 = 3_600_000;

@@ -7,7 +7,8 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use treering_core::{Backend, Labels, Query, Result, Scope};
+use treering_core::{Labels, Query, Result};
+use treering_engine::{Backend, Scope};
 use treering_metrics::unseen_from;
 
 use crate::rule::may_pass;

@@ -7,7 +7,8 @@
 
 use bytes::Bytes;
 use foldhash::HashMap;
-use treering_core::{FileMeta, Files, Labels, Result, TimeRange};
+use treering_core::{FileMeta, Labels, Result, TimeRange};
+use treering_files::Files;
 
 use crate::{
     codec::{

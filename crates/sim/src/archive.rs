@@ -229,7 +229,7 @@ fn a_dormant_manifest_that_still_lists_its_log_of_format_1_is_summarized() {
         sleep(seconds(200)).await;
         let id = layout::parse_database(&cluster.world.store.find("segments")[0].0).unwrap();
         let mut manifest = cluster.manifest(id).await;
-        let source = treering_log::Source::Format1 { end: None };
+        let source = treering_wal::Source::Format1 { end: None };
         manifest.logs.push(treering_database::manifest::LogEntry { token: manifest.token, source });
         cluster.world.store.tamper(&layout::manifest(id), Some(manifest.encode()));
         let filters = cluster.take_away("summaries/").len();

@@ -8,7 +8,8 @@ use std::{
 use futures::future::try_join_all;
 use tokio::time::{sleep, timeout};
 use treering_context::Config;
-use treering_core::{Changes, DatabaseId, Databases, KeySet, Query, Scope, Signal, TimeRange};
+use treering_core::{Changes, DatabaseId, KeySet, Query, Signal, TimeRange};
+use treering_engine::{Databases, Scope};
 use treering_map::Scaling;
 
 use super::{

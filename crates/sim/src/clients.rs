@@ -11,9 +11,10 @@ use futures::future::try_join_all;
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 use treering_core::{
-    Databases, Error, Key, KeySet, Query, Reason, Refusals, Result, Selection, Signal, Sink,
-    Snapshot, Tenant, TimeRange, Timestamp, nanos,
+    Error, Key, KeySet, Query, Reason, Refusals, Result, Selection, Signal, Sink, Tenant,
+    TimeRange, Timestamp, nanos,
 };
+use treering_engine::{Databases, Snapshot};
 use treering_node::Node;
 
 use super::{

@@ -7,7 +7,8 @@ use object_store::{ObjectStoreExt, memory::InMemory};
 use serde::de::IgnoredAny;
 use tokio::time::sleep;
 use treering_context::{Config, Env};
-use treering_core::{DatabaseId, FileMeta, Job, Signal};
+use treering_core::{DatabaseId, FileMeta, Signal};
+use treering_engine::Job;
 use treering_map::message::{Compaction, Request};
 use treering_node::Node;
 

@@ -5,10 +5,9 @@ use bytes::Bytes;
 use object_store::path::Path;
 use tokio::time::sleep;
 use treering_context::Config;
-use treering_core::{
-    DatabaseId, Databases, Error, KeySet, Query, Signal, Sink, TimeRange, Timestamp,
-};
+use treering_core::{DatabaseId, Error, KeySet, Query, Signal, Sink, TimeRange, Timestamp};
 use treering_database::fsck;
+use treering_engine::Databases;
 use treering_map::{Scaling, layout};
 use treering_node::Node;
 

@@ -5,8 +5,8 @@ use std::time::Duration;
 use tokio::time::{sleep, timeout};
 use treering_context::Config;
 use treering_core::Signal;
-use treering_log::LogId;
 use treering_map::{MemberId, Roles, Scaling, layout};
+use treering_wal::LogId;
 
 use super::{
     chaos::hurried,

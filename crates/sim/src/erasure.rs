@@ -8,11 +8,12 @@ use tokio::{
 };
 use treering_context::Config;
 use treering_core::{
-    Databases, Key, KeyRange, KeySet, Query, Reason, Result, Signal, Sink, Subject, Tenant,
-    TimeRange, Timestamp,
+    Key, KeyRange, KeySet, Query, Reason, Result, Signal, Sink, Subject, Tenant, TimeRange,
+    Timestamp,
     policy::{Deletion, Expiry, Policy},
 };
 use treering_database::fsck;
+use treering_engine::Databases;
 use treering_map::{
     Holding, Scaling,
     safeguard::{REMOVED, Safeguard},

@@ -5,7 +5,8 @@ use std::{sync::Arc, time::Duration};
 use futures::future::try_join_all;
 use tokio::time::sleep;
 use treering_context::Config;
-use treering_core::{Databases, KeySet, Query, Signal, TimeRange};
+use treering_core::{KeySet, Query, Signal, TimeRange};
+use treering_engine::Databases;
 use treering_map::{
     Scaling,
     safeguard::{REMOVED, Safeguard},

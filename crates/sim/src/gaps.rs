@@ -7,8 +7,8 @@ use treering_bucket::Bucket;
 use treering_context::Config;
 use treering_core::{DatabaseId, Error, KeySet, Signal, TimeRange, Timestamp};
 use treering_database::manifest::{Gap, Manifest, Stored};
-use treering_log::{Scanner, Slot};
 use treering_map::{Scaling, layout, message::Target};
+use treering_wal::{Scanner, Slot};
 
 use super::{
     chaos::hurried,
@@ -243,7 +243,7 @@ fn a_note_that_is_put_back_and_shows_lost_slots_has_queries_name_the_log() {
     for lost in [1, 3, 12] {
         simulate(async {
             let (cluster, note) = damage_a_note(lost).await;
-            let log = treering_log::LogId::parse(&note.0).unwrap().folder();
+            let log = treering_wal::LogId::parse(&note.0).unwrap().folder();
             cluster.world.boot(0);
             sleep(seconds(30)).await;
             cluster.put_back(vec![note]);

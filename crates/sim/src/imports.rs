@@ -4,9 +4,9 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use tokio::{task::JoinSet, time::sleep};
 use treering_core::{
-    Databases, Fence, KeySet, Query, Reason, Result, Signal, Sink, Tenant, TimeRange, Timestamp,
-    imports::Run,
+    Fence, KeySet, Query, Reason, Result, Signal, Sink, Tenant, TimeRange, Timestamp, imports::Run,
 };
+use treering_engine::Databases;
 use treering_node::Node;
 
 use super::{

@@ -7,9 +7,9 @@ use tokio::time::sleep;
 use treering_context::Config;
 use treering_core::{KeySet, Signal, TimeRange, Timestamp};
 use treering_database::init;
-use treering_log::is_seal;
 use treering_map::Roles;
 use treering_map::Scaling;
+use treering_wal::is_seal;
 
 use treering_node::AckTimes;
 

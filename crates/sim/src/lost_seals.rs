@@ -72,7 +72,7 @@ fn lose_the_seals(seed: u64, pause: fn(&Host), loses_the_mark: bool) {
         pause(&sleeper);
         sleep(seconds(1) / 4).await;
         let log = cluster.manifest(DatabaseId { epoch: 0, range: 0 }).await.logs[0].source.log();
-        treering_log::close_log(&cluster.bucket(), log.unwrap()).await.unwrap();
+        treering_wal::close_log(&cluster.bucket(), log.unwrap()).await.unwrap();
         sleep(seconds(1)).await;
         let is_before_the_seal = cluster.lose_all_seals() > 2;
         if loses_the_mark {

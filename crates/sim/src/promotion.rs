@@ -5,7 +5,8 @@ use std::{sync::Arc, time::Duration};
 
 use tokio::time::{sleep, timeout};
 use treering_context::Config;
-use treering_core::{Databases, KeySet, Query, Signal, TimeRange};
+use treering_core::{KeySet, Query, Signal, TimeRange};
+use treering_engine::Databases;
 use treering_map::{
     Holding, Map, MemberId, Roles, Scaling,
     message::{self, Request, Target},

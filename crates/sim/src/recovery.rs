@@ -4,7 +4,8 @@ use std::{sync::Arc, time::Duration};
 
 use tokio::time::sleep;
 use treering_context::Config;
-use treering_core::{Databases, KeySet, Query, Signal, TimeRange};
+use treering_core::{KeySet, Query, Signal, TimeRange};
+use treering_engine::Databases;
 
 use super::{chaos::hurried, clients::selection, simulate, toy, world::Host};
 

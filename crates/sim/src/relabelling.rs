@@ -8,9 +8,10 @@ use tokio::{
 };
 use treering_context::Config;
 use treering_core::{
-    Databases, Error, Key, KeySet, Labels, Query, Reason, Result, Signal, Sink, Tenant, TimeRange,
-    Timestamp, WritePolicy, nanos, relabel::Relabel,
+    Error, Key, KeySet, Labels, Query, Reason, Result, Signal, Sink, Tenant, TimeRange, Timestamp,
+    WritePolicy, nanos, relabel::Relabel,
 };
+use treering_engine::Databases;
 use treering_node::{Draft, Node};
 use xxhash_rust::xxh3::xxh3_64;
 

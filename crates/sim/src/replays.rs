@@ -8,8 +8,9 @@ use std::{
 
 use tokio::time::{sleep, timeout};
 use treering_context::Config;
-use treering_core::{Headroom, Signal, Table, Workspace};
+use treering_core::{Headroom, Signal, Workspace};
 use treering_database::{Follower, Shared};
+use treering_engine::Table;
 use treering_map::{Scaling, layout, timers::HANDOFF_STEP};
 
 use super::{

@@ -9,9 +9,9 @@ use tokio::{
 };
 use treering_context::Config;
 use treering_core::{
-    DatabaseId, Databases, KeySet, Query, Result, Signal, Sink, TimeRange, Timestamp, nanos,
-    policy::Expiry,
+    DatabaseId, KeySet, Query, Result, Signal, Sink, TimeRange, Timestamp, nanos, policy::Expiry,
 };
+use treering_engine::Databases;
 use treering_map::{Roles, Scaling};
 use treering_node::Draft;
 

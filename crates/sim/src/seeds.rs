@@ -5,7 +5,8 @@ use std::{cell::Cell, time::Duration};
 use bytes::Bytes;
 use futures::{StreamExt, stream};
 use tokio::time::sleep;
-use treering_core::{Batch, Key, Seeds, Signal, Tenant, Timestamp, wire};
+use treering_core::{Batch, Key, Signal, Tenant, Timestamp, wire};
+use treering_engine::Seeds;
 use treering_map::Scaling;
 
 use super::{

@@ -13,10 +13,11 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use treering_context::Engines;
 use treering_core::{
-    Batch, Bounds, Engine, Erased, ErasedOf, Fence, FileBuilder, FileList, FileMeta, FileWriter,
-    Files, Job, Key, Log, Outcome, Phase, Result, Selection, Signal, Snapshot, Table, Tenant,
+    Batch, Erased, Fence, FileBuilder, FileList, FileMeta, Key, Result, Selection, Signal, Tenant,
     TimeRange, Timestamp, Workspace, wire,
 };
+use treering_engine::{Bounds, Engine, ErasedOf, Job, Log, Outcome, Phase, Snapshot, Table};
+use treering_files::{FileWriter, Files};
 use treering_map::safeguard::{self, Safeguard};
 
 use super::cpu::Work;
@@ -360,7 +361,7 @@ impl Table for ToyTable {
         Ok(())
     }
 
-    fn seeds(&self, since: u32) -> (treering_core::Seeds, u32) {
+    fn seeds(&self, since: u32) -> (treering_engine::Seeds, u32) {
         super::seeds::read(since)
     }
 

@@ -23,7 +23,8 @@ use tokio::{
 use tokio_util::sync::CancellationToken;
 use tracing::Instrument;
 use treering_context::{Clock, Config, Env, Lane, Spawner, Transport};
-use treering_core::{Cache, Error, Result, Signal, Timestamp, nanos};
+use treering_core::{Error, Result, Signal, Timestamp, nanos};
+use treering_files::Cache;
 use treering_map::message::{Request, split_request};
 use treering_node::Node;
 

@@ -192,7 +192,7 @@ fn large<'a>(
     for larger in prefixes {
         if value.abs() >= base && value.is_finite() {
             prefix = larger;
-            value = value / base;
+            value /= base;
         }
     }
     four_digits(call, value, prefix)
@@ -203,7 +203,7 @@ fn small<'a>(call: &Call<'_, 'a>, mut value: f64, unit: &str) -> Outcome<Value<'
     for smaller in ["m", "u", "n", "p", "f", "a", "z", "y"] {
         if value.abs() < 1.0 && value != 0.0 {
             prefix = smaller;
-            value = value * 1000.0;
+            value *= 1000.0;
         }
     }
     four_digits(call, value, &[prefix, unit].concat())

@@ -350,7 +350,7 @@ fn hexadecimal(size: f64, decimals: Option<usize>) -> String {
         mantissa = (mantissa + unit / 2 - 1 + mantissa / unit % 2) / unit * unit;
         if mantissa == 1 << 53 {
             mantissa = 1 << 52;
-            exponent = exponent + 1;
+            exponent += 1;
         }
     }
     let digits = format!("{mantissa:014x}");

@@ -5,7 +5,8 @@ use std::{error::Error, sync::Arc, time::Instant};
 
 use axum::{body::Body, http::Request};
 use tower::ServiceExt;
-use treering_core::{Phase, Query, Sink, Tenant, Timestamp, local::Local};
+use treering_core::{Query, Sink, Tenant, Timestamp};
+use treering_engine::{Phase, local::Local};
 use treering_load::{
     data::{SECOND_NS, Spec, World},
     wire::{Batch, Encoding},

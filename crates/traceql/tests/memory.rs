@@ -12,7 +12,7 @@ use prost::encoding::{bytes, fixed64};
 use serde_json::json;
 use server::{SECOND, Server, Span, T0, span};
 use tokio::sync::Mutex;
-use treering_core::Phase;
+use treering_engine::Phase;
 
 #[global_allocator]
 static HEAP: PeakAlloc = PeakAlloc;

@@ -6,9 +6,8 @@
 
 use std::{sync::Arc, time::Duration};
 
-use treering_core::{
-    Batch as _, Matcher, Phase, Query, Result, Sink, Tenant, TimeRange, local::Local,
-};
+use treering_core::{Batch as _, Matcher, Query, Result, Sink, Tenant, TimeRange};
+use treering_engine::{Phase, local::Local};
 use treering_load::{
     data::{SECOND_NS, Spec, World},
     wire::{Batch, Encoding},
@@ -49,8 +48,8 @@ async fn main() -> Result<()> {
         let window_ns = START_NS + second * SECOND_NS..START_NS + (second + 1) * SECOND_NS;
         let batch = Batch { sources: 0..world.lane_count(), window_ns, request_records: 512 };
         for request in batch.encode(&world, Encoding::OtlpTraces) {
-            spans = spans + request.records;
-            sent_bytes = sent_bytes + request.body.len();
+            spans += request.records;
+            sent_bytes += request.body.len();
             let decoding = async { SpanBatch::decode(Tenant::default(), request.body.into()) };
             let (batch, _) = timed(&mut decode, decoding).await?;
             part_bytes += batch.encode(&Vec::from_iter(0..request.records as u32), &[]).len();

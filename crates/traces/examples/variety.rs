@@ -13,7 +13,8 @@ use opentelemetry_proto::tonic::{
 };
 use prost::Message;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
-use treering_core::{Phase, Query, Sink, Tenant, local::Local};
+use treering_core::{Query, Sink, Tenant};
+use treering_engine::{Phase, local::Local};
 use treering_traces::{Reader, SpanBatch, SpanEngine};
 
 const KINDS: [&str; 10] = [

@@ -1,7 +1,7 @@
 //! One field of some spans, with each value as a code. Searches test a value once, not once a span.
 
 use serde::{Deserialize, Serialize};
-use treering_core::Weigh;
+use treering_files::Weigh;
 
 use crate::{Test, Value, Values};
 

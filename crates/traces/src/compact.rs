@@ -12,9 +12,10 @@ use futures::future::{OptionFuture, try_join_all};
 use itertools::Itertools;
 use treering_columns::{Effort, Encoder, cursor::damaged};
 use treering_core::{
-    ErasedByTenant, FileBuilder, FileMeta, FileWriter, Files, Key, KeyRange, KeySet, Result,
-    Tenant, TimeRange, Timestamp,
+    ErasedByTenant, FileBuilder, FileMeta, Key, KeyRange, KeySet, Result, Tenant, TimeRange,
+    Timestamp,
 };
+use treering_files::{FileWriter, Files};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use self::copies::Copies;
@@ -239,7 +240,7 @@ async fn merge_sections(
         });
         added.map_err(|error| inputs[step.input].blame(error))?;
         ahead = &ahead[1..];
-        fresh = fresh + rows.len();
+        fresh += rows.len();
         // No unread block has a service below the frontier.
         let frontier = ahead.first().map(position).filter(|next| next.0 == step.late);
         if frontier.is_none()

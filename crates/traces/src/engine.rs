@@ -7,11 +7,13 @@ use bytes::Bytes;
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use treering_core::{
-    Bounds, Engine, ErasedByTenant, ErasedOf, FileList, FileMeta, FileWriter, Files, Job, Phase,
-    Result, Signal, Table, TimeRange, Timestamp, Workspace,
-    tiers::{Tiers, successor},
-    wire,
+    ErasedByTenant, FileList, FileMeta, Result, Signal, TimeRange, Timestamp, Workspace, wire,
 };
+use treering_engine::{
+    Bounds, Engine, ErasedOf, Job, Phase, Table,
+    tiers::{Tiers, successor},
+};
+use treering_files::{FileWriter, Files};
 
 use crate::{
     compact::merge_files,

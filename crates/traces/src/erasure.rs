@@ -2,9 +2,10 @@
 
 use itertools::Itertools;
 use treering_core::{
-    Erased, ErasedByTenant, ErasedOf, FileMeta, Files, Job, Key, Query, QueryLimits, Result,
-    Tenant, TimeRange, Timestamp,
+    Erased, ErasedByTenant, FileMeta, Key, Query, QueryLimits, Result, Tenant, TimeRange, Timestamp,
 };
+use treering_engine::{ErasedOf, Job};
+use treering_files::Files;
 
 use crate::{
     engine::JobDetail,

@@ -1,7 +1,8 @@
 //! What retention does to a list of files whose segments and indexes are merged independently.
 
 use itertools::Itertools;
-use treering_core::{FileMeta, Job, TimeRange, Timestamp};
+use treering_core::{FileMeta, TimeRange, Timestamp};
+use treering_engine::Job;
 
 use crate::{
     engine::JobDetail,

@@ -6,9 +6,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use foldhash::HashSet;
 use treering_columns::{Effort, Encoder};
-use treering_core::{
-    FileBuilder, FileMeta, FileWriter, Key, KeyRange, Result, Tenant, Timestamp, budget,
-};
+use treering_core::{FileBuilder, FileMeta, Key, KeyRange, Result, Tenant, Timestamp, budget};
+use treering_files::FileWriter;
 
 use crate::{
     Field,

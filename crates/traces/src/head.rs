@@ -13,10 +13,9 @@ pub(crate) use answer::{Answer, Subject, Wanted, ask};
 use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::Mutex;
-use treering_core::{
-    Bounds, FileList, FileMeta, FileWriter, Log, Outcome, Query, Result, Selection, Table, View,
-    wire,
-};
+use treering_core::{FileList, FileMeta, Query, Result, Selection, wire};
+use treering_engine::{Bounds, Log, Outcome, Table, View};
+use treering_files::FileWriter;
 
 use self::chunk::{Chunk, ReadFields};
 use crate::{flush::flush, part::Part};

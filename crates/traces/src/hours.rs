@@ -8,9 +8,10 @@ use std::collections::BTreeMap;
 use itertools::Itertools;
 use treering_columns::{Effort, Encoder};
 use treering_core::{
-    FileBuilder, FileMeta, FileWriter, Files, Job, KeyRange, Phase, Result, TimeRange, Timestamp,
-    budget::give_way,
+    FileBuilder, FileMeta, KeyRange, Result, TimeRange, Timestamp, budget::give_way,
 };
+use treering_engine::{Job, Phase};
+use treering_files::{FileWriter, Files};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{

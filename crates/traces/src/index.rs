@@ -12,9 +12,8 @@ use futures::future::try_join_all;
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use treering_columns::{Effort, Encoder, cursor::damaged};
-use treering_core::{
-    Extent, FileBuilder, FileMeta, FileWriter, Files, Key, KeyRange, Result, Weigh,
-};
+use treering_core::{Extent, FileBuilder, FileMeta, Key, KeyRange, Result};
+use treering_files::{FileWriter, Files, Weigh};
 
 use self::lifetimes::{Lifetime, Timed};
 use crate::{

@@ -9,7 +9,8 @@ use std::{
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 use treering_columns::{Effort, Encoder, decode_bytes};
-use treering_core::{Extent, FileBuilder, FileMeta, Files, Result, Tenant, Weigh, wire};
+use treering_core::{Extent, FileBuilder, FileMeta, Result, Tenant, wire};
+use treering_files::{Files, Weigh};
 
 use crate::{
     Field, Filter, Place, Value, Values,

@@ -25,9 +25,8 @@ pub(crate) use hits::{Hits, Newest};
 use prost::encoding::message;
 pub use search::Search;
 pub use spans::Spans;
-use treering_core::{
-    Charge, Key, Query, Result, Selection, Shard, Signal, Snapshot, TimeRange, wire,
-};
+use treering_core::{Charge, Key, Query, Result, Selection, Signal, TimeRange, wire};
+use treering_engine::{Shard, Snapshot};
 pub use unit::Unit;
 
 use self::spans::{Grouping, Order};

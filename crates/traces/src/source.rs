@@ -209,8 +209,8 @@ pub(crate) fn gallop<T>(items: &[T], is_before: impl Fn(&T) -> bool) -> usize {
     let mut start = 0;
     let mut step = 8;
     while items.get(start + step - 1).is_some_and(&is_before) {
-        start = start + step;
-        step = 2 * step;
+        start += step;
+        step *= 2;
     }
     start + items[start..items.len().min(start + step)].partition_point(is_before)
 }

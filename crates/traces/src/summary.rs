@@ -1,7 +1,8 @@
 //! What a manifest says of a file, beyond what every signal's files have.
 
 use serde::{Deserialize, Serialize};
-use treering_core::{Error, Extent, FileMeta, Files, KeyRange, Result, Timestamp, wire};
+use treering_core::{Error, Extent, FileMeta, KeyRange, Result, Timestamp, wire};
+use treering_files::Files;
 
 use crate::{index::Pages, minutes::Minutes};
 

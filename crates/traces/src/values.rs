@@ -258,7 +258,7 @@ impl Interner {
     }
 }
 
-impl treering_core::Weigh for Values {
+impl treering_files::Weigh for Values {
     fn weight_bytes(&self) -> usize {
         self.memory_bytes()
     }

@@ -1,9 +1,9 @@
 //! Checks a file of spans against its manifest entry, its directory and the trace index.
 
 use foldhash::HashSet;
-use treering_core::{
-    Bounds, Error, FileMeta, Files, Query, QueryLimits, Result, TimeRange, Timestamp,
-};
+use treering_core::{Error, FileMeta, Query, QueryLimits, Result, TimeRange, Timestamp};
+use treering_engine::Bounds;
+use treering_files::Files;
 
 use crate::{
     index::{is_spare_of, look_up},

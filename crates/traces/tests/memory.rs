@@ -7,7 +7,8 @@ use opentelemetry_proto::tonic::trace::v1::{ResourceSpans, ScopeSpans, Span, Tra
 use peak_alloc::PeakAlloc;
 use prost::Message;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
-use treering_core::{Phase, Result, Sink, Tenant, Timestamp, Workspace, local::Local};
+use treering_core::{Result, Sink, Tenant, Timestamp, Workspace};
+use treering_engine::{Phase, local::Local};
 use treering_traces::{SpanBatch, SpanEngine};
 
 #[global_allocator]

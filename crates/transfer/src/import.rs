@@ -86,8 +86,8 @@ pub async fn run(args: Args) -> Result<()> {
         }
         failed_reads +=
             failed.with_context(|| format!("stopped: to go on, give --start {again}"))?;
-        refused_requests = refused_requests + refused;
-        done = done + 1;
+        refused_requests += refused;
+        done += 1;
         print(format!("{from}: {count} {} ({done} of {total})", signal.unit()))?;
     }
     ensure!(

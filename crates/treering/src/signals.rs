@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use treering_context::Engines;
-use treering_core::{Signal, Worker};
+use treering_core::Signal;
+use treering_engine::Worker;
 use treering_logs::LogEngine;
 use treering_metrics::MetricsEngine;
 

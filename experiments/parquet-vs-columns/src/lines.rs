@@ -4,9 +4,8 @@
 use std::{error::Error, sync::Arc, time::Duration};
 
 use parquet::basic::Encoding::{DELTA_BINARY_PACKED, DELTA_LENGTH_BYTE_ARRAY};
-use treering_core::{
-    Labels, LabelsRef, Phase, Query, Sink, Tenant, TimeRange, Timestamp, local::Local,
-};
+use treering_core::{Labels, LabelsRef, Query, Sink, Tenant, TimeRange, Timestamp};
+use treering_engine::{Phase, local::Local};
 use treering_load::data::{Line, Pod, SECOND_NS, Spec, World};
 use treering_logs::{LogBatchBuilder, LogEngine, Order, Prefilter, Select, scan};
 

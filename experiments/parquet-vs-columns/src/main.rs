@@ -7,7 +7,8 @@ mod table;
 
 use std::time::Duration;
 
-use treering_core::{Stats, local::Local};
+use treering_core::Stats;
+use treering_engine::local::Local;
 use treering_load::data::SECOND_NS;
 
 const START_NS: i64 = 1_800_000_000 * SECOND_NS;

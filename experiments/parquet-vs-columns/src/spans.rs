@@ -11,7 +11,8 @@ use opentelemetry_proto::tonic::{
 };
 use parquet::basic::Encoding::{BYTE_STREAM_SPLIT, DELTA_BINARY_PACKED, DELTA_LENGTH_BYTE_ARRAY};
 use prost::Message;
-use treering_core::{Phase, Query, Sink, Tenant, local::Local};
+use treering_core::{Query, Sink, Tenant};
+use treering_engine::{Phase, local::Local};
 use treering_load::{
     data::{SECOND_NS, Spec, World},
     wire::{Batch, Encoding},

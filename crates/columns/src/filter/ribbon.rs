@@ -36,10 +36,10 @@ impl<'a> Ribbon<'a> {
         for &hash in hashes {
             let (mut slot, mut row, mut sum) = equation(hash, slots);
             while row != 0 && rows[slot] != 0 {
-                row = row ^ rows[slot];
-                sum = sum ^ sums[slot];
+                row ^= rows[slot];
+                sum ^= sums[slot];
                 let zeros = row.trailing_zeros();
-                slot = slot + zeros as usize;
+                slot += zeros as usize;
                 row = row.wrapping_shr(zeros);
             }
             if row != 0 {

@@ -130,7 +130,7 @@ fn digits(row: &[u8], mut at: usize) -> (usize, u64) {
         let pairs = (word.wrapping_mul(2561) >> 8) & 0x00ff_00ff_00ff_00ff;
         let fours = (pairs.wrapping_mul(6_553_601) >> 16) & 0x0000_ffff_0000_ffff;
         let own = fours.wrapping_mul(42_949_672_960_001) >> 32;
-        at = at + length;
+        at += length;
         value = value.wrapping_mul(POWERS[length]).wrapping_add(own);
         if length < 8 {
             return (at, value);

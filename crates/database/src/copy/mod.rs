@@ -26,7 +26,7 @@ use self::{
     source::{Copier, read_map},
     target::Target,
 };
-use crate::{bootstrap::Evidence, manifest::Manifest, repair::Check};
+use crate::{cluster::bootstrap::Evidence, manifest::Manifest, repair::Check};
 
 const STORE_TIMEOUT: Duration = Duration::from_secs(60);
 const AT_ONCE: usize = 8;

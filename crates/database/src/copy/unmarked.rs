@@ -9,7 +9,7 @@ use treering_map::{Map, layout, version::RELEASE_0_5_0};
 
 use super::is_unused_copy;
 use crate::{
-    bootstrap::MANIFESTS_AT_ONCE,
+    cluster::bootstrap::MANIFESTS_AT_ONCE,
     manifest::{Manifest, Stored},
 };
 

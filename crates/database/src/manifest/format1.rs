@@ -2,8 +2,8 @@
 
 use object_store::path::Path;
 use treering_core::{FileList, Result, Timestamp};
-use treering_log::Source;
 use treering_map::{Token, layout};
+use treering_wal::Source;
 
 use super::{LogEntry, Manifest, Position, TableEntry};
 

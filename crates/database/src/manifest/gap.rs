@@ -5,8 +5,8 @@ use std::fmt::Display;
 use serde::{Deserialize, Serialize};
 use treering_bucket::Bucket;
 use treering_core::{DatabaseId, Error, Result, TimeRange, Timestamp};
-use treering_log::{LogId, Scanner, Slot};
 use treering_map::message::Target;
+use treering_wal::{LogId, Scanner, Slot};
 
 use super::{FileSet, LogEntry};
 

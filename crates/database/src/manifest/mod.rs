@@ -22,14 +22,15 @@ pub(crate) use stored::{copy_to_backup, listed_logs, out_of_date, superseded};
 use treering_bucket::Bucket;
 use treering_context::Context;
 use treering_core::{
-    Changes, DatabaseId, Engine, FileList, FileMeta, Result, Signal, TimeRange, Timestamp, Weigh,
-    wire,
+    Changes, DatabaseId, FileList, FileMeta, Result, Signal, TimeRange, Timestamp, wire,
 };
-use treering_log::{Scanner, Source};
+use treering_engine::Engine;
+use treering_files::Weigh;
 use treering_map::{
     Dormant, Map, Token, Usage, layout,
     message::{BackedUp, Target},
 };
+use treering_wal::{Scanner, Source};
 
 /// No node of an earlier release claims a manifest of this number, or commits to it.
 const MAGIC: &layout::Magic = b"TRMANI\x05\x00";

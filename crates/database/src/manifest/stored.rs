@@ -9,12 +9,12 @@ use futures::future::try_join_all;
 use object_store::{UpdateVersion, path::Path};
 use treering_bucket::{Bucket, Swap};
 use treering_core::{DatabaseId, Error, Result, TimeRange};
-use treering_log::Source;
 use treering_map::{
     layout,
     message::Target,
     safeguard::{self, Safeguard},
 };
+use treering_wal::Source;
 
 use super::{LogEntry, Manifest, TableEntry};
 

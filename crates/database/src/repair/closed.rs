@@ -7,10 +7,9 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use treering_core::{
-    Bounds, Error, FileList, FileMeta, FileWriter, Log, Outcome, Query, Result, Selection, Signal,
-    Table,
-};
+use treering_core::{Error, FileList, FileMeta, Query, Result, Selection, Signal};
+use treering_engine::{Bounds, Log, Outcome, Table};
+use treering_files::FileWriter;
 
 use crate::{
     Database,

@@ -6,13 +6,14 @@
 use std::{sync::Arc, time::Duration};
 
 use futures::{StreamExt, TryStreamExt, stream};
-use treering_core::{Error, FileMeta, Result, Signal, Table, TimeRange, Timestamp};
-use treering_log::{Record, Slot};
+use treering_core::{Error, FileMeta, Result, Signal, TimeRange, Timestamp};
+use treering_engine::Table;
+use treering_wal::{Record, Slot};
 
 use crate::{
     Database,
-    fill::is_sequential,
     manifest::{Gap, Manifest},
+    open::fill::is_sequential,
 };
 
 /// How often a lost object is looked for: at first, and at last. Its return is promised to be noticed
@@ -70,7 +71,7 @@ impl Database {
 
     async fn fetch(&self, signal: Signal, slot: &Slot) -> Result<Result<Vec<Record>>> {
         let found =
-            treering_log::fetch(&self.cx.data, slot, Signal::ALL.map(|own| own == signal)).await?;
+            treering_wal::fetch(&self.cx.data, slot, Signal::ALL.map(|own| own == signal)).await?;
         Ok(found[signal as usize].clone())
     }
 
@@ -168,7 +169,7 @@ impl Database {
             let table = &mut next.tables[signal as usize];
             for (gap, (stem, files)) in &gaps {
                 table.gaps.retain(|other| other.object != gap.object);
-                table.files.set(treering_core::with_flushed(
+                table.files.set(treering_engine::with_flushed(
                     table.files.list(),
                     files.clone(),
                     stem,

@@ -4,8 +4,8 @@ use futures::future::try_join_all;
 use itertools::Itertools;
 use object_store::path::Path;
 use treering_core::{DatabaseId, Error, FileMeta, Result, Signal, TimeRange, Timestamp};
-use treering_log::LogId;
 use treering_map::layout;
+use treering_wal::LogId;
 
 use crate::{
     Database,

@@ -9,12 +9,12 @@ use futures::{StreamExt, TryStreamExt, stream};
 use tokio::time::sleep;
 use treering_context::Context;
 use treering_core::{DatabaseId, Error, Result};
-use treering_log::{LogId, Source};
 use treering_map::{
     Lease, Map, MemberId, Token, layout,
     message::Target,
     safeguard::{self, Safeguard},
 };
+use treering_wal::{LogId, Source};
 
 use super::old_copies::{is_old_copy, refuse_old_copy};
 use crate::manifest::{Manifest, Stored};
@@ -151,7 +151,7 @@ async fn logged_owners(
     let folders = cx.data.subfolders(&layout::writers()).await?;
     let owners = async |log| {
         let cache = Some(cx.env.cache.clone());
-        let owners = treering_log::owners_in(&cx.data, log, cache).await?.known;
+        let owners = treering_wal::owners_in(&cx.data, log, cache).await?.known;
         Result::<_>::Ok(Vec::from_iter(owners.into_iter().map(|owner| (owner, log))))
     };
     let logs = folders.iter().filter_map(LogId::parse);

@@ -6,8 +6,8 @@
 
 use treering_context::Context;
 use treering_core::{DatabaseId, Error, Result};
-use treering_log::{LogId, owners_in};
 use treering_map::{Token, layout, message::Target};
+use treering_wal::{LogId, owners_in};
 
 use crate::manifest::{Manifest, Stored};
 

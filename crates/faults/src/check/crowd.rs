@@ -22,8 +22,8 @@ fn groups(size: u32, cohort: u64) -> Groups {
     for number in 1..=size {
         let (count, sum) =
             groups.entry((cohort_of(number, size, cohort), number % PARTS)).or_default();
-        *count = *count + 1;
-        *sum = *sum + u64::from(number);
+        *count += 1;
+        *sum += u64::from(number);
     }
     groups
 }

@@ -163,7 +163,7 @@ impl Deltas {
     }
 
     pub(super) fn start_point(&mut self) {
-        self.point = self.point + 1;
+        self.point += 1;
         self.sent = None;
     }
 

@@ -123,7 +123,7 @@ impl Source {
             if let Some(subject) = only_describes(key) {
                 let (hash, count) = &mut by_subject[subject as usize];
                 *hash = hash.wrapping_add(own);
-                *count = *count + 1;
+                *count += 1;
             }
         }
         if service.is_empty() && !namespace.is_empty() {
@@ -285,7 +285,7 @@ fn merge(
     for (name, value) in sent.clone() {
         let is_earlier = |other: &str| other.bytes().lt(name.bytes());
         while let Some((earlier, _)) = next.filter(|own| is_earlier(own.0)) {
-            lengths = lengths | length_bit(earlier.len());
+            lengths |= length_bit(earlier.len());
             unpassed = rest.packed();
             next = rest.next();
         }
@@ -300,7 +300,7 @@ fn merge(
             }
             Labels::pack(out, name, value);
         }
-        lengths = lengths | length_bit(name.len());
+        lengths |= length_bit(name.len());
         uncopied = unpassed;
     }
     out.push_str(uncopied);

@@ -197,7 +197,7 @@ impl<'a> Packer<'a> {
             self.previous = &window[4..4 + name];
             at = next;
             length = length + whole - 2;
-            name_lengths = name_lengths | length_bit(name);
+            name_lengths |= length_bit(name);
         }
         // Each label has lost four bytes.
         self.length = length;
@@ -244,8 +244,8 @@ impl<'a> Packer<'a> {
             }
             last = name;
             at = next;
-            count = count + 1;
-            name_lengths = name_lengths | length_bit(name.packed[0].into());
+            count += 1;
+            name_lengths |= length_bit(name.packed[0].into());
         }
         self.length = length;
         self.count = count;
@@ -257,7 +257,7 @@ impl<'a> Packer<'a> {
     fn push(&mut self, name: &'a [u8], value: &[u8]) {
         self.packed.extend_from_slice(&self.quick[..std::mem::take(&mut self.length)]);
         self.count += 1;
-        self.name_lengths = self.name_lengths | length_bit(name.len());
+        self.name_lengths |= length_bit(name.len());
         self.is_ascii = false;
         if self.packed.len() < MAX_PACKED_BYTES {
             if self.flaw == Flaw::None && (self.previous >= name || value.is_empty()) {

@@ -13,9 +13,8 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use serde_json::{Value, json};
 use tower::ServiceExt;
-use treering_core::{
-    Batch, Labels, Phase, Query, Refusals, Result, Sink, Tenant, TimeRange, Timestamp, local::Local,
-};
+use treering_core::{Batch, Labels, Query, Refusals, Result, Sink, Tenant, TimeRange, Timestamp};
+use treering_engine::{Phase, local::Local};
 use treering_ingest::{Config, Ingest};
 use treering_logs::{LogEngine, Order, Select, scan};
 

@@ -24,10 +24,10 @@ use tower::ServiceExt;
 use treering_core::{
     Batch, Error, Labels, Overrides, Query, QueryLimits, Reason, Refusals, Result, Signal, Sink,
     Tenant, TenantLimits, TimeRange, Timestamp,
-    local::Local,
     policy::Policy,
     relabel::{Provisional, Relabel},
 };
+use treering_engine::local::Local;
 use treering_ingest::{Config, Ingest, Ledger};
 use treering_metrics::{MetricsEngine, select};
 

@@ -62,7 +62,7 @@ async fn end_all_series(gateway: &Gateway) {
         gateway.export(&[resource(&json!({}), others.collect())]).await.unwrap();
         gateway.local.flush().await.unwrap();
     }
-    gateway.local.compact(treering_core::Phase::Closed).await.unwrap();
+    gateway.local.compact(treering_engine::Phase::Closed).await.unwrap();
 }
 
 #[tokio::test]

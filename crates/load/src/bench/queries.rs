@@ -137,7 +137,7 @@ async fn ask_patiently(
         }
         tokio::time::sleep(Duration::from_secs(pause_s)).await;
         answer = question.ask(pool).await;
-        repeats = repeats + 1;
+        repeats += 1;
     }
     (answer, repeats)
 }

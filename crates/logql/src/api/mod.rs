@@ -19,7 +19,8 @@ use axum::{
     routing::{MethodRouter, get},
 };
 use serde_json::json;
-use treering_core::{Backend, Error, Result};
+use treering_core::{Error, Result};
+use treering_engine::Backend;
 use treering_eval::http::{json_reply, status};
 
 use self::request::Request;

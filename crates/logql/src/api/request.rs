@@ -7,7 +7,8 @@ use axum::{
     extract::{self, FromRequest, Path},
     response::{IntoResponse, Response},
 };
-use treering_core::{Backend, Error, Matcher, Query, Result, TimeRange};
+use treering_core::{Error, Matcher, Query, Result, TimeRange};
+use treering_engine::Backend;
 use treering_eval::times::{LOKI_TIME, PROMETHEUS_DURATION, SECONDS_OR_PROMETHEUS_DURATION};
 use treering_eval::{
     Grid,

@@ -86,7 +86,7 @@ pub fn store<'a>(
             return Err(Stop::Malformed("over 64 of the line's keys come to one label name"));
         }
         name = record.parsed_name(record.clashing(name));
-        clashes = clashes + 1;
+        clashes += 1;
     }
     if record.added_count() >= MAX_LABELS {
         return Err(Stop::Malformed("the line has more than 4096 fields"));

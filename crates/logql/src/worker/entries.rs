@@ -14,7 +14,8 @@ use std::{
 use bumpalo::Bump;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use treering_core::{Labels, Query, Result, Shard, TimeRange, Timestamp, budget::give_way};
+use treering_core::{Labels, Query, Result, TimeRange, Timestamp, budget::give_way};
+use treering_engine::Shard;
 use treering_logs::{Block, Order, Run, Scan, Select, Unit, selector_keys};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 

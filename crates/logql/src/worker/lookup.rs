@@ -3,7 +3,8 @@
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
-use treering_core::{Charge, KeySet, Labels, Matcher, Result, Shard, TimeRange};
+use treering_core::{Charge, KeySet, Labels, Matcher, Result, TimeRange};
+use treering_engine::Shard;
 use treering_logs::{StreamVolume, selector_keys};
 
 use super::{

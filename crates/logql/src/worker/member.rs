@@ -1,6 +1,7 @@
 //! Storage's reads, with the label of the tenant where a query spans several.
 
-use treering_core::{Labels, Matcher, Query, Result, Shard, TimeRange};
+use treering_core::{Labels, Matcher, Query, Result, TimeRange};
+use treering_engine::Shard;
 use treering_logs::{Order, Scan, Select, StreamVolume, Totals};
 
 /// The shard is empty if the selector rules out its tenant.

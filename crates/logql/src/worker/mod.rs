@@ -13,9 +13,8 @@ use std::ops::RangeInclusive;
 use bytes::Bytes;
 use futures::{StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
-use treering_core::{
-    Backend, KeySet, Query, Result, Scope, Shard, Signal, TimeRange, budget, wire,
-};
+use treering_core::{KeySet, Query, Result, Signal, TimeRange, budget, wire};
+use treering_engine::{Backend, Scope, Shard};
 use treering_logs::Unit;
 
 pub use self::{

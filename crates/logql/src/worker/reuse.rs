@@ -4,10 +4,10 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use futures::{FutureExt, future::BoxFuture};
-use treering_core::{
-    Result, Shard, Signal, TimeRange,
+use treering_core::{Result, Signal, TimeRange, wire};
+use treering_engine::{
+    Shard,
     results::{Piece, Stepped, Whole},
-    wire,
 };
 use treering_logs::Order;
 
@@ -17,7 +17,7 @@ use crate::{
     syntax::{LabelSource, Stage},
 };
 
-/// The [`treering_core::Worker`] for [`Signal::Logs`].
+/// The [`treering_engine::Worker`] for [`Signal::Logs`].
 pub fn work(shard: Shard, task: Bytes) -> BoxFuture<'static, Result<Bytes>> {
     let reply = async move {
         let time = match wire::decode(&task)? {

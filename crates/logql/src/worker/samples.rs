@@ -12,9 +12,9 @@ use std::{collections::BTreeMap, ops::Range, sync::Arc};
 use bumpalo::Bump;
 use serde::{Deserialize, Serialize};
 use treering_core::{
-    Error, Labels, LabelsRef, Progress, Query, Result, Shard, TimeRange, Timestamp,
-    budget::give_way,
+    Error, Labels, LabelsRef, Progress, Query, Result, TimeRange, Timestamp, budget::give_way,
 };
+use treering_engine::Shard;
 use treering_eval::{Grid, Grouping, OverTime, distribution::Bracket};
 use treering_logs::{
     Block, Order, Run, Scan, Select, Tally, Totals, Unit, is_level, selector_keys,

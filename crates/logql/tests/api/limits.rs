@@ -3,7 +3,8 @@
 use async_trait::async_trait;
 use bytes::Bytes;
 use rand::prelude::*;
-use treering_core::{Backend, Error, Matcher, Query, QueryLimits, Result, Scope, TimeRange};
+use treering_core::{Error, Matcher, Query, QueryLimits, Result, TimeRange};
+use treering_engine::{Backend, Scope};
 
 use crate::{
     generate::well_formed_lines,

@@ -2,7 +2,8 @@
 
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 use serde_json::Value;
-use treering_core::{Phase, Query, Stats, Timestamp};
+use treering_core::{Query, Stats, Timestamp};
+use treering_engine::Phase;
 
 use crate::support::{Layout, Line, SECOND, START, Store, items};
 

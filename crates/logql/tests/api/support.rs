@@ -9,7 +9,8 @@ use axum::{Extension, Router, body::Body, http::Request};
 use regex::Regex;
 use serde_json::Value;
 use tower::ServiceExt;
-use treering_core::{Labels, Phase, Query, QueryLimits, Sink, Tenant, Timestamp, local::Local};
+use treering_core::{Labels, Query, QueryLimits, Sink, Tenant, Timestamp};
+use treering_engine::{Phase, local::Local};
 use treering_logs::{LogBatchBuilder, LogEngine};
 
 pub const SECOND: i64 = 1_000_000_000;

@@ -16,9 +16,10 @@ use futures::{Stream, StreamExt, future::join_all};
 use serde_json::{Value, json};
 use tokio_tungstenite::{connect_async, tungstenite};
 use treering_core::{
-    Backend, Query, Result, Scope, Timestamp,
+    Query, Result, Timestamp,
     budget::{self, Budget},
 };
+use treering_engine::{Backend, Scope};
 use treering_eval::http::now;
 
 use crate::support::{Layout, Line, SECOND, Store, encoded, items};

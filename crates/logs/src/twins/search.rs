@@ -8,7 +8,8 @@ use std::{collections::BTreeMap, ops::Range, sync::Arc};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use hashbrown::HashMap;
-use treering_core::{FileMeta, Files, Result, Weigh};
+use treering_core::{FileMeta, Result};
+use treering_files::{Files, Weigh};
 
 use super::{Mark, Shares, Stored, Suspect, memory::TIMES_BYTES, stream_hash};
 use crate::{

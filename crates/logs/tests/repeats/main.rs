@@ -6,9 +6,8 @@ use std::{collections::BTreeSet, sync::Arc};
 
 use itertools::Itertools;
 use rand::{Rng, SeedableRng, rngs::StdRng};
-use treering_core::{
-    Batch, Labels, Phase, Query, SERVICE_NAME, Sink, Tenant, TimeRange, Timestamp, local::Local,
-};
+use treering_core::{Batch, Labels, Query, SERVICE_NAME, Sink, Tenant, TimeRange, Timestamp};
+use treering_engine::{Phase, local::Local};
 use treering_logs::{FineClocks, Identity, LogBatchBuilder, LogEngine, volumes};
 
 const START_MS: i64 = 1_799_151_747_000;

@@ -9,9 +9,10 @@ use std::{mem, ops::Range, sync::Arc};
 use foldhash::{HashMap, HashSet};
 use futures::TryStreamExt;
 use treering_core::{
-    Charge, KeyRange, KeySet, Labels, Matcher, Result, Shard, TENANT_LABEL, TimeRange, Weigh,
-    re2::MatchPacer,
+    Charge, KeyRange, KeySet, Labels, Matcher, Result, TENANT_LABEL, TimeRange, re2::MatchPacer,
 };
+use treering_engine::Shard;
+use treering_files::Weigh;
 
 use super::{
     Needs, Series,

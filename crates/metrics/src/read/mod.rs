@@ -22,7 +22,8 @@ use futures::{
     future::{BoxFuture, try_join_all},
     stream::{self, BoxStream},
 };
-use treering_core::{KeySet, METRIC_NAME, Matcher, Result, Shard, Tenant, TimeRange, budget};
+use treering_core::{KeySet, METRIC_NAME, Matcher, Result, Tenant, TimeRange, budget};
+use treering_engine::Shard;
 
 pub use hot::MAX_HOT_SPAN_MS;
 use hot::{Found, HotPart, HotReader};

@@ -5,9 +5,11 @@ use std::sync::Arc;
 use futures::{future::try_join_all, stream::BoxStream};
 use tokio::sync::OnceCell;
 use treering_core::{
-    Extent, Key, KeyRange, KeySet, Labels, LabelsRef, Matcher, Query, Result, Shard, Signal,
-    Snapshot, TimeRange, Weigh, re2::MatchPacer,
+    Extent, Key, KeyRange, KeySet, Labels, LabelsRef, Matcher, Query, Result, Signal, TimeRange,
+    re2::MatchPacer,
 };
+use treering_engine::{Shard, Snapshot};
+use treering_files::Weigh;
 
 use super::{
     Needs, Part, Windows, join, select, selector_keys,

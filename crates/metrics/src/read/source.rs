@@ -4,9 +4,11 @@ use std::ops::{Range, RangeBounds};
 
 use futures::future::try_join_all;
 use treering_core::{
-    Charge, DatabaseId, Erased, FileList, FileMeta, Files, Key, KeyRange, KeySet, Labels,
-    LabelsRef, Matcher, Result, Shard, Snapshot, TimeRange,
+    Charge, DatabaseId, Erased, FileList, FileMeta, Key, KeyRange, KeySet, Labels, LabelsRef,
+    Matcher, Result, TimeRange,
 };
+use treering_engine::{Shard, Snapshot};
+use treering_files::Files;
 
 use super::{plan::Selector, selector_keys};
 use crate::{

@@ -1,6 +1,7 @@
 //! Writes one flush's files.
 
-use treering_core::{FileMeta, FileWriter, Labels, Result};
+use treering_core::{FileMeta, Labels, Result};
+use treering_files::FileWriter;
 
 use crate::{
     codec::{Effort, Value},

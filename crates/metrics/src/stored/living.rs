@@ -10,7 +10,8 @@ use futures::{
     FutureExt, StreamExt, TryStreamExt,
     stream::{self, BoxStream},
 };
-use treering_core::{Extent, FileMeta, Files, KeySet, Labels, Result, Weigh, budget::spawn};
+use treering_core::{Extent, FileMeta, KeySet, Labels, Result, budget::spawn};
+use treering_files::{Files, Weigh};
 
 use crate::{
     codec::dictionary::Dictionary,
@@ -106,8 +107,8 @@ pub async fn living(
         let mut count = 0;
         let mut bytes = 0;
         let ends_load = |extent: &Extent| {
-            count = count + 1;
-            bytes = bytes + extent.length as usize;
+            count += 1;
+            bytes += extent.length as usize;
             let is_full = count == BLOCKS_AT_ONCE || bytes >= load_bytes;
             if is_full {
                 count = 0;

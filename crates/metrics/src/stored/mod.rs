@@ -8,9 +8,8 @@ mod points;
 use std::ops::RangeInclusive;
 
 use futures::future::{join_all, try_join_all};
-use treering_core::{
-    Error, FileMeta, Files, Key, KeySet, Matcher, Query, Result, Weigh, re2::MatchPacer,
-};
+use treering_core::{Error, FileMeta, Key, KeySet, Matcher, Query, Result, re2::MatchPacer};
+use treering_files::{Files, Weigh};
 
 pub use flush::Flush;
 pub use living::{Living, living};

@@ -3,7 +3,8 @@
 use std::cmp::Reverse;
 
 use futures::future::try_join_all;
-use treering_core::{FileMeta, Files, KeySet, Result, budget};
+use treering_core::{FileMeta, KeySet, Result, budget};
+use treering_files::Files;
 
 use super::holds_samples;
 use crate::{

@@ -5,7 +5,8 @@ use std::sync::Arc;
 
 use futures::{FutureExt, StreamExt, future::join_all, stream};
 use tokio::sync::Semaphore;
-use treering_core::{FileMeta, Files, KeySet, Result};
+use treering_core::{FileMeta, KeySet, Result};
+use treering_files::Files;
 
 use super::Loss;
 use crate::{

@@ -318,9 +318,9 @@ impl ChunkWriter {
                 let taken = length.min(4 - offset % 4);
                 let added = (bytes as u32) << (8 * (offset % 4));
                 word.store(word.load(Ordering::Relaxed) | added, Ordering::Relaxed);
-                bytes = bytes >> (8 * taken);
-                length = length - taken;
-                offset = offset + taken;
+                bytes >>= 8 * taken;
+                length -= taken;
+                offset += taken;
                 tail.end += taken;
             }
             if length == 0 {

@@ -4,7 +4,8 @@
 //! delta's value. Once it is gone, a resend could be given a second millisecond, and count twice.
 
 use foldhash::HashSet;
-use treering_core::{Log, Reason, Refusals, Timestamp, internal};
+use treering_core::{Reason, Refusals, Timestamp, internal};
+use treering_engine::Log;
 
 use crate::part::ParsedPart;
 

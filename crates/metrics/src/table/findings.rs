@@ -4,7 +4,8 @@
 //! hide the row's.
 
 use foldhash::{HashMap, HashSet};
-use treering_core::{Error, FileMeta, Files, Result, Timestamp};
+use treering_core::{Error, FileMeta, Result, Timestamp};
+use treering_files::Files;
 
 use super::{past::Pasts, survey::Survey};
 use crate::{

@@ -1,6 +1,7 @@
 //! Hands a frozen generation to the files, series by series.
 
-use treering_core::{FileMeta, FileWriter, Result};
+use treering_core::{FileMeta, Result};
+use treering_files::FileWriter;
 
 use super::{
     WARM_AT_ONCE, chunks::decode, ending::Marked, generation::Generation, postings::Postings,

@@ -13,10 +13,9 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use foldhash::HashMap;
 use parking_lot::Mutex;
-use treering_core::{
-    Bounds, Error, FileList, FileMeta, FileWriter, Files, Labels, Log, Outcome, Query, Result,
-    Selection, Table,
-};
+use treering_core::{Error, FileList, FileMeta, Labels, Query, Result, Selection};
+use treering_engine::{Bounds, Log, Outcome, Table};
+use treering_files::{FileWriter, Files};
 
 use super::{
     flush,

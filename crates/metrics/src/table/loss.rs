@@ -12,7 +12,8 @@ use std::collections::hash_map::Entry;
 
 use foldhash::{HashMap, HashSet};
 use futures::{TryStreamExt, future::try_join_all};
-use treering_core::{Error, FileMeta, Files, Labels, Result, TimeRange, Timestamp};
+use treering_core::{Error, FileMeta, Labels, Result, TimeRange, Timestamp};
+use treering_files::Files;
 
 use super::{SampleTable, State, record::Name, series::Hot};
 use crate::{

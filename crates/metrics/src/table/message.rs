@@ -12,7 +12,8 @@
 //! ```
 
 use bytes::Bytes;
-use treering_core::{Charge, Files, Key, Query, Result, Selection, wire};
+use treering_core::{Charge, Key, Query, Result, Selection, wire};
+use treering_files::Files;
 
 use super::{
     WARM_AT_ONCE,

@@ -47,10 +47,9 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use tokio::{sync::Semaphore, time::timeout};
-use treering_core::{
-    Bounds, DatabaseId, Error, FileList, FileMeta, FileWriter, Files, Log, Outcome, Query, Replay,
-    Result, Seeds, Selection, Table, TimeRange, View,
-};
+use treering_core::{DatabaseId, Error, FileList, FileMeta, Query, Result, Selection, TimeRange};
+use treering_engine::{Bounds, Log, Outcome, Replay, Seeds, Table, View};
+use treering_files::{FileWriter, Files};
 
 use crate::{part::ParsedPart, row::Sample, samples::Millis, stored::FetchBudget};
 use chunks::Tail;

@@ -4,7 +4,8 @@
 //! an id. The answer is kept for the time around that sample, so a backfill asks seldom.
 
 use foldhash::HashMap;
-use treering_core::{FileMeta, Files, Result};
+use treering_core::{FileMeta, Result};
+use treering_files::Files;
 
 use super::ending::Ended;
 use crate::{

@@ -5,7 +5,8 @@ use std::sync::Arc;
 
 use foldhash::{HashMap, HashMapExt};
 use futures::{FutureExt, TryStreamExt};
-use treering_core::{DatabaseId, Error, FileMeta, Files, Result};
+use treering_core::{DatabaseId, Error, FileMeta, Result};
+use treering_files::Files;
 
 use super::{
     State, WARM_AT_ONCE,

@@ -12,9 +12,10 @@ use futures::{
     stream::{self, BoxStream},
 };
 use treering_core::{
-    Batch, FileMeta, Files, Key, Result, Seeds, Signal, Tenant, Timestamp, Workspace,
-    budget::give_way,
+    Batch, FileMeta, Key, Result, Signal, Tenant, Timestamp, Workspace, budget::give_way,
 };
+use treering_engine::Seeds;
+use treering_files::Files;
 
 use super::{
     SampleTable, State,

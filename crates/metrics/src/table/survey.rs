@@ -206,7 +206,7 @@ impl State {
             for (at, candidates) in &open {
                 let slot = candidates[choice % candidates.len()];
                 slots[*at] = Some(slot);
-                choice = choice / candidates.len();
+                choice /= candidates.len();
                 sum = sum.wrapping_add(term(*at, slot));
             }
             sum == missing

@@ -6,9 +6,9 @@ use std::ops::Range;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use treering_core::{
-    KeyRange, KeySet, LabelsRef, Matcher, Result, Selection, Shard, Signal, Snapshot, Tenant,
-    TimeRange, wire,
+    KeyRange, KeySet, LabelsRef, Matcher, Result, Selection, Signal, Tenant, TimeRange, wire,
 };
+use treering_engine::{Shard, Snapshot};
 
 use super::{
     chunks::{ChunkReader, decode},

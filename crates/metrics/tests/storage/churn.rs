@@ -2,9 +2,8 @@
 
 use std::ops::Range;
 
-use treering_core::{
-    Engine, FileList, Matcher, Phase, Reason, Table, Tenant, TimeRange, Timestamp, local::Local,
-};
+use treering_core::{FileList, Matcher, Reason, Tenant, TimeRange, Timestamp};
+use treering_engine::{Engine, Phase, Table, local::Local};
 use treering_metrics::MetricsEngine;
 
 use crate::{Row, durability::Stepped, float, labels, local, millis, read, read_all, shard, write};
@@ -99,7 +98,7 @@ async fn a_writers_memory_follows_its_active_series_and_outlasts_retention() {
     let out = database.files.writer("retired".into());
     list.extend(engine.compact(&job, &database.files, &out).await.unwrap());
     list.retain(|file| file.records > 0 || file.time.end > Timestamp::from_millis(70 * HOUR_MS));
-    let bounds = treering_core::Bounds::ALL;
+    let bounds = treering_engine::Bounds::ALL;
     assert_eq!(engine.verify(&database.files, &list, bounds).await.unwrap(), 60 * 2000);
     let successor = engine.open(database.files.clone(), list.into()).await.unwrap();
     assert!(successor.memory_bytes() <= most_bytes);
@@ -128,7 +127,7 @@ async fn a_series_that_came_back_survives_a_crash_before_its_end_was_flushed() {
     log.into_iter().for_each(|record| table.apply(record).unwrap());
     for sequence in 2..4 {
         let conflict = crate::durability::part(&scrape(0..1, 0, 2.0));
-        let outcome = table.write(conflict, treering_core::Bounds::ALL, &*successor).await;
+        let outcome = table.write(conflict, treering_engine::Bounds::ALL, &*successor).await;
         assert_eq!(outcome.unwrap().refusals.count(), 1);
         assert_eq!(successor.read().await.unwrap(), before);
         flush(&successor, sequence).await;
@@ -149,7 +148,7 @@ async fn an_explosion_refuses_only_its_tenants_new_series_and_leaves_memory_for_
         let rows = Vec::from_iter(0..(pods.end - pods.start) as u32);
         let batch = crate::batch(&Tenant::new(tenant).unwrap(), &scrape(pods, time_ms, 1.0));
         let part = treering_core::Batch::encode(&batch, &rows, &rows);
-        let mut write = database.table.write(part, treering_core::Bounds::ALL, &*database);
+        let mut write = database.table.write(part, treering_engine::Bounds::ALL, &*database);
         let outcome = match futures::poll!(&mut write) {
             std::task::Poll::Ready(outcome) => outcome,
             std::task::Poll::Pending => {
@@ -208,7 +207,7 @@ async fn expiry_rewrites_mixed_files_without_exactly_the_samples_before_the_floo
         });
         let successor = Stepped::open(database.files.clone(), list.clone().into()).await;
         assert!(successor.read().await.unwrap() == expected);
-        let verified = engine.verify(&database.files, &list, treering_core::Bounds::ALL).await;
+        let verified = engine.verify(&database.files, &list, treering_engine::Bounds::ALL).await;
         assert_eq!(verified.unwrap(), (12 - first_hour as u64) * 2001);
     }
 }

@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use futures::TryStreamExt;
-use treering_core::{Batch, Phase, Reason, Sink, Tenant, TimeRange, local::Local};
+use treering_core::{Batch, Reason, Sink, Tenant, TimeRange};
+use treering_engine::{Phase, local::Local};
 use treering_metrics::{Histogram, LOOKBACK_MS, STALE_NAN, SampleBatch, Source, Variant};
 
 use crate::{durability::Stepped, float, labels, local, read, seeds, shard, write};

@@ -4,7 +4,8 @@ use std::collections::BTreeSet;
 
 use futures::TryStreamExt;
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
-use treering_core::{Key, KeyRange, KeySet, MatchOp, Matcher, Phase, Tenant, TimeRange, Timestamp};
+use treering_core::{Key, KeyRange, KeySet, MatchOp, Matcher, Tenant, TimeRange, Timestamp};
+use treering_engine::Phase;
 use treering_metrics::{Needs, Part, label_values, select, series};
 
 use crate::{Answer, float, labels, local, millis, read, shard, write};

@@ -4,7 +4,8 @@ use bytes::Bytes;
 use futures::FutureExt;
 use object_store::ObjectStoreExt;
 use rand::{Rng, SeedableRng, rngs::StdRng};
-use treering_core::{Bounds, Error, Phase, Tenant, TimeRange};
+use treering_core::{Error, Tenant, TimeRange};
+use treering_engine::{Bounds, Phase};
 
 use crate::{
     Row,

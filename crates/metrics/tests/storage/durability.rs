@@ -7,10 +7,11 @@ use futures::{FutureExt, channel::oneshot, future::BoxFuture};
 use object_store::memory::InMemory;
 use parking_lot::Mutex;
 use treering_core::{
-    Batch, Bounds, Cache, DatabaseId, Databases, Engine, Erased, Error, FileList, Files, Key,
-    KeyRange, KeySet, Log, Outcome, Query, Result, Selection, Shard, Snapshot, Table, Tenant,
-    TimeRange,
+    Batch, DatabaseId, Erased, Error, FileList, Key, KeyRange, KeySet, Query, Result, Selection,
+    Tenant, TimeRange,
 };
+use treering_engine::{Bounds, Databases, Engine, Log, Outcome, Shard, Snapshot, Table};
+use treering_files::{Cache, Files};
 use treering_metrics::MetricsEngine;
 
 use crate::{Answer, Row, batch, float, labels, millis, read};
@@ -98,7 +99,7 @@ impl Stepped {
     pub async fn list_flush(&self, sequence: u64) -> FileList {
         let added = self.table.flush(sequence, &self.files.writer(sequence.to_string())).await;
         let mut list = self.list.lock();
-        *list = treering_core::with_flushed(&list, added.unwrap(), &sequence.to_string());
+        *list = treering_engine::with_flushed(&list, added.unwrap(), &sequence.to_string());
         list.clone()
     }
 
@@ -191,7 +192,7 @@ async fn racing_writers_agree_on_one_value_while_flushes_and_compactions_run() {
     let writers: Vec<_> = writers.collect();
     while !writers.iter().all(|writer| writer.is_finished()) {
         local.flush().await.unwrap();
-        local.compact(treering_core::Phase::Live).await.unwrap();
+        local.compact(treering_engine::Phase::Live).await.unwrap();
     }
     let answer = crate::read_all(&local).await;
     let mut total = 0;

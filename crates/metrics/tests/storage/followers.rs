@@ -2,7 +2,8 @@
 
 use std::sync::Arc;
 
-use treering_core::{FileList, Phase, Reason};
+use treering_core::{FileList, Reason};
+use treering_engine::Phase;
 
 use crate::{
     churn::{HOUR_MS, scrape, store},

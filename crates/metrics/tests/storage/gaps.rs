@@ -5,10 +5,9 @@ use std::{ops::Range, sync::Arc};
 use bytes::Bytes;
 use object_store::{ObjectStoreExt, memory::InMemory};
 use rand::{Rng, SeedableRng, rngs::StdRng};
-use treering_core::{
-    Bounds, Engine, Error, FileMeta, Files, Job, KeySet, Phase, Query, Result, Shard, TimeRange,
-    with_flushed,
-};
+use treering_core::{Error, FileMeta, KeySet, Query, Result, TimeRange};
+use treering_engine::{Bounds, Engine, Job, Phase, Shard, with_flushed};
+use treering_files::Files;
 use treering_metrics::MetricsEngine;
 
 use crate::{

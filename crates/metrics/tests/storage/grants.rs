@@ -3,10 +3,11 @@
 use std::{ops::Range, sync::Arc};
 
 use treering_core::{
-    Bounds, Overrides, Tenant, Timestamp,
+    Overrides, Tenant, Timestamp,
     policy::Policy,
     quota::{Grant, Others},
 };
+use treering_engine::Bounds;
 use treering_metrics::{MetricsEngine, SeriesLimit};
 
 use crate::{

@@ -2,9 +2,9 @@
 
 use rand::{SeedableRng, rngs::StdRng, seq::SliceRandom};
 use treering_core::{
-    Key, KeyRange, KeySet, MatchOp, Matcher, Phase, Query, QueryLimits, Shard, Tenant, TimeRange,
-    Timestamp, local::Local,
+    Key, KeyRange, KeySet, MatchOp, Matcher, Query, QueryLimits, Tenant, TimeRange, Timestamp,
 };
+use treering_engine::{Phase, Shard, local::Local};
 use treering_metrics::{label_values, series};
 use xxhash_rust::xxh3::xxh3_64;
 

@@ -3,9 +3,8 @@
 use std::sync::atomic::{AtomicI64, Ordering::SeqCst};
 
 use futures::TryStreamExt;
-use treering_core::{
-    Key, KeyRange, KeySet, Matcher, Phase, Signal, Tenant, TimeRange, Timestamp, wire,
-};
+use treering_core::{Key, KeyRange, KeySet, Matcher, Signal, Tenant, TimeRange, Timestamp, wire};
+use treering_engine::Phase;
 use treering_metrics::{Needs, Part, select};
 
 use crate::{Answer, Row, float, labels, local, millis, read, shard, write};

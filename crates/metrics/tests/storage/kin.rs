@@ -2,7 +2,8 @@
 
 use std::{ops::Range, sync::Arc};
 
-use treering_core::{Batch, Sink, Tenant, local::Local};
+use treering_core::{Batch, Sink, Tenant};
+use treering_engine::local::Local;
 use treering_metrics::{MetricsEngine, RECORDED_BY, SampleBatch, SeriesLimit, Variant};
 
 use crate::{

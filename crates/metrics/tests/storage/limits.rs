@@ -3,7 +3,8 @@
 use std::{ops::Range, sync::Arc};
 
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::SliceRandom};
-use treering_core::{Engine, FileList, Sink, Tenant, Timestamp, local::Local};
+use treering_core::{FileList, Sink, Tenant, Timestamp};
+use treering_engine::{Engine, local::Local};
 use treering_metrics::{MetricsEngine, SeriesLimit};
 
 use crate::{
@@ -87,7 +88,7 @@ async fn the_ranges_of_an_epoch_share_one_count_while_the_floor_moves() {
         let table = engine.open(database.files.clone(), FileList::default()).await.unwrap();
         Arc::get_mut(&mut database).unwrap().table = table;
         let time = millis(floor_ms, 9 * HOUR_MS);
-        let bounds = treering_core::Bounds { time, ..treering_core::Bounds::ALL };
+        let bounds = treering_engine::Bounds { time, ..treering_engine::Bounds::ALL };
         let mut write = database.table.write(part(&history(name, 0..70, 0..1)), bounds, &*database);
         assert!(futures::poll!(&mut write).is_pending());
         database.store_next();

@@ -4,10 +4,9 @@ use std::{ops::Range, sync::Arc, task::Poll};
 
 use bytes::Bytes;
 use object_store::{ObjectStoreExt, memory::InMemory, path::Path};
-use treering_core::{
-    Batch, Bounds, Cache, Engine, FileMeta, Files, KeySet, Phase, Query, Result, Shard, Tenant,
-    TimeRange,
-};
+use treering_core::{Batch, FileMeta, KeySet, Query, Result, Tenant, TimeRange};
+use treering_engine::{Bounds, Engine, Phase, Shard};
+use treering_files::{Cache, Files};
 use treering_metrics::MetricsEngine;
 
 use crate::{

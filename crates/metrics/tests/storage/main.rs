@@ -27,9 +27,9 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use futures::TryStreamExt;
 use treering_core::{
-    Labels, Matcher, Query, QueryLimits, Refusals, Result, Shard, Sink, Tenant, TimeRange,
-    Timestamp, local::Local, wire,
+    Labels, Matcher, Query, QueryLimits, Refusals, Result, Sink, Tenant, TimeRange, Timestamp, wire,
 };
+use treering_engine::{Shard, local::Local};
 use treering_metrics::{Histogram, MetricsEngine, SampleBatch, Span, select};
 
 /// A sample's value, compared bit for bit.

@@ -8,9 +8,9 @@ use std::{
 use futures::TryStreamExt;
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 use treering_core::{
-    Key, KeyRange, KeySet, Labels, MatchOp, Matcher, Phase, Reason, Sink, Tenant, Timestamp,
-    local::Local, wire,
+    Key, KeyRange, KeySet, Labels, MatchOp, Matcher, Reason, Sink, Tenant, Timestamp, wire,
 };
+use treering_engine::{Phase, local::Local};
 use treering_metrics::{
     Histogram, Needs, Part, STALE_NAN, label_names, label_values, select, selector_keys, series,
 };

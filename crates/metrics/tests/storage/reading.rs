@@ -4,9 +4,9 @@ use std::sync::Arc;
 
 use futures::TryStreamExt;
 use treering_core::{
-    MatchOp, Matcher, Phase, Query, QueryLimits, Reason, Result, Sink, Tenant, TimeRange,
-    Timestamp, local::Local,
+    MatchOp, Matcher, Query, QueryLimits, Reason, Result, Sink, Tenant, TimeRange, Timestamp,
 };
+use treering_engine::{Phase, local::Local};
 use treering_metrics::{MetricsEngine, label_names, label_values, select};
 
 use crate::{Row, batch, float, labels, local, millis, read, read_all, shard, write};

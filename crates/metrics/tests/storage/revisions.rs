@@ -3,7 +3,8 @@
 use std::collections::BTreeMap;
 
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
-use treering_core::{Key, KeyRange, Labels, MatchOp, Matcher, Phase, Tenant, TimeRange, Timestamp};
+use treering_core::{Key, KeyRange, Labels, MatchOp, Matcher, Tenant, TimeRange, Timestamp};
+use treering_engine::Phase;
 use treering_metrics::{
     ENDED_NAN, RECORDED_BY, Recorder, STALE_NAN, WITHDRAWN_NAN, label_names, label_values,
     selector_keys, series,

@@ -4,10 +4,8 @@ use std::{ops::Range, sync::Arc};
 
 use bytes::Bytes;
 use futures::{FutureExt, TryStreamExt};
-use treering_core::{
-    Batch, Bounds, Engine, Error, FileList, Key, KeyRange, KeySet, Outcome, Phase, Query, Shard,
-    Tenant, TimeRange,
-};
+use treering_core::{Batch, Error, FileList, Key, KeyRange, KeySet, Query, Tenant, TimeRange};
+use treering_engine::{Bounds, Engine, Outcome, Phase, Shard};
 use treering_metrics::{MetricsEngine, SampleBatch, SeriesLimit, Variant, label_values};
 
 use crate::{

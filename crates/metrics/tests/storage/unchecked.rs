@@ -5,7 +5,8 @@ use std::{sync::Arc, task::Poll};
 use bytes::Bytes;
 use object_store::{ObjectStoreExt, memory::InMemory};
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
-use treering_core::{Bounds, Error, with_flushed};
+use treering_core::Error;
+use treering_engine::{Bounds, with_flushed};
 
 use crate::{
     Answer,

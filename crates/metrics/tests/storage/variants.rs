@@ -2,7 +2,8 @@
 
 use std::sync::Arc;
 
-use treering_core::{Phase, Sink, Tenant};
+use treering_core::{Sink, Tenant};
+use treering_engine::Phase;
 use treering_metrics::{SampleBatch, Variant};
 
 use crate::{labels, local, millis, read, shard};

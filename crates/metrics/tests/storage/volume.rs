@@ -3,7 +3,8 @@
 use std::{ops::Range, sync::Arc};
 
 use futures::TryStreamExt;
-use treering_core::{Phase, Refusals, Sink, Tenant, TimeRange, local::Local};
+use treering_core::{Refusals, Sink, Tenant, TimeRange};
+use treering_engine::{Phase, local::Local};
 use treering_metrics::{SampleBatch, select};
 
 use crate::{labels, local, shard};

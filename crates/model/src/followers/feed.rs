@@ -52,7 +52,7 @@ impl Followers {
             }
             (Step::Adopt, Role::Following | Role::Promoting { is_claimed: false, .. }) => {
                 node.manifest = bucket.manifest?;
-                node.visible = node.visible | node.manifest.flushed;
+                node.visible |= node.manifest.flushed;
                 node.has_met_end = false;
             }
             (Step::Fetch, Role::Following) if !node.has_met_end => {
@@ -122,7 +122,7 @@ impl Followers {
             Found::Next(records, next) => {
                 let is_whole = slot >= bucket.bounds(log).1;
                 (is_whole || !self.holds(Safeguard::NoSkip)).then_some(())?;
-                node.visible = node.visible | records;
+                node.visible |= records;
                 node.next = next;
                 Some(false)
             }

@@ -186,7 +186,7 @@ impl SharedLog {
     fn go_on(&self, owner: &mut Owner, token: u8, at: Position, found: Found) {
         match found {
             Found::Next(records, next) => {
-                owner.visible = owner.visible | records;
+                owner.visible |= records;
                 owner.stage = Stage::Scanning(next);
             }
             Found::Free if self.holds(Safeguard::Seal) => owner.stage = Stage::Sealing(at),

@@ -90,7 +90,7 @@ impl AckTimes {
         let awaited = self.writers.get_mut(writer).expect("it has just been added");
         awaited.requests += 1;
         awaited.late_requests += u64::from(time > LATE_AFTER);
-        awaited.time = awaited.time + time;
+        awaited.time += time;
         awaited.last_at = ended_at;
     }
 }

@@ -8,9 +8,10 @@ use std::{sync::Arc, time::Duration};
 use bytes::Bytes;
 use tokio::time::Instant;
 use treering_context::Context;
-use treering_core::{Batch, Error, Outcome, Result, Timestamp, nanos};
-use treering_log::Packed;
+use treering_core::{Batch, Error, Result, Timestamp, nanos};
+use treering_engine::Outcome;
 use treering_map::message::{PartHead, Piece, Staged, Target};
+use treering_wal::Packed;
 
 use super::{Part, ack_times::RoundTrip, tally::Tally};
 

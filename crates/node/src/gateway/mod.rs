@@ -30,16 +30,17 @@ use tally::Tally;
 use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 use treering_context::{Context, within};
 use treering_core::{
-    Batch, DatabaseId, Error, Outcome, Reason, Refusals, Result, Signal, Tenant, TimeRange,
-    Timestamp, nanos, quota::DEAL_EVERY,
+    Batch, DatabaseId, Error, Reason, Refusals, Result, Signal, Tenant, TimeRange, Timestamp,
+    nanos, quota::DEAL_EVERY,
 };
 use treering_database::repair::is_damage;
-use treering_log::Packed;
+use treering_engine::Outcome;
 use treering_map::{
     Holding, Lease, Map, Placement,
     message::{Sample, Target, load_of},
     timers::{MAP_WRITE_GAP, WRITE_DEADLINE},
 };
+use treering_wal::Packed;
 use xxhash_rust::xxh3::xxh3_128;
 
 use crate::{membership::Membership, owners::Attempts, reader::Reader, writer::Writer};

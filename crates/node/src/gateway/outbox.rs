@@ -8,7 +8,8 @@ use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::{sync::Notify, time::timeout};
 use treering_context::{Context, Lane, within};
-use treering_core::{Error, Outcome, Result, Timestamp};
+use treering_core::{Error, Result, Timestamp};
+use treering_engine::Outcome;
 use treering_map::{
     Map, MemberId,
     health::WriteDelay,
@@ -290,7 +291,7 @@ impl Parcel {
     /// A guess, if it is not yet packed.
     pub fn packed_length(&self) -> usize {
         let will_shrink =
-            self.is_loose && treering_log::is_text(&self.part, self.piece.rows as usize);
+            self.is_loose && treering_wal::is_text(&self.part, self.piece.rows as usize);
         self.part.len() / if will_shrink { TEXT_SHRINKAGE } else { 1 }
     }
 }

@@ -11,9 +11,10 @@ use tokio::{
     sync::Semaphore,
     time::{Instant, sleep_until, timeout_at},
 };
-use treering_core::{Batch, DatabaseId, Error, Result, Seeds, Timestamp, nanos};
-use treering_log::Packed;
+use treering_core::{Batch, DatabaseId, Error, Result, Timestamp, nanos};
+use treering_engine::Seeds;
 use treering_map::{Epoch, Map, timers::WRITE_DEADLINE};
+use treering_wal::Packed;
 
 use super::{Gateway, Part, route::Split};
 

@@ -4,7 +4,8 @@
 //! by one that asks something of it.
 
 use treering_context::watched::Watched;
-use treering_core::{Error, Outcome, Result};
+use treering_core::{Error, Result};
+use treering_engine::Outcome;
 
 use super::{ack_times::RoundTrip, credit::Claim};
 
@@ -55,7 +56,7 @@ impl Tally {
             if !std::mem::take(&mut state.is_awaited[part]) {
                 return false;
             }
-            state.awaited = state.awaited - 1;
+            state.awaited -= 1;
             state.last = (part, trip);
             if outcome != Ok(Outcome::default()) {
                 state.unusual.push((part, outcome));

@@ -2,8 +2,9 @@
 
 use futures::{StreamExt, stream};
 use treering_context::Context;
-use treering_core::{Changes, DatabaseId, KeySet, Query, Scope, Selection};
+use treering_core::{Changes, DatabaseId, KeySet, Query, Selection};
 use treering_database::summary::may_match;
+use treering_engine::Scope;
 use treering_map::{Map, Placement};
 
 use super::PARALLEL_DATABASES;

@@ -4,8 +4,9 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use treering_context::{Context, Lane};
-use treering_core::{FileList, Query, Result, Selection, Table, View};
+use treering_core::{FileList, Query, Result, Selection};
 use treering_database::manifest::Manifest;
+use treering_engine::{Table, View};
 
 /// One database's records of one signal.
 #[derive(Default)]

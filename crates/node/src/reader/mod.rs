@@ -17,10 +17,11 @@ use tokio::time::{sleep, timeout};
 use treering_context::{Context, Lane};
 use treering_coordinator::Candidate;
 use treering_core::{
-    Bounds, Changes, Cutoffs, DatabaseId, Erased, Error, Extent, FileList, Query, Result, Scope,
-    Selection, Signal, Snapshot, Survey, TimeRange, Timestamp, wire,
+    Changes, Cutoffs, DatabaseId, Erased, Error, Extent, FileList, Query, Result, Selection,
+    Signal, Survey, TimeRange, Timestamp, wire,
 };
 use treering_database::manifest::{Delta, Manifest, Stored, TableEntry, distrusting_old_indexes};
+use treering_engine::{Bounds, Scope, Snapshot};
 use treering_map::{
     Holding, Lease, Map, Placement,
     message::{Listed, Request, Target},

@@ -10,12 +10,13 @@ use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
 use treering_context::{Lane, watched::Watched, within};
-use treering_core::{Error, Outcome, Result, Signal};
-use treering_log::Packed;
+use treering_core::{Error, Result, Signal};
+use treering_engine::Outcome;
 use treering_map::{
     message::{PartHead, Piece, Receipt, WriterTimes, Written},
     timers::WRITE_DEADLINE,
 };
+use treering_wal::Packed;
 
 use super::{Writer, intake::Incoming};
 

@@ -20,12 +20,13 @@ use tokio::{
 };
 use treering_context::Config;
 use treering_core::{
-    Bounds, DatabaseId, Error, Outcome, Result, Signal, Timestamp,
+    DatabaseId, Error, Result, Signal, Timestamp,
     budget::{Turns, Work},
 };
 use treering_database::Database;
-use treering_log::Packed;
+use treering_engine::{Bounds, Outcome};
 use treering_map::message::{PartHead, Piece};
+use treering_wal::Packed;
 
 use super::{Writer, inbox::Pending};
 

@@ -21,8 +21,9 @@ use peers::PeerTasks;
 use tenure::Tenure;
 use tokio::sync::Notify;
 use treering_context::{Context, Lane};
-use treering_core::{Bounds, DatabaseId, Result, Timestamp, nanos};
+use treering_core::{DatabaseId, Result, Timestamp, nanos};
 use treering_database::{Database, Shared};
+use treering_engine::Bounds;
 use treering_map::{
     Map, Token, Usage,
     heartbeat::Lapses,

@@ -2,9 +2,8 @@
 
 use axum::extract::Path;
 use serde::de::DeserializeOwned;
-use treering_core::{
-    Backend, Labels, METRIC_NAME, Matcher, Query, Result, TimeRange, parse_selectors,
-};
+use treering_core::{Labels, METRIC_NAME, Matcher, Query, Result, TimeRange, parse_selectors};
+use treering_engine::Backend;
 use treering_eval::json::{labels_json_bytes, push_labels, push_list, push_string};
 use treering_metrics::REPLICA_LIST_LABEL;
 

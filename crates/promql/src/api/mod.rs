@@ -19,7 +19,8 @@ use axum::{
     routing::{get, post},
 };
 use serde_json::json;
-use treering_core::{Backend, Error, Query, Result, TimeRange, Timestamp};
+use treering_core::{Error, Query, Result, TimeRange, Timestamp};
+use treering_engine::Backend;
 use treering_eval::{
     http::Params,
     options::{FALSE, Unsupported},

@@ -6,8 +6,9 @@ use axum::{Extension, extract::State, http::header, response::IntoResponse};
 use bytes::Bytes;
 use prost::Message;
 use treering_core::{
-    Backend, Error, METRIC_NAME, MatchOp, Matcher, Overrides, Query, Result, Timestamp, re2::Tally,
+    Error, METRIC_NAME, MatchOp, Matcher, Overrides, Query, Result, Timestamp, re2::Tally,
 };
+use treering_engine::Backend;
 use treering_eval::{Grid, Pacer};
 
 use super::{lookup::MAX_SELECTORS, reply::Failure};

@@ -16,7 +16,8 @@ mod relabel;
 use futures::{FutureExt, TryFutureExt, future::BoxFuture};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use treering_core::{Backend, Error, Labels, Query, Result};
+use treering_core::{Error, Labels, Query, Result};
+use treering_engine::Backend;
 use treering_eval::{BinaryOp, Column, Grid, Grouping, Pacer};
 
 pub use self::info::TARGET_INFO;

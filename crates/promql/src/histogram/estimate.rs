@@ -44,7 +44,7 @@ impl Histogram {
         let mut seen = 0.0;
         let mut bucket = Bucket::default();
         for next in buckets {
-            seen = seen + next.count;
+            seen += next.count;
             bucket = next;
             if seen >= rank {
                 break;

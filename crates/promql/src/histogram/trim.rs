@@ -21,8 +21,8 @@ impl Histogram {
                 return 0.0;
             }
             let (kept, middle) = cut.apply(bucket, linear);
-            count = count + kept;
-            sum = sum + kept * middle;
+            count += kept;
+            sum += kept * middle;
             changed |= kept != bucket.count;
             kept
         };

@@ -4,7 +4,8 @@ use std::collections::{BTreeMap, HashMap};
 
 use futures::TryStreamExt;
 use serde::{Deserialize, Serialize};
-use treering_core::{Result, Shard};
+use treering_core::Result;
+use treering_engine::Shard;
 use treering_metrics::{self as metrics, Needs};
 
 use super::Lookup;

@@ -2,7 +2,8 @@
 
 use std::ops::Range;
 
-use treering_core::{Backend, Matcher, Query, Result};
+use treering_core::{Matcher, Query, Result};
+use treering_engine::Backend;
 use treering_eval::Grid;
 use treering_metrics::{MAX_REVISIONS, RECORDED_BY};
 

@@ -6,7 +6,8 @@ use bytes::Bytes;
 use futures::{FutureExt, TryStreamExt};
 use itertools::Itertools;
 use parking_lot::Mutex;
-use treering_core::{METRIC_NAME, Query, Result, Shard, TimeRange, budget, wire};
+use treering_core::{METRIC_NAME, Query, Result, TimeRange, budget, wire};
+use treering_engine::Shard;
 use treering_metrics::{self as metrics, Needs, Part, Series};
 
 use super::{Context, Reduce, Scan, replicas};

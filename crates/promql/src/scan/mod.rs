@@ -34,9 +34,8 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use shared::columns;
 pub use source::{Read, Source};
 pub use stage::{Context, Stage, Step};
-use treering_core::{
-    Backend, KeySet, Labels, Matcher, Query, Result, Scope, Shard, Signal, TimeRange, wire,
-};
+use treering_core::{KeySet, Labels, Matcher, Query, Result, Signal, TimeRange, wire};
+use treering_engine::{Backend, Scope, Shard};
 use treering_metrics::{self as metrics, Needs};
 pub use windows::{Extent, Windows};
 use xxhash_rust::xxh3::xxh3_64;

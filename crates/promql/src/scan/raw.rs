@@ -2,7 +2,8 @@
 
 use futures::TryStreamExt;
 use serde::{Deserialize, Serialize};
-use treering_core::{Labels, Matcher, Result, Shard};
+use treering_core::{Labels, Matcher, Result};
+use treering_engine::Shard;
 use treering_metrics::{self as metrics, Histogram, STALE_NAN};
 
 use super::{Extent, replicas};

@@ -2,7 +2,8 @@
 //! Each is a partial result that can be merged with another's.
 
 use serde::{Deserialize, Serialize};
-use treering_core::{Labels, LabelsRef, Query, Result, results::Piece};
+use treering_core::{Labels, LabelsRef, Query, Result};
+use treering_engine::results::Piece;
 use treering_eval::{
     Accumulator, Aggregation, Column, Grouping, Groups, Order, Pacer, describes_metric, text,
     top_k_paced,
@@ -351,7 +352,7 @@ impl Reduce {
                         let new = Group::new(aggregation, values.steps());
                         self.charge(query, own.packed().len() + new.memory_bytes())?;
                         group = Some(self.groups.len());
-                        self.spare_groups = self.spare_groups - 1;
+                        self.spare_groups -= 1;
                         self.groups.entry(&own, || new);
                     }
                 }

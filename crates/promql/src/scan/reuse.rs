@@ -5,17 +5,17 @@ use std::ops::Range;
 use bytes::Bytes;
 use futures::{FutureExt, future::BoxFuture};
 use serde::Serialize;
-use treering_core::{
-    Result, Shard, Signal, TimeRange,
+use treering_core::{Result, Signal, TimeRange, wire};
+use treering_engine::{
+    Shard,
     results::{Piece, Stepped, Whole},
-    wire,
 };
 use treering_eval::Grid;
 
 use super::{Read, Reduce, Scan, Stage, Step, Task, columns, compute, shared::may_share};
 use crate::{notes::Notes, syntax::Position};
 
-/// The [`treering_core::Worker`] for metrics.
+/// The [`treering_engine::Worker`] for metrics.
 pub fn work(shard: Shard, task: Bytes) -> BoxFuture<'static, Result<Bytes>> {
     let reply = async move {
         let time = match Task::decode(&task)? {

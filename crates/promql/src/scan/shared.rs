@@ -18,7 +18,8 @@ use std::{
 use bytes::Bytes;
 use futures::{FutureExt, channel::oneshot};
 use parking_lot::Mutex;
-use treering_core::{Joint, Result, Shard, Stats, TimeRange, WeakJoint, budget::Account, wire};
+use treering_core::{Joint, Result, Stats, TimeRange, WeakJoint, budget::Account, wire};
+use treering_engine::Shard;
 use treering_metrics::MAX_HOT_SPAN_MS;
 use xxhash_rust::xxh3::xxh3_128;
 

@@ -7,10 +7,10 @@ use rand::prelude::*;
 use serde_json::{Value as Json, json};
 use tower::ServiceExt;
 use treering_core::{
-    Backend, Labels, Query, QueryLimits, Sink, Tenant, Timestamp,
+    Labels, Query, QueryLimits, Sink, Tenant, Timestamp,
     internal::{EXEMPLARS, Exemplar, METADATA, Metadata},
-    local::Local,
 };
+use treering_engine::{Backend, local::Local};
 use treering_logs::{LogBatchBuilder, LogEngine};
 use treering_promql::ReplicaNames;
 

@@ -4,7 +4,8 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 
 use bytes::Bytes;
 use rand::prelude::*;
-use treering_core::{Backend, Labels, Query, QueryLimits, Result, Scope, Tenant, local::Local};
+use treering_core::{Labels, Query, QueryLimits, Result, Tenant};
+use treering_engine::{Backend, Scope, local::Local};
 use treering_promql::{Timing, evaluate};
 
 use crate::store::{Data, LAYOUTS, Layout, Sample, store};

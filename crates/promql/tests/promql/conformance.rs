@@ -4,7 +4,8 @@ use std::{fs, path::Path};
 
 use regex::Regex;
 use treering_core::literal::quoted;
-use treering_core::{Labels, Query, local::Local};
+use treering_core::{Labels, Query};
+use treering_engine::local::Local;
 use treering_promql::{Answer, Data, Histogram, Timing, Value, evaluate};
 
 use crate::{
@@ -50,8 +51,8 @@ async fn check_folder(folder: &Path) {
         for path in &paths {
             let name = path.file_name().unwrap().to_str().unwrap();
             for (line, outcome) in run(&fs::read_to_string(path).unwrap(), layout).await {
-                passed = passed + usize::from(outcome.is_ok());
-                total = total + 1;
+                passed += usize::from(outcome.is_ok());
+                total += 1;
                 let is_excluded =
                     EXCLUDED.iter().any(|(script, lines)| *script == name && lines.contains(&line));
                 match (outcome, is_excluded) {

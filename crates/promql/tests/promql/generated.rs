@@ -7,7 +7,8 @@ use prost::encoding::{bytes, double, int64, string};
 use rand::prelude::*;
 use regex::Regex;
 use serde_json::Value as Json;
-use treering_core::{Labels, Query, QueryLimits, Result, local::Local};
+use treering_core::{Labels, Query, QueryLimits, Result};
+use treering_engine::local::Local;
 use treering_metrics::{Histogram, STALE_NAN, Span};
 use treering_promql::{Timing, Value, evaluate};
 
@@ -193,7 +194,7 @@ async fn kept_results_change_no_answer() {
         match round % 4 {
             1 => local.flush().await.unwrap(),
             2 => local.reopen().await.unwrap(),
-            _ => local.compact(treering_core::Phase::Live).await.unwrap(),
+            _ => local.compact(treering_engine::Phase::Live).await.unwrap(),
         }
         for text in &texts {
             let end = start + (51 + round) * STEP;

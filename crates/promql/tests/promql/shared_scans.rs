@@ -6,8 +6,8 @@ use futures::future::join_all;
 use treering_core::{
     Labels, Query, QueryLimits, Sink, Tenant, Timestamp,
     budget::{Budget, Rank},
-    local::Local,
 };
+use treering_engine::local::Local;
 use treering_metrics::{MetricsEngine, STALE_NAN, SampleBatch};
 use treering_promql::{Timing, evaluate};
 
@@ -39,7 +39,8 @@ async fn ask(local: &Local, number: i64, memory_bytes: u64) -> (String, u64) {
         "sum(max_over_time(m_bucket[30s]))",
         "count by (le, zone) (m_bucket)",
     ][number as usize % 4];
-    let query = Query::new(Tenant::default(), QueryLimits { memory_bytes, ..QueryLimits::default() });
+    let query =
+        Query::new(Tenant::default(), QueryLimits { memory_bytes, ..QueryLimits::default() });
     let end = 450_000 + number * 1234;
     let timing = if number % 3 == 0 {
         Timing::range(end - 30_000, end, 15_000)

@@ -2,7 +2,8 @@
 
 use std::sync::Arc;
 
-use treering_core::{Labels, Phase, Sink, Tenant, Timestamp, local::Local};
+use treering_core::{Labels, Sink, Tenant, Timestamp};
+use treering_engine::{Phase, local::Local};
 use treering_metrics::{Histogram, MetricsEngine, SampleBatch};
 
 #[derive(Clone, Debug)]

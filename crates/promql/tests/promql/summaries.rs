@@ -3,9 +3,8 @@
 use std::sync::Arc;
 
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
-use treering_core::{
-    Labels, Matcher, Phase, Query, Sink, Stats, Tenant, TimeRange, Timestamp, local::Local,
-};
+use treering_core::{Labels, Matcher, Query, Sink, Stats, Tenant, TimeRange, Timestamp};
+use treering_engine::{Phase, local::Local};
 use treering_metrics::{MetricsEngine, STALE_NAN, SampleBatch};
 use treering_promql::{Timing, evaluate};
 

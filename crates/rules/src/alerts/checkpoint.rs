@@ -5,7 +5,8 @@ use std::{collections::BTreeMap, sync::Arc};
 use futures::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
-use treering_core::{Backend, Labels, Query, Result, Timestamp};
+use treering_core::{Labels, Query, Result, Timestamp};
+use treering_engine::Backend;
 
 use super::{
     alert::{Alert, Alerts, NAME_LABEL},

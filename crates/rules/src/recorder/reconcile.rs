@@ -7,7 +7,8 @@
 use std::collections::BTreeMap;
 
 use foldhash::{HashMap, HashSet};
-use treering_core::{Backend, Error, Labels, METRIC_NAME, MatchOp, Matcher, Query, Result};
+use treering_core::{Error, Labels, METRIC_NAME, MatchOp, Matcher, Query, Result};
+use treering_engine::Backend;
 use treering_eval::{Grid, Pacer};
 use treering_metrics::{
     ENDED_NAN, MAX_REVISIONS, RECORDED_BY, Recorder, SampleBatch, WITHDRAWN_NAN,

@@ -6,7 +6,8 @@
 use std::sync::{Arc, atomic::Ordering::Relaxed};
 
 use foldhash::HashSet;
-use treering_core::{Backend, Error, Result, Tenant};
+use treering_core::{Error, Result, Tenant};
+use treering_engine::Backend;
 use treering_eval::Grid;
 
 use super::{

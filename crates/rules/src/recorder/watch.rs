@@ -13,9 +13,8 @@ use std::{
 use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::Mutex;
-use treering_core::{
-    Backend, KeySet, Query, Result, Revision, Scope, Signal, Tenant, TimeRange, Timestamp,
-};
+use treering_core::{KeySet, Query, Result, Revision, Signal, Tenant, TimeRange, Timestamp};
+use treering_engine::{Backend, Scope};
 
 use treering_eval::Grid;
 

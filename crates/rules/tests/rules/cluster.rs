@@ -20,11 +20,11 @@ use serde_json::Value;
 use tokio::{task::JoinHandle, time::Instant};
 use tower::ServiceExt;
 use treering_core::{
-    Backend, Batch, Databases, Error, Labels, Query, QueryLimits, Reason, Refusals, Result, Scope,
-    Signal, Sink, Survey, Tenant, Timestamp,
-    local::Local,
+    Batch, Error, Labels, Query, QueryLimits, Reason, Refusals, Result, Signal, Sink, Survey,
+    Tenant, Timestamp,
     policy::{Deletion, Policy, Terms},
 };
+use treering_engine::{Backend, Databases, Scope, local::Local};
 use treering_eval::Grid;
 use treering_logs::LogBatchBuilder;
 use treering_metrics::{MetricsEngine, SampleBatch};

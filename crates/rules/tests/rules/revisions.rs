@@ -7,7 +7,8 @@ use std::{
 
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use serde_json::json;
-use treering_core::{Labels, Phase, Signal, Sink, Timestamp};
+use treering_core::{Labels, Signal, Sink, Timestamp};
+use treering_engine::Phase;
 use treering_eval::Grid;
 use treering_metrics::{Histogram, SampleBatch, Span};
 

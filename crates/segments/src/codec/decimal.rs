@@ -74,7 +74,7 @@ pub fn to_integers(values: &[f64], integers: &mut Vec<i64>) -> (usize, bool) {
         } else if misfits <= integers.len() / 8 && values.len() > 1 {
             integers.push(integers.last().copied().unwrap_or(0));
             exact = false;
-            misfits = misfits + 1;
+            misfits += 1;
         } else {
             integers.clear();
             integers.extend(values.iter().map(|value| value.to_bits() as i64));

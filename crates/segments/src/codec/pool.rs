@@ -138,7 +138,7 @@ impl Pool {
         for ((singles, class), length) in singles.into_iter().zip(classes).zip(lengths) {
             let start = starts.get_mut(class as usize).ok_or_else(bad)?;
             members.push(Member { class: class as usize, codes: *start, singles: next });
-            *start = *start + length;
+            *start += length;
             next = next.wrapping_add(singles as usize);
         }
         Ok(Self { members, entry_count, ..Self::default() })

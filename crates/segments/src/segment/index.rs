@@ -2,7 +2,8 @@
 
 use std::{ops::Range, sync::Arc};
 
-use treering_core::{Extent, FileBuilder, FileMeta, KeyRange, Result, Weigh};
+use treering_core::{Extent, FileBuilder, FileMeta, KeyRange, Result};
+use treering_files::Weigh;
 
 use super::terms::Terms;
 use crate::{

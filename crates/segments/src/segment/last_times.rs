@@ -4,7 +4,8 @@
 //! the manifest if it is small. Otherwise it is a *spare*: a file of the same run that has no blocks, and so
 //! leaves with the run's first compaction.
 
-use treering_core::{Extent, FileBuilder, FileMeta, FileWriter, Files, Result, TimeRange};
+use treering_core::{Extent, FileBuilder, FileMeta, Result, TimeRange};
+use treering_files::{FileWriter, Files};
 
 use super::index::{Notes, Pages};
 use crate::{

@@ -3,7 +3,8 @@
 use std::collections::VecDeque;
 
 use futures::future::try_join_all;
-use treering_core::{FileMeta, Files, KeySet, Result};
+use treering_core::{FileMeta, KeySet, Result};
+use treering_files::Files;
 
 use super::{
     Fetched, Reader, Segment,
@@ -241,7 +242,7 @@ mod tests {
     use std::sync::Arc;
 
     use object_store::memory::InMemory;
-    use treering_core::Cache;
+    use treering_files::Cache;
 
     use super::*;
     use crate::{codec::Effort, segment::write::SegmentWriter};

@@ -13,7 +13,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::future::try_join_all;
-use treering_core::{Error, Extent, FileMeta, Files, KeySet, Result, Weigh, budget};
+use treering_core::{Error, Extent, FileMeta, KeySet, Result, budget};
+use treering_files::{Files, Weigh};
 
 pub use merge::Merge;
 pub use reader::{Fetched, Reader};

@@ -3,9 +3,8 @@
 //! It is a hash table whose pages are of one size, so the manifest's notes alone lead to a label's
 //! page, and a look-up adds no round trip to fetching the index of blocks.
 
-use treering_core::{
-    Extent, FileBuilder, FileMeta, Files, METRIC_NAME, MatchOp, Matcher, Result, Tenant,
-};
+use treering_core::{Extent, FileBuilder, FileMeta, METRIC_NAME, MatchOp, Matcher, Result, Tenant};
+use treering_files::Files;
 
 use crate::{
     codec::cursor::{Cursor, Put},

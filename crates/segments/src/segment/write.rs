@@ -2,7 +2,8 @@
 
 use std::mem;
 
-use treering_core::{Extent, FileBuilder, FileMeta, FileWriter, Labels, Result, TimeRange};
+use treering_core::{Extent, FileBuilder, FileMeta, Labels, Result, TimeRange};
+use treering_files::FileWriter;
 
 use super::{
     index::{Block, Notes},

@@ -20,7 +20,8 @@ use axum::{
 };
 pub use otlp_json::plain_json;
 use serde_json::{Value as JsonValue, json};
-use treering_core::{Backend, Error, Query, Result, TimeRange, Timestamp};
+use treering_core::{Error, Query, Result, TimeRange, Timestamp};
+use treering_engine::Backend;
 use treering_eval::{
     http::{Params, status},
     times::Grammar,

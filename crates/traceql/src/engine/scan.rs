@@ -3,7 +3,8 @@
 use std::{cmp::Reverse, collections::BTreeMap, sync::Arc};
 
 use futures::{StreamExt, stream::FuturesUnordered};
-use treering_core::{Charge, Progress, Query, Result, Shard, TimeRange, Timestamp, budget};
+use treering_core::{Charge, Progress, Query, Result, TimeRange, Timestamp, budget};
+use treering_engine::Shard;
 use treering_traces::{LEAST_LONG_NANOS, Reader, Spans, Unit};
 
 use super::{Frame, Program, Row};

@@ -10,7 +10,8 @@ use std::{
 
 use foldhash::HashMap;
 use itertools::Itertools;
-use treering_core::{Charge, Result, Shard};
+use treering_core::{Charge, Result};
+use treering_engine::Shard;
 
 use super::{
     grouper::Grouper,

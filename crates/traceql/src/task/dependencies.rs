@@ -3,7 +3,8 @@
 use std::collections::BTreeMap;
 
 use foldhash::HashMap;
-use treering_core::{Charge, KeySet, Result, Shard, TimeRange};
+use treering_core::{Charge, KeySet, Result, TimeRange};
+use treering_engine::Shard;
 
 use super::{Querier, Task};
 use crate::{

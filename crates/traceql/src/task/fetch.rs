@@ -2,7 +2,8 @@
 
 use bytes::Bytes;
 use foldhash::HashMap;
-use treering_core::{Result, Scope, Shard, Signal, TimeRange, wire};
+use treering_core::{Result, Signal, TimeRange, wire};
+use treering_engine::{Scope, Shard};
 use treering_traces::{Reader, TraceId};
 
 use super::{Querier, Task};

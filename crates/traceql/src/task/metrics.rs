@@ -4,9 +4,9 @@
 use itertools::{Either, Itertools};
 use serde::{Deserialize, Serialize};
 use treering_core::{
-    Charge, Labels, METRIC_NAME, Result, Scope, Shard, Signal, TimeRange, Timestamp,
-    budget::give_way, wire,
+    Charge, Labels, METRIC_NAME, Result, Signal, TimeRange, Timestamp, budget::give_way, wire,
 };
+use treering_engine::{Scope, Shard};
 use treering_eval::{ABSENT, Grid, Grouping, Order, is_absent, top_k};
 use treering_traces::{LEAST_COUNTED_ID, TraceId};
 
@@ -210,7 +210,7 @@ fn quantile_of(quantile: f64, buckets: &[(f64, u64)]) -> f64 {
             let bottom = if below > 0.0 { below } else { top / 2.0 };
             return bottom * (top / bottom).powf(wanted as f64 / count as f64);
         }
-        wanted = wanted - count;
+        wanted -= count;
         below = top;
     }
     0.0

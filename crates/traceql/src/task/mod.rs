@@ -24,9 +24,8 @@ pub use search::{Hit, ShownSet, ShownSpan};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 pub use span_metrics::{SpanSeries, span_metrics};
 pub use tags::ODD_SERVICE;
-use treering_core::{
-    Backend, Key, KeyRange, KeySet, Query, Result, Scope, Shard, Signal, TimeRange, wire,
-};
+use treering_core::{Key, KeyRange, KeySet, Query, Result, Signal, TimeRange, wire};
+use treering_engine::{Backend, Scope, Shard};
 use treering_traces::TraceId;
 
 use crate::syntax::Stage;

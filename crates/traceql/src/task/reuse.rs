@@ -4,10 +4,10 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use futures::{FutureExt, future::BoxFuture};
-use treering_core::{
-    Result, Shard, Signal, TimeRange,
+use treering_core::{Result, Signal, TimeRange, wire};
+use treering_engine::{
+    Shard,
     results::{Piece, Stepped, Whole},
-    wire,
 };
 
 use super::{
@@ -18,7 +18,7 @@ use super::{
 };
 use crate::{engine::Program, syntax::Function};
 
-/// The [`treering_core::Worker`] for traces.
+/// The [`treering_engine::Worker`] for traces.
 pub fn work(shard: Shard, task: Bytes) -> BoxFuture<'static, Result<Bytes>> {
     let reply = async move {
         let whole = |time| Whole { signal: Signal::Traces, time, task: task.clone(), compute };

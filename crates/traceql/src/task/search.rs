@@ -11,7 +11,8 @@ use bytes::Bytes;
 use foldhash::HashMap;
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
-use treering_core::{KeySet, Result, Shard, TimeRange, Timestamp, wire};
+use treering_core::{KeySet, Result, TimeRange, Timestamp, wire};
+use treering_engine::Shard;
 use treering_traces::{Reader, TraceId};
 
 use super::{Querier, Task, compute};

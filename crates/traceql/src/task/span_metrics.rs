@@ -8,9 +8,10 @@ use std::{collections::BTreeMap, sync::Arc};
 use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
 use treering_core::{
-    Backend, Charge, KeySet, Labels, METRIC_NAME, MatchOp, Matcher, Query, Result, Shard,
-    TimeRange, Timestamp, budget::give_way, re2::MatchPacer,
+    Charge, KeySet, Labels, METRIC_NAME, MatchOp, Matcher, Query, Result, TimeRange, Timestamp,
+    budget::give_way, re2::MatchPacer,
 };
+use treering_engine::{Backend, Shard};
 use treering_traces::{NAMED_MINUTES, SpanCounts, Steps};
 
 use super::{

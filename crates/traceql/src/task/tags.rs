@@ -4,7 +4,8 @@
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
-use treering_core::{Charge, KeySet, Result, Shard, TimeRange};
+use treering_core::{Charge, KeySet, Result, TimeRange};
+use treering_engine::Shard;
 use treering_traces::{Place, Reader};
 
 use super::{Querier, Task};

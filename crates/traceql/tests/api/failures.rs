@@ -9,9 +9,10 @@ use rand::{Rng, SeedableRng, rngs::StdRng};
 use serde_json::json;
 use tower::ServiceExt;
 use treering_core::{
-    Phase, Query, QueryLimits, Timestamp,
+    Query, QueryLimits, Timestamp,
     budget::{self, Budget, Rank},
 };
+use treering_engine::Phase;
 
 use crate::{
     grafana::span_count,

@@ -1,7 +1,8 @@
 //! Generated queries mean what they should, and get the same reply however the spans are stored.
 
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::SliceRandom};
-use treering_core::{Phase, Timestamp};
+use treering_core::Timestamp;
+use treering_engine::Phase;
 
 use crate::{
     generate::{self, DURATION_SECONDS},

@@ -5,7 +5,8 @@ use std::{collections::BTreeMap, fs};
 use opentelemetry_proto::tonic::trace::v1::TracesData;
 use prost::Message;
 use serde_json::{Value as Json, json};
-use treering_core::{Phase, testing::corpus};
+use treering_core::testing::corpus;
+use treering_engine::Phase;
 use treering_eval::times::RFC_3339;
 
 use crate::{

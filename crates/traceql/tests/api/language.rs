@@ -284,7 +284,7 @@ async fn in_each_layout(spans: &[Span], check: impl AsyncFn(&Server)) {
     check(&server).await;
     server.local.flush().await.unwrap();
     check(&server).await;
-    server.local.compact(treering_core::Phase::Closed).await.unwrap();
+    server.local.compact(treering_engine::Phase::Closed).await.unwrap();
     check(&server).await;
 }
 

@@ -1,7 +1,8 @@
 //! Very large traces, and searches across many shards. `TREERING_LARGE` runs the first at full size.
 
 use serde_json::json;
-use treering_core::{Phase, Timestamp};
+use treering_core::Timestamp;
+use treering_engine::Phase;
 
 use crate::server::*;
 

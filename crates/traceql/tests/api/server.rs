@@ -17,7 +17,8 @@ use opentelemetry_proto::tonic::{
 use prost::Message;
 use serde_json::Value as Json;
 use tower::ServiceExt;
-use treering_core::{Query, QueryLimits, Sink, Tenant, local::Local};
+use treering_core::{Query, QueryLimits, Sink, Tenant};
+use treering_engine::local::Local;
 use treering_traces::{SpanBatch, SpanEngine};
 
 /// A whole hour, in Unix seconds.

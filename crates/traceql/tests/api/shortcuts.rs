@@ -12,7 +12,8 @@ use rand::{
     seq::{IndexedRandom, SliceRandom},
 };
 use serde_json::{Value as Json, json};
-use treering_core::{Phase, Timestamp};
+use treering_core::Timestamp;
+use treering_engine::Phase;
 
 use crate::{
     generate::{self, DURATION_SECONDS},

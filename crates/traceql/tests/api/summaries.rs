@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 use serde_json::{Value, json};
-use treering_core::{Phase, Stats, Timestamp, local::Local};
+use treering_core::{Stats, Timestamp};
+use treering_engine::{Phase, local::Local};
 use treering_traces::SpanEngine;
 
 use crate::server::{SECOND, Server, Span, T0, items, span};
@@ -130,7 +131,8 @@ async fn random_queries_are_answered_as_they_are_from_unflushed_spans() {
                 "/api/metrics/query",
                 &tag,
             ]);
-            let step = pick(if pace == 1 { &["1m", "7m", "10m", "100s"] } else { &["1h", "3h", "90m"] });
+            let step =
+                pick(if pace == 1 { &["1m", "7m", "10m", "100s"] } else { &["1h", "3h", "90m"] });
             let q = if path == tag { "" } else { &q };
             let [start, end] = [0..35, 45..100].map(|minutes| {
                 (T0 + 60 * pace * rng.random_range(minutes) - *[0, 0, 17].choose(rng).unwrap())
@@ -259,7 +261,8 @@ async fn a_sum_by_the_hour_is_not_used_for_a_range_that_ends_or_begins_between_i
 async fn sums_by_the_hour_spare_requests_and_may_be_lost_and_leave_with_their_spans() {
     use futures::TryStreamExt;
     use object_store::ObjectStoreExt;
-    use treering_core::{Engine, KeySet, Selection, Signal, TimeRange};
+    use treering_core::{KeySet, Selection, Signal, TimeRange};
+    use treering_engine::Engine;
 
     const HOURS: u8 = 5;
     let [plain, stored] = servers(&mut StdRng::seed_from_u64(2), 0.0, 12).await;

@@ -11,7 +11,8 @@ use std::{
 
 use futures::future::try_join_all;
 use serde_json::json;
-use treering_core::{Phase, Timestamp, local::Local};
+use treering_core::Timestamp;
+use treering_engine::{Phase, local::Local};
 use treering_traces::SpanEngine;
 
 use crate::{

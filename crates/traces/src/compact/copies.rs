@@ -8,7 +8,8 @@ use std::collections::hash_map::Entry;
 use foldhash::HashMap;
 use itertools::Itertools;
 use treering_columns::{cursor::take_bytes, decode_bytes};
-use treering_core::{Extent, FileMeta, Files, Result, TimeRange, Workspace};
+use treering_core::{Extent, FileMeta, Result, TimeRange, Workspace};
+use treering_files::Files;
 
 use crate::{
     minutes::{Minutes, SeenMinutes},

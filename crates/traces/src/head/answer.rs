@@ -3,7 +3,8 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use treering_core::{Charge, Error, Key, Query, Result, Selection, Snapshot, Timestamp, wire};
+use treering_core::{Charge, Error, Key, Query, Result, Selection, Timestamp, wire};
+use treering_engine::Snapshot;
 
 use super::{Chunks, chunk::Chunk};
 use crate::{

@@ -9,7 +9,8 @@ use std::sync::{
 use bytes::Bytes;
 use parking_lot::Mutex;
 use treering_columns::{Effort, Encoder};
-use treering_core::{KeyRange, Result, Weigh, budget};
+use treering_core::{KeyRange, Result, budget};
+use treering_files::Weigh;
 
 use super::chunk::posted;
 use crate::{

@@ -7,7 +7,8 @@ use std::ops::Range;
 use foldhash::HashMap;
 use itertools::{Itertools, izip};
 use treering_columns::{Effort, Encoder, cursor::damaged};
-use treering_core::{FileBuilder, FileMeta, Files, Key, Result, TimeRange, Timestamp};
+use treering_core::{FileBuilder, FileMeta, Key, Result, TimeRange, Timestamp};
+use treering_files::Files;
 
 use super::{DROPPED_BITS, Entry, Pages, prefix};
 use crate::{

@@ -4,10 +4,9 @@ use std::{collections::BTreeSet, sync::Arc};
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use treering_core::{
-    Bounds, DatabaseId, Databases, FileMeta, Files, KeySet, Query, QueryLimits, Result, Selection,
-    Shard, Snapshot, Tenant,
-};
+use treering_core::{DatabaseId, FileMeta, KeySet, Query, QueryLimits, Result, Selection, Tenant};
+use treering_engine::{Bounds, Databases, Shard, Snapshot};
+use treering_files::Files;
 
 use super::{Reader, Search};
 

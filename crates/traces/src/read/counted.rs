@@ -7,7 +7,8 @@ use std::sync::Arc;
 
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
-use treering_core::{Extent, Result, Snapshot, TimeRange, Timestamp};
+use treering_core::{Extent, Result, TimeRange, Timestamp};
+use treering_engine::Snapshot;
 
 use super::{Spans, search::Plan};
 use crate::{

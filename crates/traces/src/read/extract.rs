@@ -4,7 +4,8 @@
 use std::{ops::RangeInclusive, sync::Arc};
 
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
-use treering_core::{Charge, Key, Query, Result, TimeRange, Weigh, budget};
+use treering_core::{Charge, Key, Query, Result, TimeRange, budget};
+use treering_files::Weigh;
 
 use super::{Hits, Spans};
 use crate::{

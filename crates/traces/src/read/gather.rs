@@ -2,9 +2,9 @@
 
 use foldhash::HashSet;
 use futures::future::try_join_all;
-use treering_core::{
-    Charge, FileMeta, Files, Key, KeyRange, KeySet, Query, Result, Shard, TimeRange,
-};
+use treering_core::{Charge, FileMeta, Key, KeyRange, KeySet, Query, Result, TimeRange};
+use treering_engine::Shard;
+use treering_files::Files;
 
 use super::{
     Hits, Reader,

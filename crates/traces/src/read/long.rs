@@ -9,8 +9,9 @@ use foldhash::HashMap;
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use treering_core::{
-    Charge, Key, KeyRange, KeySet, Progress, Result, Snapshot, TimeRange, Timestamp, budget,
+    Charge, Key, KeyRange, KeySet, Progress, Result, TimeRange, Timestamp, budget,
 };
+use treering_engine::Snapshot;
 
 use super::{
     Reader, Search, Spans, Unit,

@@ -8,9 +8,8 @@ use std::{cmp::Reverse, sync::Arc};
 use futures::future::try_join_all;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use treering_core::{
-    Bounds, Charge, Key, KeyRange, KeySet, Result, Shard, Snapshot, TimeRange, Timestamp,
-};
+use treering_core::{Charge, Key, KeyRange, KeySet, Result, TimeRange, Timestamp};
+use treering_engine::{Bounds, Shard, Snapshot};
 
 use super::{
     Reader, Steps, Unit, counted,
@@ -169,7 +168,8 @@ pub(super) fn units(
     let mut units = Vec::new();
     for (snapshot, head) in databases {
         let time = time.intersect(snapshot.bounds.time);
-        let keys = plan.reader.shard.keys.clip(snapshot.bounds.keys).without(&snapshot.erased.traces());
+        let keys =
+            plan.reader.shard.keys.clip(snapshot.bounds.keys).without(&snapshot.erased.traces());
         let head = Arc::new(Extract::of_spans(query, head, fields)?);
         let mut inputs = Vec::new();
         let mut pruned = 0;

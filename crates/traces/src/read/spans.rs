@@ -3,7 +3,8 @@
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
-use treering_core::{Charge, Key, Query, Result, Timestamp, Weigh, budget};
+use treering_core::{Charge, Key, Query, Result, Timestamp, budget};
+use treering_files::Weigh;
 
 use super::{Hits, hits::Keys};
 use crate::{

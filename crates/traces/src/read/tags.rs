@@ -11,7 +11,8 @@ use futures::{
     future::{join_all, try_join_all},
     stream,
 };
-use treering_core::{Charge, FileMeta, Matcher, Result, Snapshot, TimeRange, Timestamp};
+use treering_core::{Charge, FileMeta, Matcher, Result, TimeRange, Timestamp};
+use treering_engine::Snapshot;
 
 use super::{Detail, Hits, Newest, Reader, Search, Spans, Unit, search::units, snapshots};
 use crate::{

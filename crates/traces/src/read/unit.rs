@@ -8,7 +8,8 @@ use futures::{
     future::{join_all, try_join_all},
 };
 use itertools::Itertools;
-use treering_core::{Key, KeySet, Result, Snapshot, TimeRange, Timestamp};
+use treering_core::{Key, KeySet, Result, TimeRange, Timestamp};
+use treering_engine::Snapshot;
 
 use super::{
     Hits, Newest, Spans,

@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use treering_columns::cursor::{damaged, put_bytes, take_bytes, take_count};
-use treering_core::{Result, Weigh};
+use treering_core::Result;
+use treering_files::Weigh;
 
 use super::{
     FIRST_RANK, LITERAL, REPEAT,

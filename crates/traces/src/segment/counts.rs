@@ -211,7 +211,8 @@ impl CountsWriter {
 /// Each cell as its step in series and class, its minute or its step from the cell before, and its count.
 fn encode_cells(cells: &mut [(u64, u32)], encoder: &mut Encoder) -> Vec<u8> {
     cells.sort_unstable_by_key(|cell| cell.0);
-    let [mut groups, mut lengths, mut firsts, mut steps, mut counts] = [const { Vec::<i64>::new() }; 5];
+    let [mut groups, mut lengths, mut firsts, mut steps, mut counts] =
+        [const { Vec::<i64>::new() }; 5];
     let mut out = Vec::new();
     for cells in cells.chunk_by(|a, b| a.0 >> 32 == b.0 >> 32) {
         let start = steps.len();

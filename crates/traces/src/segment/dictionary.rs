@@ -6,7 +6,8 @@ use std::{
 };
 
 use treering_columns::cursor::{damaged, put_bytes};
-use treering_core::{Result, Weigh};
+use treering_core::Result;
+use treering_files::Weigh;
 
 use super::{
     FIRST_VALUE, FRESH_VALUE, NEVER_VARIES, SAME_VALUE, SCOPE_GROUP, TREE_CONTEXTS,

@@ -5,9 +5,9 @@ use std::{ops::RangeInclusive, sync::Arc};
 use serde::{Deserialize, Serialize};
 use treering_columns::{Effort, Encoder, cursor::damaged, decode_bytes};
 use treering_core::{
-    Extent, FileBuilder, FileMeta, Files, KeyRange, Result, Tenant, TimeRange, Timestamp, Weigh,
-    wire,
+    Extent, FileBuilder, FileMeta, KeyRange, Result, Tenant, TimeRange, Timestamp, wire,
 };
+use treering_files::{Files, Weigh};
 
 use super::{format1, trace_table::TraceTable, value_index::ValueIndex};
 use crate::{

@@ -5,7 +5,8 @@
 
 use serde::{Deserialize, Serialize};
 use treering_columns::cursor::{damaged, put_varint, take_count};
-use treering_core::{Extent, FileBuilder, FileMeta, Files, Result};
+use treering_core::{Extent, FileBuilder, FileMeta, Result};
+use treering_files::Files;
 
 /// An entry is the high bits of a hash, and a number in the others.
 const NUMBER_BITS: u32 = 22;
@@ -143,8 +144,8 @@ impl Postings {
         for _ in 0..count {
             let mut high = 0;
             while bits_at(page, bit) as u32 == 0 && bit < 8 * page.len() {
-                high = high + 32;
-                bit = bit + 32;
+                high += 32;
+                bit += 32;
             }
             let zeros = bits_at(page, bit).trailing_zeros();
             bit += zeros as usize + 1;
@@ -187,8 +188,8 @@ fn put_gaps(positions: &[u64], mut previous: u64, low_bits: u32, out: &mut Vec<u
         used += gap >> low_bits;
         while used >= 64 {
             out.extend_from_slice(&(word as u64).to_le_bytes());
-            word = word >> 64;
-            used = used - 64;
+            word >>= 64;
+            used -= 64;
         }
         word |= u128::from((gap & ((1 << low_bits) - 1)) << 1 | 1) << used;
         used += u64::from(low_bits) + 1;

@@ -8,7 +8,8 @@ use treering_columns::{
     cursor::{damaged, put_bytes, put_signed, put_varint, take, take_bytes, take_count},
     decode_bytes,
 };
-use treering_core::{Error, Key, Result, Weigh, varint};
+use treering_core::{Error, Key, Result, varint};
+use treering_files::Weigh;
 
 use crate::{
     Column, Field, Place,

@@ -5,7 +5,8 @@ use std::sync::{Arc, OnceLock};
 use bytes::Bytes;
 use foldhash::HashMap;
 use treering_columns::{cursor::damaged, decode_bytes};
-use treering_core::{Extent, FileMeta, Files, Result, wire};
+use treering_core::{Extent, FileMeta, Result, wire};
+use treering_files::Files;
 
 use super::{
     block::{Block, BlockSource},

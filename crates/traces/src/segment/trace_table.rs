@@ -9,7 +9,8 @@ use foldhash::{HashMap, HashSet};
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use treering_columns::{Encoder, cursor::damaged, decode_bytes};
-use treering_core::{Extent, FileBuilder, FileMeta, Files, Key, Result, Weigh};
+use treering_core::{Extent, FileBuilder, FileMeta, Key, Result};
+use treering_files::{Files, Weigh};
 
 use super::postings::{Extents, Postings, entry};
 use crate::{

@@ -202,7 +202,7 @@ impl TreeWriter {
                 model.put_values(node.shape, ordinal, values);
                 ordinal += 1;
             }
-            top_count = top_count + 1;
+            top_count += 1;
             previous_top = top;
         }
         columns.top_counts.push(top_count);

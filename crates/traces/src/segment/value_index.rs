@@ -8,7 +8,8 @@ use std::{collections::BTreeMap, ops::Range};
 use foldhash::HashMap;
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
-use treering_core::{Extent, FileBuilder, FileMeta, Files, Result};
+use treering_core::{Extent, FileBuilder, FileMeta, Result};
+use treering_files::Files;
 
 use super::postings::{Postings, entry};
 use crate::{

@@ -3,10 +3,9 @@
 use std::sync::Arc;
 
 use object_store::{ObjectStoreExt, memory::InMemory, path::Path};
-use treering_core::{
-    Batch, Bounds, Cache, Engine, Error, Files, Phase, Result, Sink, Tenant, TimeRange,
-    local::Local,
-};
+use treering_core::{Batch, Error, Result, Sink, Tenant, TimeRange};
+use treering_engine::{Bounds, Engine, Phase, local::Local};
+use treering_files::{Cache, Files};
 use treering_traces::{Field, Filter, Place, Search, SpanBatch, SpanEngine};
 
 use crate::{random::Random, support::*};

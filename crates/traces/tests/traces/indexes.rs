@@ -1,7 +1,8 @@
 //! Searches read what their answers need, and lose nothing by it.
 
 use opentelemetry_proto::tonic::common::v1::any_value::Value;
-use treering_core::{Matcher, Phase, Query, Stats, Tenant, local::Local};
+use treering_core::{Matcher, Query, Stats, Tenant};
+use treering_engine::{Phase, local::Local};
 use treering_traces::{Field, Filter, Place, Reader, Search, Test};
 
 use crate::support::*;

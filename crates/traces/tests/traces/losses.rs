@@ -5,9 +5,10 @@ use std::sync::Arc;
 use bytes::Bytes;
 use object_store::{ObjectStoreExt, memory::InMemory, path::Path};
 use treering_core::{
-    Batch, Bounds, Cache, DatabaseId, Databases, Engine, FileMeta, Files, Job, KeySet, Phase,
-    Query, Result, Selection, Shard, Snapshot, Tenant, TimeRange, Timestamp,
+    Batch, DatabaseId, FileMeta, KeySet, Query, Result, Selection, Tenant, TimeRange, Timestamp,
 };
+use treering_engine::{Bounds, Databases, Engine, Job, Phase, Shard, Snapshot};
+use treering_files::{Cache, Files};
 use treering_traces::{Field, Filter, Reader, SpanBatch, SpanEngine};
 
 use crate::support::*;

@@ -8,9 +8,9 @@ use std::{
 use opentelemetry_proto::tonic::common::v1::{AnyValue, KeyValue, any_value::Value};
 use prost::Message;
 use treering_core::{
-    Key, KeyRange, KeySet, MatchOp, Matcher, Phase, Shard, Tenant, TimeRange, Timestamp, Workspace,
-    local::Local,
+    Key, KeyRange, KeySet, MatchOp, Matcher, Tenant, TimeRange, Timestamp, Workspace,
 };
+use treering_engine::{Phase, Shard, local::Local};
 use treering_traces::{Field, Filter, Place, Reader, Search, SpanEngine, Spans, Test, TraceId};
 
 use crate::{

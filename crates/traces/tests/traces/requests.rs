@@ -8,7 +8,8 @@ use opentelemetry_proto::tonic::{
     },
 };
 use prost::{Message, encoding};
-use treering_core::{Batch, Engine, Error, Phase, Reason, Tenant};
+use treering_core::{Batch, Error, Reason, Tenant};
+use treering_engine::{Engine, Phase};
 use treering_traces::{MAX_NESTING, MAX_SPAN_BYTES, Search, SpanBatch, SpanEngine};
 
 use crate::support::*;

@@ -2,10 +2,8 @@
 
 use std::sync::Arc;
 
-use treering_core::{
-    Databases, Error, Matcher, Phase, Query, QueryLimits, Selection, Shard, Snapshot, Tenant,
-    TimeRange, Timestamp, local::Local,
-};
+use treering_core::{Error, Matcher, Query, QueryLimits, Selection, Tenant, TimeRange, Timestamp};
+use treering_engine::{Databases, Phase, Shard, Snapshot, local::Local};
 use treering_traces::{Field, Filter, Place, Reader, Search, Test, Value};
 
 use crate::support::*;

@@ -9,7 +9,8 @@ use opentelemetry_proto::tonic::{
     trace::v1::{ResourceSpans, ScopeSpans, Span, Status, TracesData},
 };
 use prost::Message;
-use treering_core::{Query, QueryLimits, Refusals, Result, Sink, Tenant, local::Local};
+use treering_core::{Query, QueryLimits, Refusals, Result, Sink, Tenant};
+use treering_engine::local::Local;
 use treering_traces::{Reader, Search, SpanBatch, SpanEngine, TraceId, Unit};
 
 pub const SECOND: u64 = 1_000_000_000;

@@ -163,8 +163,8 @@ fn to_send(
             if let Some(held @ 1..) = own.held.get_mut(&line.labels.metadata)
                 && own.to_skip > 0
             {
-                *held = *held - 1;
-                own.to_skip = own.to_skip - 1;
+                *held -= 1;
+                own.to_skip -= 1;
                 return None;
             }
             own.to_send = own.to_send.checked_sub(1)?;

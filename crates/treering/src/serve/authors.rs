@@ -12,7 +12,8 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
 use treering_context::Context;
-use treering_core::{Authors, Query, Result};
+use treering_core::{Query, Result};
+use treering_files::Authors;
 use treering_map::{
     MemberId,
     message::{self, Request},

@@ -7,7 +7,8 @@ use axum::{Router, extract::Query, http::StatusCode, routing::post};
 use bytesize::ByteSize;
 use serde::Deserialize;
 use tokio::runtime::Handle;
-use treering_core::{Cache, results::Results};
+use treering_engine::results::Results;
+use treering_files::Cache;
 use treering_node::Node;
 
 use super::{

@@ -22,7 +22,7 @@ use tokio::{
     sync::Semaphore,
     time::{Instant, sleep, timeout},
 };
-use treering_core::Shelf;
+use treering_files::Shelf;
 use xxhash_rust::xxh3::xxh3_64;
 
 const CHUNK_BYTES: usize = 32 << 10;

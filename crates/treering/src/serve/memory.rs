@@ -9,7 +9,7 @@ use std::{
 
 use sysinfo::System;
 use tokio::runtime::Handle;
-use treering_core::Cache;
+use treering_files::Cache;
 
 use super::{args::Shares, slack::Slack, threads::Threads};
 use crate::allocator;

@@ -7,9 +7,9 @@ use async_trait::async_trait;
 use object_store::ObjectStore;
 use sha2::{Digest, Sha256};
 use treering_core::{
-    Backend, Batch, Databases, Error, Query, Refusals, Scope, Sink, Survey, Tenant, Timestamp,
-    policy::Policy,
+    Batch, Error, Query, Refusals, Sink, Survey, Tenant, Timestamp, policy::Policy,
 };
+use treering_engine::{Backend, Databases, Scope};
 use treering_node::Node;
 use treering_query::Frontend;
 use treering_rules::{Config, Host, Job, Ruler};

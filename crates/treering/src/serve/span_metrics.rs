@@ -5,9 +5,8 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use axum::Router;
 use bytes::Bytes;
-use treering_core::{
-    Backend, Charge, Error, Query, Result, Scope, Signal, Sink, TimeRange, Timestamp, local::Local,
-};
+use treering_core::{Charge, Error, Query, Result, Signal, Sink, TimeRange, Timestamp};
+use treering_engine::{Backend, Scope, local::Local};
 use treering_metrics::{MetricsEngine, SampleBatch};
 use treering_traceql::SpanSeries;
 

@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 
 use futures::{StreamExt, stream};
-use treering_core::{Engine, FileMeta, Files, Result, Timestamp};
+use treering_core::{FileMeta, Result, Timestamp};
+use treering_engine::Engine;
+use treering_files::Files;
 use treering_map::Placement;
 
 use super::{FsckReport, within};

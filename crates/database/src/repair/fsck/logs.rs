@@ -8,8 +8,10 @@ use std::sync::Arc;
 use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use object_store::{ObjectStoreExt, memory::InMemory, path::Path};
 use tokio::sync::Semaphore;
-use treering_core::{Bounds, Cache, DatabaseId, Error, Files, Result, Signal, Table};
-use treering_log::{Record, Slot};
+use treering_core::{DatabaseId, Error, Result, Signal};
+use treering_engine::{Bounds, Table};
+use treering_files::{Cache, Files};
+use treering_wal::{Record, Slot};
 
 use super::{Checker, DATABASE_BYTES, FsckReport};
 use crate::{
@@ -72,7 +74,7 @@ impl Logs<'_> {
         let wanted = Signal::ALL.map(|own| own == signal);
         let look = |slot: Slot| async move {
             let cause =
-                treering_log::fetch(bucket, &slot, wanted).await?[signal as usize].clone().err();
+                treering_wal::fetch(bucket, &slot, wanted).await?[signal as usize].clone().err();
             Result::<_>::Ok(cause.map(|cause| advise(&cause, slot.path())))
         };
         let looks = stream::iter(gap.needed_slots(bucket, self.id).await?).map(look);
@@ -111,7 +113,7 @@ impl Logs<'_> {
             .then(admit)
             .map(|(slot, held)| async move {
                 let wanted = first_needed.map(|first| slot.reaches(first));
-                treering_log::fetch(bucket, &slot, wanted).await.map(|found| (slot, found, held))
+                treering_wal::fetch(bucket, &slot, wanted).await.map(|found| (slot, found, held))
             })
             .buffered(PARALLEL_SLOTS)
             .boxed();

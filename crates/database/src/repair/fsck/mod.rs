@@ -12,12 +12,13 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::Mutex;
 use treering_bucket::{Bucket, FileStore};
 use treering_context::{Engines, archive::decode_map};
-use treering_core::{Cache, DatabaseId, Error, Files, Result, Signal, Tenant, policy::Policy};
+use treering_core::{DatabaseId, Error, Result, Signal, Tenant, policy::Policy};
+use treering_files::{Cache, Files};
 use treering_map::{Holding, Map, Placement, archive, layout, policy};
 
 use self::files::Passed;
 use crate::{
-    bootstrap::{Evidence, STORE_TIMEOUT},
+    cluster::bootstrap::{Evidence, STORE_TIMEOUT},
     copy::is_outside_copy,
     is_sequential,
     manifest::{Manifest, Stored, distrusting_old_indexes, listed_logs},
@@ -140,7 +141,7 @@ pub async fn fsck(
         (layout::backups(), |bytes| Map::unframe(bytes).map(drop)),
         (policy::FOLDER.into(), |bytes| policy::decode(bytes).map(drop)),
         (layout::archive(), |bytes| archive::decode(bytes).map(drop)),
-        (layout::log_ends(), treering_log::check_end),
+        (layout::log_ends(), treering_wal::check_end),
     ];
     for (folder, check) in own.into_iter().chain(others.iter().map(|own| (own.0.into(), own.1))) {
         report.check_each(&bucket, &folder, check).await?;

@@ -22,7 +22,9 @@ use tokio::{
     sync::{OwnedMutexGuard, oneshot},
     time::timeout,
 };
-use treering_core::{Asks, Cache, Extent, Result, Snapshot, TimeRange, Timestamp, Weigh, wire};
+use treering_core::{Extent, Result, TimeRange, Timestamp, wire};
+use treering_engine::Snapshot;
+use treering_files::{Asks, Cache, Weigh};
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::plan::Selector;

@@ -6,9 +6,8 @@
 
 use std::collections::BTreeMap;
 
-use treering_core::{
-    DatabaseId, FileList, Result, Scope, Signal, Snapshot, Survey, TimeRange, Timestamp,
-};
+use treering_core::{DatabaseId, FileList, Result, Signal, Survey, TimeRange, Timestamp};
+use treering_engine::{Scope, Snapshot};
 
 use super::{
     decoded::Unfit,

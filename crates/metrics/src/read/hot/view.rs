@@ -4,7 +4,8 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use futures::TryStreamExt;
 use tokio::time::Instant;
-use treering_core::{DatabaseId, Error, FileList, Snapshot, TimeRange, Timestamp};
+use treering_core::{DatabaseId, Error, FileList, TimeRange, Timestamp};
+use treering_engine::Snapshot;
 
 use super::decoded::{Decoded, Unfit};
 use crate::{

@@ -9,7 +9,8 @@ use std::ops::Range;
 
 use itertools::Itertools;
 use rand::prelude::*;
-use treering_core::{Labels, Query, local::Local};
+use treering_core::{Labels, Query};
+use treering_engine::local::Local;
 use treering_metrics::{Histogram, STALE_NAN, Span};
 use treering_promql::{Timing, Value, evaluate};
 

@@ -12,9 +12,10 @@ use foldhash::HashMap;
 use futures::future::try_join_all;
 use parking_lot::RwLock;
 use treering_core::{
-    Backend, Charge, Error, KeySet, Labels, METRIC_NAME, MatchOp, Matcher, Query, Reason, Result,
-    Scope, Signal, Sink, Tenant, local::Local,
+    Charge, Error, KeySet, Labels, METRIC_NAME, MatchOp, Matcher, Query, Reason, Result, Signal,
+    Sink, Tenant,
 };
+use treering_engine::{Backend, Scope, local::Local};
 use treering_metrics::{MetricsEngine, RECORDED_BY, Recorder, SampleBatch};
 use treering_promql::{Dependence, Value};
 

@@ -6,7 +6,8 @@
 use std::{ops::Range, sync::OnceLock};
 
 use bytes::Bytes;
-use treering_core::{KeySet, Labels, LabelsRef, Matcher, Result, Tenant, Weigh, re2::MatchPacer};
+use treering_core::{KeySet, Labels, LabelsRef, Matcher, Result, Tenant, re2::MatchPacer};
+use treering_files::Weigh;
 
 use super::{
     Effort, Encoded, Format, Opened, Value,

@@ -73,7 +73,7 @@ impl<'a> Writer<'a> {
             {
                 column.codes.push(SAME_VALUE);
                 labels = LabelsRef::from_packed(after);
-                width = width + 1;
+                width += 1;
                 continue;
             }
             let Some((name, value)) = labels.next() else { break };

@@ -5,7 +5,8 @@
 
 use std::sync::Arc;
 
-use treering_core::{Backend, Query, Result, TimeRange, Timestamp, internal::EXEMPLARS};
+use treering_core::{Query, Result, TimeRange, Timestamp, internal::EXEMPLARS};
+use treering_engine::Backend;
 
 const PRECISION_NANOS: i64 = 1_000_000_000;
 

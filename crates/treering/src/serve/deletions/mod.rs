@@ -16,9 +16,10 @@ use axum::{
 };
 use serde_json::{Value, json};
 use treering_core::{
-    Backend, Error, Key, KeyRange, Matcher, Query, Result, Signal, Subject, Tenant, TimeRange,
-    Timestamp, nanos, parse_selectors, policy::Deletion,
+    Error, Key, KeyRange, Matcher, Query, Result, Signal, Subject, Tenant, TimeRange, Timestamp,
+    nanos, parse_selectors, policy::Deletion,
 };
+use treering_engine::Backend;
 use treering_eval::{
     Grid,
     http::Params,

@@ -20,7 +20,7 @@ use tokio::{
     sync::{Semaphore, oneshot},
     time::{Instant, timeout},
 };
-use treering_core::Disk;
+use treering_files::Disk;
 
 use self::regions::{ClusterId, Index, REGION_BYTES, Regions};
 

@@ -1,0 +1,8 @@
+//! Keeping a copy of a database that another node owns.
+
+pub mod announce;
+pub mod arrivals;
+pub mod deferred;
+pub mod follower;
+pub mod refill;
+pub mod showing;

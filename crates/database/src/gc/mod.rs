@@ -1,0 +1,7 @@
+//! Deleting what is flushed, expired, erased or dead.
+
+pub mod collect;
+pub mod erasure;
+pub mod expiry;
+pub mod strays;
+pub mod sweep;

@@ -1,0 +1,314 @@
+//! The result cache holds the replies of tasks step by step, so that a window that has moved computes only its new
+//! edge and the steps that a write has touched since.
+//!
+//! A step is used again only if fresh [`Changes`](treering_core::Changes) show no write within the time
+//! that it read. So a late record shows at once, and a flush or a compaction voids nothing.
+
+mod costs;
+mod known;
+mod spread;
+#[cfg(test)]
+mod tests;
+mod whole;
+
+use std::{
+    collections::HashMap,
+    ops::Range,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
+};
+
+use bytes::Bytes;
+use futures::future::try_join_all;
+use parking_lot::Mutex;
+use quick_cache::{Weighter, sync::Cache};
+use serde::Serialize;
+use xxhash_rust::xxh3::xxh3_128;
+
+use crate::{Scope, Shard};
+pub use costs::Costs;
+use known::Known;
+pub use spread::Helpers;
+use treering_core::{Charge, Joint, Result, Signal, TimeRange, WeakJoint, wire};
+pub use whole::Whole;
+
+const TYPICAL_ENTRY_BYTES: u64 = 4 << 10;
+/// While it is spliced, a reply is held decoded, twice, and encoded.
+const SPLICE_BYTES_PER_REPLY_BYTE: usize = 4;
+/// The run under way when a task arrives may miss a write that it must see. The next cannot.
+const MAX_RUNS_WAITED_FOR: usize = 2;
+
+/// A task whose reply has a part for each of some evenly spaced steps, which depends only on the
+/// records in that step's time. Steps are numbered from a fixed origin.
+pub trait Stepped: Serialize + Sized + Send + Sync + 'static {
+    fn signal(&self) -> Signal;
+
+    fn steps(&self) -> Range<i64>;
+
+    fn step_nanos(&self) -> i64;
+
+    /// The same task for other steps.
+    #[must_use]
+    fn at(&self, steps: Range<i64>) -> Self;
+
+    /// The records that its steps depend on.
+    fn time(&self) -> TimeRange;
+
+    fn compute(self, shard: &Shard) -> impl Future<Output = Result<Bytes>> + Send;
+
+    /// Whether [`Self::compute`] calls [`Costs::measure`], at a moment of its own choice.
+    fn measures_itself(&self) -> bool {
+        false
+    }
+
+    /// The task as its language's worker takes it, if other nodes may compute some of its steps.
+    fn encoded(self) -> Option<Bytes> {
+        None
+    }
+
+    /// This task's reply from pieces of others', which share no step. A step that none has is
+    /// empty. `None` if a piece says something that cannot be traced to a step.
+    fn splice(&self, pieces: &[Piece]) -> Result<Option<Bytes>>;
+}
+
+/// Some steps of a reply, and their place in another.
+pub struct Piece {
+    pub reply: Bytes,
+    /// Positions among the reply's steps.
+    pub kept: Range<usize>,
+    /// The position that the first of them gets.
+    pub place: usize,
+}
+
+impl Piece {
+    /// The new position of a step, if it is kept.
+    pub fn moved(&self, step: usize) -> Option<usize> {
+        self.kept.contains(&step).then(|| step - self.kept.start + self.place)
+    }
+
+    /// Copies the kept steps of one of the reply's columns.
+    pub fn copy<T: Clone>(&self, from: &[T], to: &mut [T]) {
+        to[self.place..][..self.kept.len()].clone_from_slice(&from[self.kept.clone()]);
+    }
+
+    fn of(reply: &Bytes, has: &Range<i64>, kept: Range<i64>, first_wanted: i64) -> Self {
+        let place = (kept.start - first_wanted) as usize;
+        let kept = (kept.start - has.start) as usize..(kept.end - has.start) as usize;
+        Self { reply: reply.clone(), kept, place }
+    }
+}
+
+/// A hash of the tenant, the keys and the task without its steps.
+type Question = u128;
+
+struct Entry {
+    reply: Bytes,
+    known: Known,
+    /// Its splices have failed, so it serves only as it is.
+    is_whole: bool,
+    /// The ticket of the run that made it. It has every write that was acknowledged before.
+    ticket: u64,
+}
+
+#[derive(Clone)]
+struct ByBytes;
+
+impl Weighter<Question, Arc<Entry>> for ByBytes {
+    fn weight(&self, _: &Question, entry: &Arc<Entry>) -> u64 {
+        (2 * size_of::<Entry>() + entry.reply.len() + entry.known.heap_bytes()) as u64
+    }
+}
+
+/// One node's cached replies, and the runs under way.
+pub struct Results {
+    cache: Cache<Question, Arc<Entry>, ByBytes>,
+    running: Mutex<HashMap<Question, WeakJoint<Result<Arc<Entry>>>>>,
+    tickets: AtomicU64,
+    pub costs: Costs,
+}
+
+impl Results {
+    pub fn new(capacity_bytes: u64) -> Self {
+        let options = quick_cache::OptionsBuilder::new()
+            // No entry can be larger than its shard.
+            .shards(1)
+            .estimated_items_capacity((capacity_bytes / TYPICAL_ENTRY_BYTES).max(1) as usize)
+            .weight_capacity(capacity_bytes)
+            .build()
+            .expect("both capacities are set");
+        let (hasher, lifecycle) = Default::default();
+        let cache = Cache::with_options(options, ByBytes, hasher, lifecycle);
+        Self { cache, running: Mutex::default(), tickets: AtomicU64::new(0), costs: Costs::new() }
+    }
+
+    pub fn clear(&self) {
+        self.cache.clear();
+    }
+
+    fn ticket(&self) -> u64 {
+        self.tickets.fetch_add(1, Ordering::SeqCst)
+    }
+
+    /// One question has one run at a time, which serves all who came before it began.
+    async fn reply<T: Stepped>(self: Arc<Self>, shard: &Shard, task: T) -> Result<Bytes> {
+        let question = question(shard, &task);
+        let arrived = self.ticket();
+        let task = Arc::new(task);
+        let refresh = || self.clone().refresh(question, shard.clone(), task.clone());
+        for _ in 0..MAX_RUNS_WAITED_FOR {
+            let (run, is_own) = {
+                let mut running = self.running.lock();
+                let unfinished = running.get(&question).and_then(WeakJoint::upgrade);
+                match unfinished.filter(|run| !run.is_finished()) {
+                    Some(run) => (run, false),
+                    None => {
+                        if running.len() == running.capacity() {
+                            running.retain(|_, run| run.upgrade().is_some());
+                        }
+                        let run = Joint::new(refresh());
+                        running.insert(question, run.downgrade());
+                        (run, true)
+                    }
+                }
+            };
+            match run.wait().await {
+                Err(error) if is_own => return Err(error),
+                Ok(entry) if entry.ticket > arrived => {
+                    if let Some(reply) = entry.cut(shard, &*task)? {
+                        if !is_own {
+                            count_hit();
+                        }
+                        return Ok(reply);
+                    }
+                }
+                _ => {}
+            }
+        }
+        match refresh().await?.cut(shard, &*task)? {
+            Some(reply) => Ok(reply),
+            None => shard.compute(&*task, task.steps()).await,
+        }
+    }
+
+    /// Brings the question's entry up to date for the task's steps.
+    async fn refresh<T: Stepped>(
+        self: Arc<Self>,
+        question: Question,
+        shard: Shard,
+        task: Arc<T>,
+    ) -> Result<Arc<Entry>> {
+        let ticket = self.ticket();
+        let wanted = task.steps();
+        let old = self.cache.get(&question);
+        let mut is_whole = old.as_ref().is_some_and(|old| old.is_whole);
+        let old = old.filter(|old| !is_whole || old.known.steps() == wanted);
+        let mut known = old
+            .as_ref()
+            .map_or_else(|| Known::none(wanted.clone()), |old| old.known.moved_to(&wanted));
+        let steps = known.steps();
+        let time = task.at(steps.clone()).time().widened(known.margin_nanos);
+        let scope = Scope { signal: task.signal(), keys: shard.keys.clone(), time };
+        let survey = shard.databases.changes(&shard.query, &scope).await?;
+        let first_time = task.at(steps.start..steps.start + 1).time();
+        known.update(survey.as_ref(), first_time, task.step_nanos());
+
+        let gaps = known.forget_gaps(&wanted);
+        let reply = match &old {
+            Some(old) if gaps.is_empty() && old.known.steps() == steps => Some(old.reply.clone()),
+            Some(old) if !is_whole && known.runs().next().is_some() => {
+                let fresh = gaps.iter().map(|gap| shard.compute(&*task, gap.clone()));
+                let fresh = gaps.iter().zip(try_join_all(fresh).await?);
+                let fresh =
+                    fresh.map(|(gap, reply)| Piece::of(&reply, gap, gap.clone(), steps.start));
+                let has = old.known.steps();
+                let kept = known.runs().map(|run| Piece::of(&old.reply, &has, run, steps.start));
+                let spliced =
+                    splice(&shard, &task.at(steps.clone()), &Vec::from_iter(kept.chain(fresh)))?;
+                is_whole = spliced.is_none();
+                spliced
+            }
+            _ => None,
+        };
+        let reply = match reply {
+            Some(reply) => {
+                count_hit();
+                reply
+            }
+            None => {
+                known.narrow_to(wanted.clone());
+                // A copy, because an encoder's buffer can be twice its contents.
+                Bytes::copy_from_slice(&shard.compute(&*task, wanted.clone()).await?)
+            }
+        };
+        known.learn(wanted, &shard.query.stats());
+        let entry = Arc::new(Entry { reply, known, is_whole, ticket });
+        if survey.is_some() {
+            self.cache.insert(question, entry.clone());
+        }
+        Ok(entry)
+    }
+}
+
+impl Entry {
+    /// The task's reply, if this has all its steps.
+    fn cut<T: Stepped>(&self, shard: &Shard, task: &T) -> Result<Option<Bytes>> {
+        let has = self.known.steps();
+        let wanted = task.steps();
+        if !self.known.has(&wanted) {
+            return Ok(None);
+        }
+        shard.query.record(|stats| stats.merge(self.known.reach()));
+        if has == wanted {
+            return Ok(Some(self.reply.clone()));
+        }
+        splice(shard, task, &[Piece::of(&self.reply, &has, wanted.clone(), wanted.start)])
+    }
+}
+
+fn splice<T: Stepped>(shard: &Shard, task: &T, pieces: &[Piece]) -> Result<Option<Bytes>> {
+    let largest = pieces.iter().map(|piece| piece.reply.len()).max().unwrap_or(0);
+    let mut held = Charge::new(&shard.query);
+    held.add(SPLICE_BYTES_PER_REPLY_BYTE * largest)?;
+    Ok(task.splice(pieces)?.map(|reply| Bytes::copy_from_slice(&reply)))
+}
+
+/// A task of one step is a question of its own, or all instants would take turns at one entry.
+fn question<T: Stepped>(shard: &Shard, task: &T) -> Question {
+    let steps = task.steps();
+    let instant = (steps.end - steps.start == 1).then_some(steps.start);
+    let named = (
+        shard.query.tenant(),
+        shard.query.is_member(),
+        std::any::type_name::<T>(),
+        &shard.keys,
+        instant,
+        task.at(0..1),
+    );
+    xxh3_128(&wire::encode(&named))
+}
+
+fn count_hit() {
+    metrics::counter!("treering_result_cache_hits_total").increment(1);
+}
+
+impl Shard {
+    /// The task's reply. Where results are cached, it computes only the steps that are not known.
+    pub async fn reusing<T: Stepped>(&self, task: T) -> Result<Bytes> {
+        match self.databases.results() {
+            Some(results) if task.measures_itself() => results.reply(self, task).await,
+            Some(results) => {
+                // Unlike a reply, a cost holds for any time, but only for as many steps.
+                let steps = task.steps();
+                let like = question(self, &task.at(0..2))
+                    ^ (steps.end - steps.start).max(1).ilog2() as u128;
+                results
+                    .costs
+                    .measure(like, &self.query, results.clone().reply(self, task), |_| true)
+                    .await
+            }
+            None => self.compute(&task, task.steps()).await,
+        }
+    }
+}

@@ -1,0 +1,157 @@
+//! Which steps of a cached reply are still true.
+
+use std::ops::Range;
+
+use treering_core::{Cutoffs, DatabaseId, Revision, Stats, Survey, TimeRange, Timestamp};
+
+/// Each gap that is computed apart pays for finding its series again.
+const MAX_GAPS: usize = 3;
+
+#[derive(Clone, Debug)]
+pub(super) struct Known {
+    first_step: i64,
+    is_true: Vec<bool>,
+    /// The true steps have every write up to these.
+    revisions: Vec<(DatabaseId, Revision)>,
+    /// They have no record from before this starts, and every one from its end on.
+    floors: TimeRange,
+    cutoffs: Cutoffs,
+    /// How far outside its own time a write can change a step.
+    pub margin_nanos: i64,
+}
+
+impl Known {
+    pub fn none(steps: Range<i64>) -> Self {
+        let is_true = vec![false; (steps.end - steps.start) as usize];
+        let revisions = Vec::new();
+        let floors = TimeRange::new(Timestamp::MIN, Timestamp::MIN);
+        Self {
+            first_step: steps.start,
+            is_true,
+            revisions,
+            floors,
+            cutoffs: Cutoffs::default(),
+            margin_nanos: 0,
+        }
+    }
+
+    pub fn steps(&self) -> Range<i64> {
+        self.first_step..self.first_step + self.is_true.len() as i64
+    }
+
+    pub fn heap_bytes(&self) -> usize {
+        self.is_true.len() + size_of_val(&*self.revisions) + size_of_val(&*self.cutoffs.ends)
+    }
+
+    pub fn has(&self, steps: &Range<i64>) -> bool {
+        steps.clone().all(|step| self.get(step))
+    }
+
+    fn get(&self, step: i64) -> bool {
+        self.steps().contains(&step) && self.is_true[(step - self.first_step) as usize]
+    }
+
+    fn set(&mut self, steps: Range<i64>, is_true: bool) {
+        let own = self.steps();
+        let [start, end] = [steps.start, steps.end]
+            .map(|step| (step.clamp(own.start, own.end) - own.start) as usize);
+        self.is_true[start..end.max(start)].fill(is_true);
+    }
+
+    /// Slides as little as it must to cover `wanted`, so that a short window and a long one that
+    /// both end at the present share an entry.
+    pub fn moved_to(&self, wanted: &Range<i64>) -> Self {
+        let length = (self.is_true.len() as i64).max(wanted.end - wanted.start);
+        let first_step = self.first_step.clamp(wanted.end - length, wanted.start);
+        let is_true = (first_step..first_step + length).map(|step| self.get(step)).collect();
+        Self {
+            first_step,
+            is_true,
+            revisions: self.revisions.clone(),
+            cutoffs: self.cutoffs.clone(),
+            ..*self
+        }
+    }
+
+    /// Forgets every other step, and all that is known of these.
+    pub fn narrow_to(&mut self, steps: Range<i64>) {
+        self.first_step = steps.start;
+        self.is_true = Self::none(steps).is_true;
+    }
+
+    /// Forgets the steps that have changed. The first one reads `first_time`.
+    pub fn update(&mut self, survey: Option<&Survey>, first_time: TimeRange, step_nanos: i64) {
+        let Some(Survey { floor, first_epoch, databases, cutoffs }) = survey else {
+            return self.is_true.fill(false);
+        };
+        let then = std::mem::take(&mut self.revisions);
+        // The floor may have passed an epoch and fallen again, unseen.
+        if then.first().is_some_and(|(oldest, _)| oldest.epoch < *first_epoch) {
+            self.is_true.fill(false);
+        }
+        let written = databases.iter().flat_map(|(id, changes)| {
+            let seen = then.binary_search_by_key(id, |(id, _)| *id).map(|index| then[index].1);
+            changes.since(seen.unwrap_or_default())
+        });
+        let expired = self.floors_with(*floor, *floor);
+        let erased = std::mem::replace(&mut self.cutoffs, cutoffs.clone()).differences(cutoffs);
+        let read = first_time.widened(self.margin_nanos);
+        let step_nanos = step_nanos.max(1);
+        let steps_between = |from: Timestamp, to: Timestamp| {
+            let steps = (i128::from(to.0) - i128::from(from.0)).div_euclid(step_nanos.into());
+            steps.clamp(-1, 1 << 32) as i64
+        };
+        for changed in written.chain([expired]).chain(erased).filter(|changed| !changed.is_empty())
+        {
+            let first = steps_between(read.end, changed.start) + 1;
+            let last = steps_between(read.start, changed.end.plus_nanos(-1));
+            self.set(self.first_step + first..self.first_step + last + 1, false);
+        }
+        self.revisions = databases.iter().map(|(id, changes)| (*id, changes.revision())).collect();
+        self.revisions.sort_unstable();
+        self.floors = TimeRange::new(*floor, *floor);
+    }
+
+    fn floors_with(&self, lowest: Timestamp, highest: Timestamp) -> TimeRange {
+        TimeRange::new(self.floors.start.min(lowest), self.floors.end.max(highest))
+    }
+
+    /// The stretches of `wanted` to compute. It forgets the true steps that they take in.
+    pub fn forget_gaps(&mut self, wanted: &Range<i64>) -> Vec<Range<i64>> {
+        let mut gaps = Vec::from_iter(self.stretches(wanted.clone(), false));
+        while gaps.len() > MAX_GAPS {
+            let nearest = (1..gaps.len()).min_by_key(|&next| gaps[next].start - gaps[next - 1].end);
+            let next = nearest.expect("there are several gaps");
+            gaps[next - 1].end = gaps.remove(next).end;
+        }
+        gaps.iter().for_each(|gap| self.set(gap.clone(), false));
+        gaps
+    }
+
+    /// The stretches of true steps.
+    pub fn runs(&self) -> impl Iterator<Item = Range<i64>> {
+        self.stretches(self.steps(), true)
+    }
+
+    fn stretches(&self, mut left: Range<i64>, is_true: bool) -> impl Iterator<Item = Range<i64>> {
+        std::iter::from_fn(move || {
+            let start = left.find(|&step| self.get(step) == is_true)?;
+            let end = left.end;
+            Some(start..left.find(|&step| self.get(step) != is_true).unwrap_or(end))
+        })
+    }
+
+    /// What another node must know to keep these steps.
+    pub fn reach(&self) -> Stats {
+        Stats { margin_nanos: self.margin_nanos, ..Stats::default() }
+    }
+
+    /// These steps have been computed since the last [`Self::update`].
+    pub fn learn(&mut self, steps: Range<i64>, stats: &Stats) {
+        self.set(steps, true);
+        self.margin_nanos = self.margin_nanos.max(stats.margin_nanos);
+        if let Some((lowest, highest)) = stats.floors {
+            self.floors = self.floors_with(lowest, highest);
+        }
+    }
+}
