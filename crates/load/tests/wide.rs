@@ -23,8 +23,8 @@ fn uneven_tenants_share_the_pods_and_rates_and_spread_their_scrapes() {
     assert_eq!(spec.pods * SERIES_PER_POD, 9_000_000);
     let company = Company::with_tenants(spec.clone(), 100, "t");
     let specs = company.tenants.iter().map(|world| &world.spec).collect_vec();
-    assert_eq!(specs.iter().map(|own| own.pods).sum::<usize>(), spec.pods);
-    assert!((specs.iter().map(|own| own.lines_per_second).sum::<f64>() - 25_000.0).abs() < 1e-6);
+    assert_eq!(specs.iter().map(|spec| spec.pods).sum::<usize>(), spec.pods);
+    assert!((specs.iter().map(|spec| spec.lines_per_second).sum::<f64>() - 25_000.0).abs() < 1e-6);
     assert!(specs[0].pods > 90 * specs[99].pods && specs[99].tenant.as_deref() == Some("t-99"));
     assert_eq!(company.tenants.iter().map(|world| world.failing.len()).sum::<usize>(), 3);
 

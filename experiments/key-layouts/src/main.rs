@@ -35,8 +35,8 @@ struct Source {
 impl Layout {
     fn key(self, name: u64, labels: u64) -> u64 {
         let Self::Salted(bits) = self else { return labels };
-        let own = !(u64::MAX >> bits) | SPREAD_MASK;
-        labels & own | name & !own
+        let spread_bits = !(u64::MAX >> bits) | SPREAD_MASK;
+        labels & spread_bits | name & !spread_bits
     }
 
     /// The ranges that a query reads: by its name's intervals, or else those that hold a match.
@@ -61,13 +61,13 @@ fn hash(numbers: [usize; 2]) -> u64 {
 }
 
 fn streams(world: &World, service: usize) -> Vec<Source> {
-    let (own, minute_ns) = (&world.services[service], 0..60 * SECOND_NS);
+    let (sender, minute_ns) = (&world.services[service], 0..60 * SECOND_NS);
     let stream = |&slot: &usize| Source {
-        name: xxh3_64(own.name.as_bytes()),
+        name: xxh3_64(sender.name.as_bytes()),
         labels: hash([slot, SERIES_PER_POD]),
         bytes_per_second: world.lines(slot).within(&minute_ns).count() as f64 / 60.0 * LINE_BYTES,
     };
-    own.slots.iter().map(stream).collect()
+    sender.slots.iter().map(stream).collect()
 }
 
 fn series(world: &World, service: usize) -> Vec<Source> {
@@ -162,14 +162,14 @@ fn main() {
             let equal: Vec<_> = (0..ranges as u64).map(|n| u64::MAX / ranges as u64 * n).collect();
             let loads = traffic.loads(layout, &firsts);
             let storm = |streams: &Vec<Source>| {
-                let own: f64 = streams.iter().map(|stream| stream.bytes_per_second).sum();
+                let total: f64 = streams.iter().map(|stream| stream.bytes_per_second).sum();
                 let mut loads = loads.clone();
                 add(
                     &mut loads,
                     layout,
                     &firsts,
                     streams,
-                    STORM_SHARE * traffic.total() / own.max(1.0),
+                    STORM_SHARE * traffic.total() / total.max(1.0),
                 );
                 busiest(&loads)
             };

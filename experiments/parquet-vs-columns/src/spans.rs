@@ -77,12 +77,12 @@ pub async fn compare() -> Result<(), Box<dyn Error>> {
             let [file, side] = timed(&mut encoding, writing).await;
             let (file, side) = (file?, side?);
             let reading = async {
-                let own =
+                let in_rows =
                     table::read(&file, |at| at == rows.len() / 2 / group_rows, |text| text == id);
-                [own, table::read(&side, |_| true, |_| false)]
+                [in_rows, table::read(&side, |_| true, |_| false)]
             };
-            let [own, shared] = timed(&mut look_up, reading).await;
-            let ((own_bytes, found), (shared_bytes, _)) = (own?, shared?);
+            let [per_span, shared] = timed(&mut look_up, reading).await;
+            let ((own_bytes, found), (shared_bytes, _)) = (per_span?, shared?);
             assert!(found > 0);
             let (stored_bytes, look_up_bytes) =
                 ((file.len() + side.len()) as u64, own_bytes + shared_bytes);

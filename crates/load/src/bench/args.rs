@@ -158,10 +158,10 @@ pub struct Args {
     /// This generator's further rules a second [default: 0; with --shape wide, its share of 500 times --scale]
     #[arg(long, value_name = "RATE", help_heading = "Queries")]
     pub rules: Option<f64>,
-    /// Its look-ups of labels a second [default: 0; with --shape wide, its share of 20 times --scale, and at least 1]
+    /// This generator's look-ups of labels a second [default: 0; with --shape wide, its share of 20 times --scale, and at least 1]
     #[arg(long, value_name = "RATE", help_heading = "Queries")]
     pub look_ups: Option<f64>,
-    /// Its dashboards of 20 panels a second [default: 0; with --shape wide, its share of 10 times --scale, and at least 0.5]
+    /// This generator's dashboards of 20 panels a second [default: 0; with --shape wide, its share of 10 times --scale, and at least 0.5]
     #[arg(long, value_name = "RATE", help_heading = "Queries")]
     pub whole_dashboards: Option<f64>,
     /// How many times as many queries arrive during --incident, but for --rules
@@ -433,8 +433,8 @@ impl Args {
     }
 
     pub(super) fn urls(&self, signal: Signal) -> &[String] {
-        let own = [&self.metrics_url, &self.logs_url, &self.traces_url][signal as usize];
-        if own.is_empty() { &self.url } else { own }
+        let signal_urls = [&self.metrics_url, &self.logs_url, &self.traces_url][signal as usize];
+        if signal_urls.is_empty() { &self.url } else { signal_urls }
     }
 
     pub(super) fn write_urls(&self, signal: Signal) -> &[String] {

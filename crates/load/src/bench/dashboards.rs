@@ -43,10 +43,11 @@ struct Outcome {
 
 /// A dashboard is as slow as its slowest panel and as wrong as its worst. It is unchecked only if all are.
 fn together(outcomes: Vec<Outcome>) -> Verdicts {
-    let latency = outcomes.iter().map(|own| own.latency).max().unwrap_or_default();
-    let unchecked = outcomes.iter().all(|own| own.is_unchecked);
-    let retried = outcomes.iter().any(|own| own.was_retried);
-    let worst = outcomes.into_iter().map(|own| own.verdict).max().expect("a visit has a panel");
+    let latency = outcomes.iter().map(|outcome| outcome.latency).max().unwrap_or_default();
+    let unchecked = outcomes.iter().all(|outcome| outcome.is_unchecked);
+    let retried = outcomes.iter().any(|outcome| outcome.was_retried);
+    let worst =
+        outcomes.into_iter().map(|outcome| outcome.verdict).max().expect("a visit has a panel");
     let mut verdicts = Verdicts::from((latency, worst));
     verdicts.unchecked = unchecked.into();
     verdicts.retried = retried.into();

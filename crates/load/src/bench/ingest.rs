@@ -21,7 +21,7 @@ use crate::target::Product;
 const LOG_KEY_PART: &str = "/log/";
 
 struct Meters {
-    own: ProcessMeter,
+    generator: ProcessMeter,
     nodes: ProcessMeter,
     stores: StoreMeter,
 }
@@ -67,10 +67,13 @@ impl Bench {
             true => (ProcessMeter::new(&args.pid, urls, client()), &args.store_url[..]),
             false => (ProcessMeter::new(&[], no_urls(), client()), &[][..]),
         };
-        let mut own = ProcessMeter::new(&[std::process::id()], no_urls(), client());
-        let (stores, ..) =
-            tokio::join!(StoreMeter::start(store_urls, client()), nodes.read(), own.read());
-        Ok(Meters { own, nodes, stores: stores? })
+        let mut generator_meter = ProcessMeter::new(&[std::process::id()], no_urls(), client());
+        let (stores, ..) = tokio::join!(
+            StoreMeter::start(store_urls, client()),
+            nodes.read(),
+            generator_meter.read()
+        );
+        Ok(Meters { generator: generator_meter, nodes, stores: stores? })
     }
 
     pub(super) async fn ingest(&self) -> anyhow::Result<()> {
@@ -193,7 +196,7 @@ impl Bench {
             };
             senders.iter().try_for_each(|sender| self.record_tally(sender))?;
             let generator = Generator {
-                process: meters.own.read().await.values().sum(),
+                process: meters.generator.read().await.values().sum(),
                 cores_available,
                 sent_bytes: 0,
                 behind_s: senders

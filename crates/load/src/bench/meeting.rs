@@ -58,8 +58,9 @@ impl Meeting {
     fn own_progress(&self) -> Progress {
         Signal::ALL.map(|signal| {
             let sender = self.senders.iter().find(|sender| sender.plan.signal == signal);
-            sender
-                .map_or([self.run.data_ns.end; 2], |own| [own.answered_ns(), own.acknowledged_ns()])
+            sender.map_or([self.run.data_ns.end; 2], |sender| {
+                [sender.answered_ns(), sender.acknowledged_ns()]
+            })
         })
     }
 
@@ -84,8 +85,9 @@ impl Meeting {
     }
 
     fn unfinished(&self) -> Option<usize> {
-        let is_behind =
-            |progress: &Progress| progress.iter().any(|own| own[0] != self.run.data_ns.end);
+        let is_behind = |progress: &Progress| {
+            progress.iter().any(|times_ns| times_ns[0] != self.run.data_ns.end)
+        };
         self.known().iter().position(is_behind).map(|index| index + 1)
     }
 
@@ -104,7 +106,7 @@ impl Meeting {
         }
         let all_know = || match self.part.number {
             1 => self.heard.lock().left[1..].iter().all(|&left| left),
-            own => self.heard.lock().left[own - 1],
+            number => self.heard.lock().left[number - 1],
         };
         // Part 1 is the others' only source. They wait only a moment, because it may have left on hearing them.
         let began = Instant::now();

@@ -191,7 +191,10 @@ pub async fn read_bytes_per_record(url: &str, client: &reqwest::Client) -> [Opti
     let databases = epochs.flat_map(|epoch| epoch["databases"].as_array()).flatten();
     std::array::from_fn(|signal| {
         let [bytes, records] = ["bytes", "records"].map(|name| {
-            databases.clone().filter_map(|own| own["usage"][name][signal].as_f64()).sum::<f64>()
+            databases
+                .clone()
+                .filter_map(|database| database["usage"][name][signal].as_f64())
+                .sum::<f64>()
         });
         (records > 0.0).then(|| bytes / records)
     })
@@ -247,8 +250,8 @@ impl StoreUse {
 
     fn add_kinds(&mut self, factor: f64, other: &Self) {
         for (kind, [puts, gets]) in &other.kinds {
-            let own = self.kinds.entry(kind.clone()).or_default();
-            *own = [own[0] + factor * puts, own[1] + factor * gets];
+            let counts = self.kinds.entry(kind.clone()).or_default();
+            *counts = [counts[0] + factor * puts, counts[1] + factor * gets];
         }
         self.kinds.retain(|_, requests| *requests != [0.0; 2]);
     }
@@ -291,7 +294,9 @@ impl StoreMeter {
         let kinds = effort.kinds.into_iter();
         Ok(StoreUse {
             kinds: kinds
-                .map(|(kind, own)| (kind, [own.put + own.list, own.get + own.head]))
+                .map(|(kind, requests)| {
+                    (kind, [requests.put + requests.list, requests.get + requests.head])
+                })
                 .collect(),
             counts: serde_json::from_value(stats)?,
             process: ProcessUse { cpu_ms, memory_bytes, ..ProcessUse::default() },

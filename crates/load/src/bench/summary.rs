@@ -68,10 +68,9 @@ impl Record {
     /// When the last part finished with a signal, or with all. For a run that was stopped, its last second.
     fn sent_ns(&self, signal: Option<Signal>) -> i64 {
         let finished = self.ended_ns.len() == self.senders.numbers.len() * self.run.signals.len();
-        let ends = self
-            .ended_ns
-            .iter()
-            .filter(|((own, _), _)| finished && signal.is_none_or(|signal| signal == *own));
+        let ends = self.ended_ns.iter().filter(|((ended_signal, _), _)| {
+            finished && signal.is_none_or(|signal| signal == *ended_signal)
+        });
         let last_ns = self.seconds.keys().last().map_or(0, |unix_s| (unix_s + 1) * SECOND_NS - 1);
         ends.map(|(_, ended_ns)| *ended_ns).max().unwrap_or(last_ns)
     }
@@ -204,8 +203,11 @@ impl Stretch<'_> {
             loads("dashboards", &self.all.dashboards()),
         ];
         // They are too few to show among the single queries.
-        let whole =
-            self.all.dashboards.get(WHOLE_DASHBOARD).map(|own| loads("whole dashboards", own));
+        let whole = self
+            .all
+            .dashboards
+            .get(WHOLE_DASHBOARD)
+            .map(|verdicts| loads("whole dashboards", verdicts));
         let missed =
             kinds.into_iter().chain(whole).filter_map(|(name, count, late, limit)| match count {
                 0 => Some(format!("there were no {name}")),
@@ -253,8 +255,8 @@ impl Stretch<'_> {
             return;
         }
         let seconds = record.seconds.iter().filter(|(unix_s, _)| self.unix_s.contains(unix_s));
-        let shares =
-            seconds.map(|(unix_s, own)| (unix_s, own.flow().latencies.percent_above(LATE_WRITE)));
+        let shares = seconds
+            .map(|(unix_s, second)| (unix_s, second.flow().latencies.percent_above(LATE_WRITE)));
         let late = Vec::from_iter(shares.filter(|(_, percent)| *percent > 1.0));
         let worst = late.iter().max_by(|a, b| a.1.total_cmp(&b.1)).map(|(unix_s, percent)| {
             json!({"second": *unix_s - record.run.data_ns.start / SECOND_NS, "percent": percent})
@@ -292,17 +294,19 @@ impl Stretch<'_> {
     fn report_generators(&self, report: &mut Report) {
         let generators = self.sending.generators.values();
         let delays = self.sending.flow().own_delays;
-        let cores = generators.clone().map(|own| own.process.cpu_s() / self.sending_s);
-        let busy_share =
-            busiest_share(cores.clone(), generators.clone().map(|own| own.cores_available));
+        let cores = generators.clone().map(|generator| generator.process.cpu_s() / self.sending_s);
+        let busy_share = busiest_share(
+            cores.clone(),
+            generators.clone().map(|generator| generator.cores_available),
+        );
         // Flat out, a batch is never early, so its whole making is delay.
         let delays_requests =
             self.record.run.on_schedule && delays.percentile_ms(99) > NOTICEABLE_DELAY_MS;
         let figures = json!({
             "cores": cores.sum::<f64>(),
             "busiest_cpu_percent": 100.0 * busy_share,
-            "busiest_mb_per_second": most(generators.clone().map(|own| own.sent_bytes as f64)) / 1e6 / self.sending_s,
-            "largest_memory_mib": most(generators.map(|own| own.process.memory_bytes as f64)) / MIB,
+            "busiest_mb_per_second": most(generators.clone().map(|generator| generator.sent_bytes as f64)) / 1e6 / self.sending_s,
+            "largest_memory_mib": most(generators.map(|generator| generator.process.memory_bytes as f64)) / MIB,
             "own_delay_ms": delays.summary(),
             "is_a_limit": busy_share > SATURATED_SHARE || delays_requests,
         });
@@ -391,7 +395,7 @@ impl Stretch<'_> {
         let in_files = |signal: Signal| record.stored?.bytes_per_record[signal as usize];
         let flows = self.all.flows.iter();
         let once_flushed =
-            flows.map(|(own, flow)| Some(in_files(*own)? * flow.acknowledged as f64));
+            flows.map(|(signal, flow)| Some(in_files(*signal)? * flow.acknowledged as f64));
         let stored_bytes = settled.map(|stored| stored.bytes * share).or(once_flushed.sum());
         let per_second =
             |count: f64| (!self.all.stores.is_empty()).then_some(count / self.sending_s);
@@ -402,15 +406,15 @@ impl Stretch<'_> {
             "log_bytes": of_run.filter(|_| unsettled).map(|stored| stored.log_bytes),
             "note": (unsettled && self.is_whole()).then_some("no total bill until each signal has been flushed: try --settle 5m"),
             "bytes_per_record": alone.zip(stored_bytes).map(|(count, bytes)| bytes / count),
-            "bytes_in_files": of_run.map(|_| BTreeMap::from_iter(run.signals.iter().map(|&own| (own.records(), in_files(own))))),
+            "bytes_in_files": of_run.map(|_| BTreeMap::from_iter(run.signals.iter().map(|&signal| (signal.records(), in_files(signal))))),
             "puts_per_second": per_second(store.put + store.list),
             "gets_per_second": per_second(store.get + store.head),
         });
         self.add(report, "stored", figures);
         let kinds = self.sending.stores_use().kinds;
         for (column, name) in ["PUTs and LISTs a second", "GETs a second"].into_iter().enumerate() {
-            let rates = kinds.iter().map(|(kind, own)| (kind, own[column] / self.sending_s));
-            let rates = BTreeMap::from_iter(rates.filter(|own| own.1 > 0.0));
+            let rates = kinds.iter().map(|(kind, counts)| (kind, counts[column] / self.sending_s));
+            let rates = BTreeMap::from_iter(rates.filter(|rate| rate.1 > 0.0));
             if !rates.is_empty() {
                 self.add(report, name, json!(rates));
             }

@@ -6,7 +6,7 @@ use super::record::{Record, Second};
 use super::summary::{LATE_WRITE, STALLED_WRITE};
 use crate::data::{SECOND_NS, Signal};
 
-/// Those that need no other second.
+/// The columns that need no other second.
 fn columns(second: &Second) -> [(&'static str, f64); 29] {
     let flow = second.flow();
     let nodes = second.nodes_use();
@@ -31,12 +31,15 @@ fn columns(second: &Second) -> [(&'static str, f64); 29] {
         ("dashboard_p99_ms", dashboards.latencies.percentile_ms(99)),
         ("dashboards_failed", dashboards.failed.count() as f64),
         ("dashboards_wrong", dashboards.wrong as f64),
-        ("nodes_up", most(generators.clone().map(|own| own.gateways as f64).collect())),
+        ("nodes_up", most(generators.clone().map(|generator| generator.gateways as f64).collect())),
         ("cores", nodes.cpu_s()),
         ("memory_bytes", nodes.memory_bytes as f64),
         ("busiest_node_cores", most(second.nodes.values().map(|node| node.cpu_s()).collect())),
         ("behind_s", second.behind_s()),
-        ("busiest_generator_cores", most(generators.map(|own| own.process.cpu_s()).collect())),
+        (
+            "busiest_generator_cores",
+            most(generators.map(|generator| generator.process.cpu_s()).collect()),
+        ),
         ("generator_delay_p99_ms", flow.own_delays.percentile_ms(99)),
         ("sent_bytes", flow.sent_bytes as f64),
         ("puts", stores.counts.put + stores.counts.list),

@@ -19,7 +19,7 @@ const QUANTILE: f64 = 0.9;
 const LAST_DIGITS: f64 = 1e-13;
 /// A counting query reads at most about this many samples, well within every product's default limit.
 const SAMPLES_PER_COUNT: usize = 20_000_000;
-/// And at most this many series, unless one service has more even in one bucket of a histogram.
+/// One of the audit's counts covers at most this many series, unless one service has more even in one bucket of a histogram.
 const SERIES_PER_COUNT: usize = 280_000;
 /// Treering streams a count, so only its time limit bounds the samples.
 const SAMPLES_PER_WHOLE_COUNT: usize = 1_000_000_000;
@@ -228,7 +228,8 @@ fn services_with(scope: &mut Scope, name: &str, series: usize) -> Range<usize> {
         let mut end = first;
         let mut total = 0;
         while end < services.len().min(first + 100) && total < pods {
-            (end, total) = (end + 1, total + services[end].slots.len());
+            total += services[end].slots.len();
+            end += 1;
         }
         (total.abs_diff(pods), first..end)
     });
@@ -379,7 +380,8 @@ pub(super) fn samples_of_pod(
     label: fn(&Pod) -> &String,
 ) -> Expected {
     let due_ns = window_ns.start - scope.world.spec.scrape_interval_ns..window_ns.end + 1;
-    let slots = scope.world.namesakes(pod, &due_ns, label).into_iter().map(|own| own.0).dedup();
+    let slots =
+        scope.world.namesakes(pod, &due_ns, label).into_iter().map(|namesake| namesake.0).dedup();
     let scrapes = slots.flat_map(|slot| pods(scope, slot, left_open(window_ns)));
     let scrapes = scrapes.flatten().filter(|scrape| label(&scrape.pod) == label(pod));
     let samples = scrapes.cartesian_product(0..SERIES_PER_POD).map(|(scrape, index)| {

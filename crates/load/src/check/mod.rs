@@ -69,8 +69,9 @@ pub fn audit(company: &Company, mut scope: Scope, signal: Signal, part: Part) ->
         Signal::Traces => (traces::count_all, traces::present),
     };
     let counts = company.tenants.par_iter().enumerate().flat_map_iter(|(index, world)| {
-        let own = count_all(&Scope { world: world.clone(), ..scope.clone() }, part.turned(index));
-        own.into_iter().map(|question| question.about(world))
+        let counts =
+            count_all(&Scope { world: world.clone(), ..scope.clone() }, part.turned(index));
+        counts.into_iter().map(|question| question.about(world))
     });
     let mut questions: Vec<_> = counts.collect();
     for _ in 0..SPOT_CHECKS {
@@ -165,7 +166,7 @@ pub struct Reply {
 /// The worse is the greater.
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 pub enum Verdict {
-    /// It moved on if an address took the query, and then died or fell silent.
+    /// The query moved on if an address took the query, and then died or fell silent.
     Right { moved_on: bool },
     /// The query got an error, which the promises allow during a fault.
     Failed(String),

@@ -266,7 +266,7 @@ impl World {
             _ => {
                 let name = match index.checked_sub(OWN_START) {
                     None => RUNTIME[index - RUNTIME_START].0,
-                    Some(own) => &service.own_metrics[own],
+                    Some(position) => &service.own_metrics[position],
                 };
                 Series {
                     name,

@@ -97,13 +97,13 @@ impl World {
         scratch: &mut String,
         mut add: impl FnMut(&'static str, Value),
     ) {
-        let own = self.service_of(span.slot);
+        let home = self.service_of(span.slot);
         let (verb, noun) = span.subject();
         let mut random = Random::new(span.span_id);
         let user = || user_id(Random::new(span.trace_id as u64));
         match span.operation {
             Operation::Serve { route } => {
-                let (method, route) = &own.routes[route];
+                let (method, route) = &home.routes[route];
                 add("http.request.method", Text(method));
                 add("http.route", Text(route));
                 scratch.clear();
@@ -144,7 +144,7 @@ impl World {
             Operation::Query => {
                 let other = span.site.at(5).pick(NOUNS);
                 add("db.system.name", Text("postgresql"));
-                add("db.namespace", Text(own.noun));
+                add("db.namespace", Text(home.noun));
                 let query = match span.statement() {
                     "SELECT" => text!(
                         scratch,
@@ -165,14 +165,14 @@ impl World {
                 add("db.response.returned_rows", Integer(random.skewed(100) as i64));
                 add(
                     "server.address",
-                    text!(scratch, "{}-db-{}.internal", own.noun, random.below(3)),
+                    text!(scratch, "{}-db-{}.internal", home.noun, random.below(3)),
                 );
             }
             Operation::Cache => {
                 add("db.system.name", Text("redis"));
                 add("db.query.text", text!(scratch, "GET {noun}:{}", user()));
                 add("cache.hit", Boolean(random.chance(0.9)));
-                add("server.address", text!(scratch, "{}-redis.internal", own.noun));
+                add("server.address", text!(scratch, "{}-redis.internal", home.noun));
             }
             Operation::Publish => {
                 add("messaging.system", Text("kafka"));
@@ -186,7 +186,7 @@ impl World {
             Operation::Compute => {
                 add(
                     "code.function.name",
-                    text!(scratch, "com.larkspur.{}.{}Service.{verb}", own.noun, Capital(noun)),
+                    text!(scratch, "com.larkspur.{}.{}Service.{verb}", home.noun, Capital(noun)),
                 );
                 add("app.items", Integer(random.skewed(200) as i64));
                 if span.site.at(5).chance(0.4) {

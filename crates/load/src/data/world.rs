@@ -21,7 +21,7 @@ const TRACES_PER_LANE_PER_SECOND: f64 = 40.0;
 /// Everything that the data depends on.
 #[derive(Clone, Debug)]
 pub struct Spec {
-    /// Its name, if the company has several tenants.
+    /// The tenant's name, if the company has several tenants.
     pub tenant: Option<String>,
     pub seed: u64,
     /// No record is earlier than this.

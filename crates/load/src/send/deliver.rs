@@ -52,7 +52,7 @@ impl Sender {
             let outcome = member.unless_silent(attempt).await;
             is_healthy &= outcome
                 .as_ref()
-                .is_some_and(|own| own.as_ref().err().is_none_or(reqwest::Error::is_timeout));
+                .is_some_and(|result| result.as_ref().err().is_none_or(reqwest::Error::is_timeout));
             let (problem, failed_over) = match outcome {
                 Some(Ok(Outcome::Stored)) => break (0, None),
                 Some(Ok(Outcome::Refused(count, problem))) => {

@@ -126,11 +126,11 @@ impl Sender {
     }
 
     async fn run_agent(self: Arc<Self>, agent: usize) {
-        let own = &self.schedule.agents[agent];
+        let schedule = &self.schedule.agents[agent];
         let end_ns = self.plan.end_ns;
-        let batches = || own.batches(end_ns);
+        let batches = || schedule.batches(end_ns);
         let rounds =
-            futures::stream::iter(batches()).map(|batch| self.send_batch(&own.world, batch));
+            futures::stream::iter(batches()).map(|batch| self.send_batch(&schedule.world, batch));
         let mut rounds = rounds.buffered(self.schedule.rounds_in_flight);
         for Batch { window_ns, .. } in batches() {
             self.due_ns[agent].store(window_ns.end, Relaxed);

@@ -177,7 +177,7 @@ impl Agent {
         agents
     }
 
-    /// Its batches, whose windows tile the run.
+    /// The agent's batches, whose windows tile the run.
     pub fn batches(&self, end_ns: i64) -> impl Iterator<Item = Batch> {
         let start_ns = self.world.spec.start_ns;
         let request_records = self.request_records;

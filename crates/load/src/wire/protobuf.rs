@@ -9,7 +9,7 @@ pub trait Fields {
     fn bytes(&mut self, field: u8, value: impl AsRef<[u8]>);
     /// A nested message, or a packed list, that `fill` writes.
     fn message(&mut self, field: u8, fill: impl FnOnce(&mut Self));
-    /// The same, and faster if it has between 128 bytes and 16 KiB.
+    /// Writes a nested message, and is faster than `message` if that has between 128 bytes and 16 KiB.
     fn long_message(&mut self, field: u8, fill: impl FnOnce(&mut Self));
 }
 

@@ -107,18 +107,18 @@ impl Version for Version1 {
         label(pod_name, "pod", &pod.name);
         label(service_name, "service", &service.name);
         for index in indexes {
-            let own = world.series(pod.service, index);
+            let series_kind = world.series(pod.service, index);
             body.long_message(1, |series| {
-                label(series, "__name__", own.name);
+                label(series, "__name__", series_kind.name);
                 series.extend_from_slice(cluster);
-                label(series, "code", own.code);
+                label(series, "code", series_kind.code);
                 series.extend_from_slice(instance_job);
-                label(series, "le", own.le);
-                label(series, "method", own.method);
+                label(series, "le", series_kind.le);
+                label(series, "method", series_kind.method);
                 series.extend_from_slice(namespace_node);
-                label(series, "operation", own.operation);
+                label(series, "operation", series_kind.operation);
                 series.extend_from_slice(pod_name);
-                label(series, "route", own.route);
+                label(series, "route", series_kind.route);
                 series.extend_from_slice(service_name);
                 sample(series, scrape.time_ms, scrape.values[index]);
             });

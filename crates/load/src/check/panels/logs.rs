@@ -193,7 +193,8 @@ mod tests {
             let mut panels =
                 (0..).map(|seed| of_pod(Focus { scope: scope(seed), service, now_ns, view }));
             let mut is_right = |lines: &[String]| {
-                let panel = panels.find(|own| own.question.parameters[0].1 == selector).unwrap();
+                let panel =
+                    panels.find(|panel| panel.question.parameters[0].1 == selector).unwrap();
                 let mut answer = lines.iter().sorted().rev().take(PAGE_LINES).cloned().collect();
                 (panel.check.unwrap().expect)(&mut answer).check(&answer).is_ok()
             };

@@ -56,7 +56,7 @@ pub fn metric_names(focus: Focus) -> Panel {
     let question = api(&scope, call, parameters, Format::Strings, Expected::default());
     Panel::new(question, (scope.world.services.len() * SERIES_PER_POD) as u64, move |_| {
         let world = &scope.world;
-        let has_record = |own: &Service| is_scraped(&scope, own, &known_ns);
+        let has_record = |service: &Service| is_scraped(&scope, service, &known_ns);
         let mut expected = of_services(&scope, has_record, |service, _| {
             (0..SERIES_PER_POD).map(move |index| world.series(service, index).name.to_owned())
         });

@@ -186,7 +186,8 @@ pub fn services_with_errors(focus: Focus) -> Panel {
     let slots = Vec::from_iter(0..focus.scope.world.slot_count());
     rule(focus, query, (slots, &["job"]), |scope, _, grid| {
         let services = scope.world.services.iter();
-        let all = services.flat_map(|own| grid.points(&own.job, errors(scope, &own.slots, grid)));
+        let all = services
+            .flat_map(|service| grid.points(&service.job, errors(scope, &service.slots, grid)));
         all.filter(|(_, rate)| *rate > 0.0).collect()
     })
 }

@@ -22,7 +22,7 @@ const STEP_NS: i64 = 15 * SECOND_NS;
 
 /// What one query is about.
 pub struct Focus {
-    /// Its window ends where every record has been acknowledged.
+    /// The scope's window ends where every record has been acknowledged.
     pub scope: Scope,
     pub service: usize,
     pub now_ns: i64,
@@ -62,7 +62,7 @@ pub struct Panel {
 pub struct Check {
     /// About how many records it recomputes.
     pub records: u64,
-    /// It takes out of the answer what cannot be known.
+    /// Gives the right answer, and takes out of the received one what cannot be known.
     pub expect: Box<dyn FnOnce(&mut Answer) -> Expected + Send>,
 }
 

@@ -129,7 +129,7 @@ pub fn span_counts(mut focus: Focus) -> Panel {
         let counts = spans_by_service(&scope, roots_ns, |span| {
             (first_ns..=time_ns).contains(&span.start_ns)
         });
-        let own = counts.filter(|(service, _)| *service == name);
-        own.map(|(_, count)| (point([""], time_ns / MILLISECOND_NS), count)).collect()
+        let of_service = counts.filter(|(service, _)| *service == name);
+        of_service.map(|(_, count)| (point([""], time_ns / MILLISECOND_NS), count)).collect()
     })
 }
