@@ -63,7 +63,7 @@ fn add_position(record: &mut LogRecord, number: i64) {
 
 fn edited(body: &[u8], edit: Edit, second: i64) -> Vec<u8> {
     let mut data = LogsData::decode(body).expect("it is valid");
-    for scope in data.resource_logs.iter_mut().flat_map(|own| &mut own.scope_logs) {
+    for scope in data.resource_logs.iter_mut().flat_map(|resource| &mut resource.scope_logs) {
         let first = second * scope.log_records.len() as i64;
         (first..).zip(&mut scope.log_records).for_each(|(number, record)| edit(record, number));
     }

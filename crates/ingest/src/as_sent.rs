@@ -19,7 +19,10 @@ type Labels = BTreeMap<String, String>;
 
 fn set_of(labels: &Labels, left_out: &str) -> LabelSet {
     let mut set = LabelSet::default();
-    labels.iter().filter(|own| own.0 != left_out).for_each(|(name, value)| set.push(name, value));
+    labels
+        .iter()
+        .filter(|label| label.0 != left_out)
+        .for_each(|(name, value)| set.push(name, value));
     set.pack(Clash::RenameInOrder);
     set
 }
@@ -40,7 +43,8 @@ pub fn stream(shown: &Labels) -> Labels {
 /// With the names that clash with the stream's, and without a level that a gateway would add anyway.
 pub fn metadata(stream: &Labels, line: &str, shown: &Labels) -> Labels {
     let unrenamed = |(name, value): (&String, &String)| {
-        let is_clash = |own: &&str| stream.contains_key(*own) && !shown.contains_key(*own);
+        let is_clash =
+            |stem_name: &&str| stream.contains_key(*stem_name) && !shown.contains_key(*stem_name);
         let sent = name.strip_suffix(CLASH_SUFFIX).filter(is_clash).unwrap_or(name);
         (sent.to_owned(), value.clone())
     };

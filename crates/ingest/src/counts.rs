@@ -24,7 +24,7 @@ pub(crate) struct Counts {
     pub samples_written: u64,
     pub histograms_written: u64,
     pub exemplars_written: u64,
-    /// Those of which any sample was refused.
+    /// The points of which any sample was refused.
     pub points_rejected: u64,
 }
 

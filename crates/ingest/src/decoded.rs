@@ -16,7 +16,7 @@ use crate::{
 
 /// The metadata that this gateway stored lately.
 pub(crate) struct SeenMetadata {
-    /// Its own, so that what a thread remembers of one gateway says nothing of another.
+    /// Seeded for each gateway, so that what a thread remembers of one gateway says nothing of another.
     pub hasher: foldhash::quality::RandomState,
     pub hashes: quick_cache::sync::Cache<u64, ()>,
 }
@@ -58,7 +58,7 @@ pub(crate) struct Context<'a> {
     pub moves: &'a Moves,
     /// See [`crate::spellings::Judge::compare`].
     pub compare: &'a dyn Fn(&Spelled, &mut Difference),
-    /// Those of `--replica-labels` that a series must list.
+    /// The names in `--replica-labels` that a series must list.
     pub replica_labels: &'a [&'a str],
     /// The most that a request may grow to, where its records repeat shared labels.
     pub max_expanded_bytes: usize,
@@ -81,8 +81,15 @@ impl Decoded {
     pub fn new(records: impl Batch, refusals: Refusals, expanded_bytes: usize) -> Self {
         let records = Arc::new(records);
         let origins = Origins::default();
-        let (exemplars, metadata, deltas) = Default::default();
-        Self { records, exemplars, metadata, refusals, origins, deltas, expanded_bytes }
+        Self {
+            records,
+            exemplars: Default::default(),
+            metadata: Default::default(),
+            refusals,
+            origins,
+            deltas: Default::default(),
+            expanded_bytes,
+        }
     }
 }
 

@@ -22,7 +22,7 @@ pub(crate) struct LabelSet {
     joined: String,
     packed: String,
     has_clash: bool,
-    /// That of the labels added next.
+    /// The origin of the labels added next.
     pub origin: Origin,
 }
 
@@ -52,11 +52,11 @@ pub(crate) enum Origin {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Clash {
     LastWins,
-    /// Their values are joined with `;`, in the order of their names as they were sent.
+    /// The values are joined with `;`, in the order of their names as they were sent.
     Join,
     /// One keeps it. Another value gets `scope_` or `resource_` before it, or `_2`, `_3`… after.
     Rename,
-    /// The same, but of the values of one key, the first that was sent keeps it and not the least.
+    /// As `Rename`, but of the values of one key, the first that was sent keeps it and not the least.
     RenameInOrder,
 }
 
@@ -153,7 +153,7 @@ impl LabelSet {
         self.pairs.iter().map(of_pair).fold(0, u64::wrapping_add)
     }
 
-    /// The same for what only finer identities cover: attributes that have no value, and which
+    /// Hashes what only finer identities cover: attributes that have no value, and which
     /// ones were of a scope or resource.
     #[inline]
     pub fn also_dropped(&self) -> u64 {
@@ -189,7 +189,7 @@ impl LabelSet {
     pub fn first_of(&self, names: &[&str]) -> Option<&str> {
         let bit = |length: usize, first: u8| 1u64 << ((7 * length + usize::from(first)) % 64);
         let of_pair = |pair: &Pair| bit(pair.name.len(), (pair.head >> 56) as u8);
-        let present = self.pairs.iter().map(of_pair).fold(0, |all, own| all | own);
+        let present = self.pairs.iter().map(of_pair).fold(0, |all, bit| all | bit);
         let mut likely =
             names.iter().filter(|name| present & bit(name.len(), name.as_bytes()[0]) != 0);
         likely.find_map(|name| self.get(name))

@@ -235,7 +235,11 @@ impl Ledger {
     }
 
     pub fn totals(&self) -> BTreeMap<Tenant, Totals> {
-        self.0.lock().iter().map(|(tenant, own)| (tenant.clone(), own.totals.clone())).collect()
+        self.0
+            .lock()
+            .iter()
+            .map(|(tenant, account)| (tenant.clone(), account.totals.clone()))
+            .collect()
     }
 
     /// Rates are of the last `counted` at most, which must be the same for all gateways that are merged.

@@ -237,8 +237,8 @@ impl<'a> Lines<'a> {
             });
         } else {
             self.context.memory.keep(LINE_ROW_BYTES)?;
-            let own = (shows_gaps(line) || shows_gaps(packed.packed())).then(gaps);
-            let gaps = stream.gaps.into_iter().chain(own).reduce(u64::wrapping_add);
+            let line_gaps = (shows_gaps(line) || shows_gaps(packed.packed())).then(gaps);
+            let gaps = stream.gaps.into_iter().chain(line_gaps).reduce(u64::wrapping_add);
             if self.is_format_2 {
                 self.batch.push(time, line, packed);
                 self.batch.heed_position();
@@ -291,8 +291,8 @@ impl<'a> Lines<'a> {
 fn label_bytes(labels: &LabelsRef<'_>, name: &str) -> usize {
     let mut rest = labels.clone();
     let mut before = labels.packed().len();
-    while let Some((own, _)) = rest.next() {
-        if own == name {
+    while let Some((label_name, _)) = rest.next() {
+        if label_name == name {
             return before - rest.packed().len();
         }
         before = rest.packed().len();

@@ -69,7 +69,7 @@ pub(crate) struct Samples<'a> {
     refused: Option<Refused>,
     /// The current series' labels as they are stored, if its tenant has rules for relabelling.
     pub relabelled: Option<Labels>,
-    /// Its labels as they were sent, if a sample of another `period` is to get other ones.
+    /// The series' labels as they were sent, if a sample of another `period` is to get other ones.
     sent: Option<Labels>,
     /// The times that are relabelled as the current series is.
     period: TimeRange,
@@ -82,7 +82,7 @@ pub(crate) struct Samples<'a> {
     listed: String,
     /// The [`length_bit`] of each replica label.
     replica_lengths: u64,
-    /// That of the next series.
+    /// The variant of the next series.
     pub variant: Variant,
 }
 
@@ -138,7 +138,7 @@ impl<'a> Samples<'a> {
         self.series_of_lengths(labels, count, u64::MAX)
     }
 
-    /// The same, given the [`length_bit`] of each name, which rules out most searches.
+    /// Begins a series, given the [`length_bit`] of each name, which rules out most searches.
     #[inline]
     pub fn series_of_lengths(
         &mut self,
@@ -429,7 +429,7 @@ pub(crate) fn check_label_limits(labels: &LabelsRef<'_>, count: usize) -> Result
     check_sent_labels(labels, count, labels.packed().len())
 }
 
-/// The same for `count` of them, with so many `bytes`.
+/// Checks a series' labels against the limits, given that `count` were sent, of so many `bytes`.
 pub(crate) fn check_sent_labels(
     labels: &LabelsRef<'_>,
     count: usize,

@@ -38,7 +38,7 @@ use crate::{
 
 /// A larger body takes so long that its thread first hands its other tasks, and the sockets, on.
 const LARGE_BODY_BYTES: usize = 512 << 10;
-/// So does one that is this large once it is decompressed, and it may take seconds.
+/// A body that decompresses to this size also counts as large, since decoding it may take seconds.
 const LARGE_PLAIN_BYTES: usize = 4 << 20;
 const MAX_EXPANSION: usize = 4;
 /// Parsed JSON takes about this many times its text.

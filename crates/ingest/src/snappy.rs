@@ -34,7 +34,7 @@ const ELEMENTS: [(u8, u16, u16); 256] = {
 const MAX_KEPT_BYTES: usize = 2 << 20;
 
 thread_local! {
-    /// It needs no zeroing, and is probably still in the processor's cache.
+    /// The last buffer needs no zeroing, and is probably still in the processor's cache.
     static KEPT: Cell<Vec<u8>> = const { Cell::new(Vec::new()) };
 }
 
@@ -140,8 +140,8 @@ mod tests {
                 let at = random.random_range(0..block.len());
                 block[at] = random.random();
                 block.truncate(if random.random_ratio(1, 5) { at + 1 } else { block.len() });
-                if let Some(own) = decompress(&block) {
-                    assert_eq!(own, snap::raw::Decoder::new().decompress_vec(&block).unwrap());
+                if let Some(plain) = decompress(&block) {
+                    assert_eq!(plain, snap::raw::Decoder::new().decompress_vec(&block).unwrap());
                 }
             }
         }

@@ -23,7 +23,7 @@ const READ_TIMEOUT: Duration = Duration::from_millis(4500);
 const CACHED_ENTRIES: u64 = 2 << 20;
 /// An object took no new key of a [`Level`] once it had this many entries.
 const ROOM: [usize; 3] = [1 << 13, 1 << 15, 1 << 16];
-/// This stands in place of a first if several came at once, or there was no room for one.
+/// Stands in place of a first if several came at once, or there was no room for one.
 const SEVERAL: u64 = u64::MAX;
 
 /// A stream as it was sent, in hashes that are part of format 2.
@@ -127,8 +127,10 @@ impl Spellings {
         let mut options = quick_cache::OptionsBuilder::new();
         let options = options.shards(4).estimated_items_capacity(1024);
         let options = options.weight_capacity(CACHED_ENTRIES).build().expect("both sizes are set");
-        let (hasher, lifecycle) = Default::default();
-        Self { store, shards: Cache::with_options(options, ByEntries, hasher, lifecycle) }
+        Self {
+            store,
+            shards: Cache::with_options(options, ByEntries, Default::default(), Default::default()),
+        }
     }
 
     /// Reads an object and its backup, either of which may have entries that the other lacks.
@@ -144,8 +146,8 @@ impl Spellings {
                 Entries::default()
             }))
         };
-        let (own, mut all) = tokio::try_join!(read(""), read("-spare"))?;
-        all.0.extend(own.0);
+        let (main, mut all) = tokio::try_join!(read(""), read("-spare"))?;
+        all.0.extend(main.0);
         Ok(Arc::new(all))
     }
 }
@@ -160,8 +162,12 @@ pub(crate) struct Judge<'a> {
 
 impl<'a> Judge<'a> {
     pub fn new(spellings: &'a Spellings, tenant: &Tenant) -> Self {
-        let (known, unread) = Default::default();
-        Self { spellings, tenant: tenant.seed(), known, unread }
+        Self {
+            spellings,
+            tenant: tenant.seed(),
+            known: Default::default(),
+            unread: Default::default(),
+        }
     }
 
     /// Adds to `difference`. The answer holds only if [`Self::has_read_all`] afterwards.
@@ -170,10 +176,10 @@ impl<'a> Judge<'a> {
         let [metric, labels] = spelled.spelling.map(u64::from);
         let spelling = metric << 32 | labels;
         let versioned = spelled.names ^ spelled.version;
-        let own = self.shard(shard)?;
-        let first_of_series = own.first(Level::Series, spelled.series);
-        let first = match own.had_no_room_for(Level::Versioned, versioned) {
-            false => own.first(Level::Versioned, versioned)?,
+        let spellings = self.shard(shard)?;
+        let first_of_series = spellings.first(Level::Series, spelled.series);
+        let first = match spellings.had_no_room_for(Level::Versioned, versioned) {
+            false => spellings.first(Level::Versioned, versioned)?,
             true => {
                 let further = self.shard(SHARDS + (spelled.names >> 8) % SHARDS)?;
                 further.first(Level::Names, spelled.names)?

@@ -32,7 +32,8 @@ pub(crate) fn stream_id(context: &Context<'_>, labels: &mut LabelSet) -> Option<
     let spelling = labels.spellings().map(hash).fold(0, u64::wrapping_add);
     let packed = labels.pack(Clash::Rename);
     let source = xxh3_64(packed.get(SERVICE_NAME).unwrap_or_default().as_bytes());
-    let names = packed.clone().fold(source, |all, own| xxh3_64_with_seed(own.0.as_bytes(), all));
+    let names =
+        packed.clone().fold(source, |all, label| xxh3_64_with_seed(label.0.as_bytes(), all));
     let series = xxh3_64(packed.packed().as_bytes());
     let spelled = Spelled {
         source,

@@ -53,8 +53,9 @@ pub(crate) async fn accept_loss(node: &Node, object: &str) -> Result<Vec<String>
             }
         }
         if losses.is_empty() {
-            let concerned = map.databases().filter(|own| database.is_none_or(|id| id == own.id));
-            let owners = concerned.filter_map(|own| own.holding.owner());
+            let concerned =
+                map.databases().filter(|candidate| database.is_none_or(|id| id == candidate.id));
+            let owners = concerned.filter_map(|candidate| candidate.holding.owner());
             losses = gather_losses(ask(cx, &map, owners.collect(), &object, DEADLINE).await)?;
         }
         if losses.is_empty() {
@@ -118,7 +119,8 @@ async fn give_up_manifest(node: &Node, id: DatabaseId, lost: &Path) -> Result<Ve
         Some(Err(_)) | None => {}
     }
     // An older list of files may have erased records. No purge can end until it is in place.
-    node.erase_again(map.database(id).map_or(TimeRange::ALL, |own| own.bounds.time)).await?;
+    node.erase_again(map.database(id).map_or(TimeRange::ALL, |database| database.bounds.time))
+        .await?;
     let losses = replace_manifest(cx, id, lost).await?;
 
     // Whoever opened the database before would acknowledge into a log that nothing lists.

@@ -92,19 +92,21 @@ impl Followers {
         Some(self.followed.lock().get(&id)?.follower.clone())
     }
 
-    /// Those that are loading their tables, or have fallen behind.
+    /// The databases whose followers are loading their tables, or have fallen behind.
     pub fn catching_up(&self) -> Vec<DatabaseId> {
-        let is_cold = |own: &Followed| !own.follower.is_stopped() && !own.follower.is_warm();
-        self.followed.lock().iter().filter(|own| is_cold(own.1)).map(|own| *own.0).collect()
+        let is_cold =
+            |followed: &Followed| !followed.follower.is_stopped() && !followed.follower.is_warm();
+        self.followed.lock().iter().filter(|entry| is_cold(entry.1)).map(|entry| *entry.0).collect()
     }
 
     pub fn warm_replicas(&self) -> Vec<DatabaseId> {
-        let is_warm = |own: &Followed| own.token.is_none() && own.follower.is_warm();
-        self.followed.lock().iter().filter(|own| is_warm(own.1)).map(|own| *own.0).collect()
+        let is_warm = |followed: &Followed| followed.token.is_none() && followed.follower.is_warm();
+        self.followed.lock().iter().filter(|entry| is_warm(entry.1)).map(|entry| *entry.0).collect()
     }
 
     pub fn memory_bytes(&self) -> u64 {
-        let all = Vec::from_iter(self.followed.lock().values().map(|own| own.follower.clone()));
+        let all =
+            Vec::from_iter(self.followed.lock().values().map(|followed| followed.follower.clone()));
         all.iter().map(|follower| follower.memory_bytes()).sum()
     }
 
@@ -182,11 +184,11 @@ impl Followers {
 
     /// Starts and stops followers. One whose node has become the owner is kept for its promotion.
     pub fn follow(&self, map: &Map) {
-        let own = self.shared.cx.id;
+        let this_node = self.shared.cx.id;
         let mut followed = self.followed.lock();
         let token_in =
-            |id| Some(map.holding(id)?.leases().find(|lease| lease.member == own)?.token);
-        let is_named = |id| map.followers(id).any(|member| member == own);
+            |id| Some(map.holding(id)?.leases().find(|lease| lease.member == this_node)?.token);
+        let is_named = |id| map.followers(id).any(|member| member == this_node);
         let before = followed.len();
         followed.retain(|&id, known| {
             let token = token_in(id);
@@ -221,7 +223,7 @@ impl Followers {
         (id, signal): (DatabaseId, Signal),
         look: impl FnOnce(Shown) -> F,
     ) -> Option<Result<T>> {
-        let parts = |own: &Followed| (own.follower.clone(), own.positions.clone());
+        let parts = |followed: &Followed| (followed.follower.clone(), followed.positions.clone());
         let (follower, positions) = self.followed.lock().get(&id).map(parts)?;
         follower.is_warm().then_some(())?;
         let position = follower.stopping().run_until_cancelled(positions.next()).await?;
@@ -233,7 +235,7 @@ impl Followers {
     pub async fn keep_listening(self: Arc<Self>) {
         let cx = &self.shared.cx;
         loop {
-            let changes = self.changes.read(|own| *own);
+            let changes = self.changes.read(|count| *count);
             let ids = Vec::from_iter(self.followed.lock().keys().copied());
             let owners_on = |seen: &Seen| {
                 let mut by_owner = BTreeMap::<_, Vec<_>>::new();
@@ -250,7 +252,7 @@ impl Followers {
             let listen = by_owner.iter().map(|(&owner, targets)| self.listen(owner, targets));
             tokio::select! {
                 biased;
-                () = self.changes.until(|own| *own != changes) => {}
+                () = self.changes.until(|count| *count != changes) => {}
                 _ = cx.view.find(|seen| owners_on(seen).filter(|now| *now != by_owner)) => {}
                 _ = join_all(listen), if !by_owner.is_empty() => {}
             }

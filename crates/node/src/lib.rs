@@ -273,12 +273,14 @@ impl Parts {
                     self.reader.follow_for_other(database, &selection, known_version).await,
                 )
             }
-            Request::Follow => reply_with_tail(writer.news_since(tail).await.map(|own| ((), own))),
+            Request::Follow => {
+                reply_with_tail(writer.news_since(tail).await.map(|encoded| ((), encoded)))
+            }
             Request::Position { target, .. } => {
-                reply_with_tail(writer.position(target, tail).await.map(|own| ((), own)))
+                reply_with_tail(writer.position(target, tail).await.map(|encoded| ((), encoded)))
             }
             Request::HandOver(owner) => {
-                reply_with_tail(writer.hand_over(owner).await.map(|own| ((), own)))
+                reply_with_tail(writer.hand_over(owner).await.map(|encoded| ((), encoded)))
             }
             Request::Settle { target, generation } => {
                 reply(writer.settle(target, generation).await)

@@ -15,7 +15,7 @@ use super::{Node, Parts};
 
 /// The steps of a shutdown, which together fit the 30 s that Kubernetes allows by default.
 const HAND_OVER_WITHIN: Duration = Duration::from_secs(16);
-/// But an owner that is killed while it waits for a handoff costs little more than one that
+/// An owner that is killed while it waits for a handoff costs little more than one that
 /// gives up on it, so that wait may go on for this much longer.
 const AWAIT_HANDOFFS_FOR: Duration = Duration::from_secs(80);
 const FLUSH_WITHIN: Duration = Duration::from_secs(5);
@@ -108,16 +108,16 @@ impl Node {
 }
 
 /// Whether the members that are well can carry the requests of all that are cordoned, even at a peak.
-fn can_be_spared(map: &Map, own: Roles) -> bool {
-    let alike = || map.members.values().filter(|member| member.roles == own);
+fn can_be_spared(map: &Map, roles: Roles) -> bool {
+    let alike = || map.members.values().filter(|member| member.roles == roles);
     let cordoned = alike().filter(|member| member.cordon.is_some()).count();
-    own.gateway && alike().filter(|member| !member.leaving).count() >= cordoned * WELL_PER_SLOW
+    roles.gateway && alike().filter(|member| !member.leaving).count() >= cordoned * WELL_PER_SLOW
 }
 
 /// Whether members that are well take the requests that a node of these roles would.
-fn others_serve(map: &Map, own: Roles) -> bool {
+fn others_serve(map: &Map, roles: Roles) -> bool {
     let well = || map.members.values().filter(|member| !member.leaving).map(|member| member.roles);
-    own.gateway
+    roles.gateway
         && well().any(|roles| roles.gateway)
-        && (!own.querier || well().any(|roles| roles.querier))
+        && (!roles.querier || well().any(|roles| roles.querier))
 }

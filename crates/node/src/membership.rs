@@ -22,7 +22,7 @@ const HEARTBEAT_GAP: Duration = Duration::from_millis(20);
 /// A writer should usually use this share of its cores, so that it rides a tripled load until new
 /// ones have joined.
 const USUAL_CPU_SHARE: f64 = 1.0 / 3.0;
-/// And this share of the memory that its tables may have.
+/// A writer should usually use this share of the memory that its tables may have.
 const USUAL_MEMORY_SHARE: f64 = 0.7;
 /// Of the moving averages: busy cores for placement and for the wanted number of writers, and steal.
 const CPU_MEMORIES: [Duration; 3] =
@@ -103,7 +103,7 @@ impl Membership {
         is_new
     }
 
-    /// Its databases are handed over once it no longer `is_flushing`.
+    /// The node's databases are handed over once it no longer `is_flushing`.
     pub fn set_leaving(&self, is_flushing: bool) {
         let mut state = self.state.lock();
         state.is_leaving = true;

@@ -35,11 +35,11 @@ pub(crate) fn spread(cx: &Arc<Context>, targets: Vec<Target>) {
         let mut relays = Vec::from_iter(group.iter().map(|id| &map.members[id]));
         relays.sort_by_key(|relay| (relay.leaving, relay.zone != cx.config.zone));
         let relays =
-            Vec::from_iter((0..RELAYS_TRIED).zip(relays.iter().map(|own| own.address.clone())));
-        let own = cx.clone();
+            Vec::from_iter((0..RELAYS_TRIED).zip(relays.iter().map(|relay| relay.address.clone())));
+        let task_cx = cx.clone();
         let request = Request::TellPromoted(targets.clone(), group.to_vec());
         cx.spawn(Lane::Control, async move {
-            let cx = &own;
+            let cx = &task_cx;
             let request = &request;
             let calls = relays.into_iter().map(|(rank, address)| async move {
                 sleep(HEDGE_AFTER * rank).await;
@@ -54,11 +54,11 @@ fn tell(cx: &Arc<Context>, targets: Vec<Target>, members: impl IntoIterator<Item
     let map = cx.view.map();
     let request = Arc::new(Request::Promoted(targets));
     for address in members.into_iter().filter_map(|member| map.address(member)) {
-        let own = cx.clone();
+        let task_cx = cx.clone();
         let address = address.to_owned();
         let request = request.clone();
         cx.spawn(Lane::Control, async move {
-            _ = own.call::<()>(&address, &request, CALL_TIMEOUT).await;
+            _ = task_cx.call::<()>(&address, &request, CALL_TIMEOUT).await;
         });
     }
 }

@@ -14,7 +14,7 @@ const WATCHED: usize = 3;
 #[derive(Default)]
 pub(crate) struct Pings {
     pub answered: Vec<(MemberId, bool)>,
-    /// It is cordoned as unreachable, and yet a call to its own address got through.
+    /// The node is cordoned as unreachable, and yet a call to its own address got through.
     pub answers_itself: bool,
 }
 
@@ -28,10 +28,10 @@ pub(crate) async fn keep_pinging(cx: Arc<Context>, pings: Arc<Mutex<Pings>>) {
             async |(&id, member): (&MemberId, &Member)| (id, cx.reaches(&member.address).await);
         let direct = others.filter(|(_, member)| cx.links.is_direct(&member.address));
         let all = join_all(Vec::from_iter(direct.map(ping)));
-        let cordon = map.members.get(&cx.id).and_then(|own| own.cordon);
-        let own =
+        let cordon = map.members.get(&cx.id).and_then(|member| member.cordon);
+        let reaches_itself =
             async { cordon == Some(Cordon::Unreachable) && cx.reaches(&cx.config.address).await };
-        let (answered, answers_itself) = join(all, own).await;
+        let (answered, answers_itself) = join(all, reaches_itself).await;
         *pings.lock() = Pings { answered, answers_itself };
         cx.sleep_until(began + PING_EVERY).await;
     }

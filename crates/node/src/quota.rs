@@ -26,7 +26,7 @@ const UNCOUNTED_FOR: Duration = Duration::from_secs(30);
 pub(crate) struct Quotas {
     /// When each came. What it says is held includes what was then granted.
     reports: BTreeMap<MemberId, (Duration, Report)>,
-    /// Their sums, so that an answer takes no longer for more writers.
+    /// The reports' sums, so that an answer takes no longer for more writers.
     totals: BTreeMap<Quota, Total>,
     /// By epoch, since when some database has not been counted.
     uncounted_since: BTreeMap<u32, Duration>,
@@ -48,16 +48,16 @@ struct Total {
 
 /// Adds a report with `usize::wrapping_add`, or takes it out with `usize::wrapping_sub`.
 fn tally(totals: &mut BTreeMap<Quota, Total>, report: &Report, apply: fn(usize, usize) -> usize) {
-    for (&quota, own) in &report.uses {
+    for (&quota, usage) in &report.uses {
         let sum = totals.entry(quota).or_default();
         *sum = Total {
-            limit: own.limit,
+            limit: usage.limit,
             reports: apply(sum.reports, 1),
-            users: apply(sum.users, is_in_use(own).into()),
-            used: apply(sum.used, own.used),
-            runaway: apply(sum.runaway, own.runaway),
-            shares: apply(sum.shares, own.held.max(own.used)),
-            waiting: apply(sum.waiting, own.waiting),
+            users: apply(sum.users, is_in_use(usage).into()),
+            used: apply(sum.used, usage.used),
+            runaway: apply(sum.runaway, usage.runaway),
+            shares: apply(sum.shares, usage.held.max(usage.used)),
+            waiting: apply(sum.waiting, usage.waiting),
         };
         if sum.reports == 0 {
             totals.remove(&quota);
@@ -65,8 +65,8 @@ fn tally(totals: &mut BTreeMap<Quota, Total>, report: &Report, apply: fn(usize, 
     }
 }
 
-fn is_in_use(own: &Use) -> bool {
-    own.used > 0 || own.waiting > 0
+fn is_in_use(usage: &Use) -> bool {
+    usage.used > 0 || usage.waiting > 0
 }
 
 impl Quotas {
@@ -77,7 +77,10 @@ impl Quotas {
         report: &Report,
     ) -> BTreeMap<Quota, Grant> {
         let holdings = |epoch: u32| {
-            map.epochs.iter().rfind(|own| own.id == epoch).map_or(&[][..], |own| &own.holdings)
+            map.epochs
+                .iter()
+                .rfind(|candidate| candidate.id == epoch)
+                .map_or(&[][..], |candidate| &candidate.holdings)
         };
         self.deal_among(holdings, now, writer, report.clone())
     }
@@ -89,18 +92,22 @@ impl Quotas {
         writer: MemberId,
         mut report: Report,
     ) -> BTreeMap<Quota, Grant> {
-        let is_over =
-            |&id: &MemberId, own: &mut (Duration, Report)| id == writer || now > own.0 + SILENCE;
+        let is_over = |&id: &MemberId, heard: &mut (Duration, Report)| {
+            id == writer || now > heard.0 + SILENCE
+        };
         for (_, (_, over)) in self.reports.extract_if(.., is_over) {
             tally(&mut self.totals, &over, usize::wrapping_sub);
         }
-        let other_reports = || self.reports.values().map(|own| &own.1);
+        let other_reports = || self.reports.values().map(|heard| &heard.1);
         // Every writer gets a share of each limit that is in use, so that a standby has one when it takes over.
         let theirs =
-            self.totals.iter().filter(|own| own.1.users > 0).map(|(&of, sum)| (of, sum.limit));
-        let own =
-            report.uses.iter().filter(|own| is_in_use(own.1)).map(|(&of, own)| (of, own.limit));
-        let limits = BTreeMap::from_iter(theirs.chain(own));
+            self.totals.iter().filter(|total| total.1.users > 0).map(|(&of, sum)| (of, sum.limit));
+        let reported = report
+            .uses
+            .iter()
+            .filter(|entry| is_in_use(entry.1))
+            .map(|(&of, usage)| (of, usage.limit));
+        let limits = BTreeMap::from_iter(theirs.chain(reported));
         let epochs = BTreeSet::from_iter(limits.keys().map(|quota| quota.0));
         self.uncounted_since.retain(|epoch, _| epochs.contains(epoch));
 
@@ -118,8 +125,8 @@ impl Quotas {
             };
             let own_ranges = ranges(&report);
             let counted = other_reports().flat_map(ranges).chain(own_ranges.clone()).counts();
-            let is_counted = |(range, own): (usize, &Holding)| {
-                own.dormant().is_some() || counted.contains_key(&range)
+            let is_counted = |(range, holding): (usize, &Holding)| {
+                holding.dormant().is_some() || counted.contains_key(&range)
             };
             let is_whole = if holdings.iter().enumerate().all(is_counted) {
                 self.uncounted_since.remove(&epoch);
@@ -132,12 +139,12 @@ impl Quotas {
             let mut seen = BTreeSet::new();
             let mut is_apart = |ranges: Vec<usize>| {
                 let is_apart =
-                    ranges.iter().all_unique() && !ranges.iter().any(|own| seen.contains(own));
+                    ranges.iter().all_unique() && !ranges.iter().any(|range| seen.contains(range));
                 seen.extend(ranges.into_iter().filter(|_| is_apart));
                 is_apart
             };
             let may_refuse = is_apart(own_ranges);
-            let sharing = Vec::from_iter(other_reports().filter(|own| !is_apart(ranges(own))));
+            let sharing = Vec::from_iter(other_reports().filter(|other| !is_apart(ranges(other))));
             let round = Round {
                 totals: &self.totals,
                 writers: self.reports.len() + 1,
@@ -147,8 +154,8 @@ impl Quotas {
             };
             for (&quota, &limit) in limits.range((epoch, 0)..=(epoch, u64::MAX)) {
                 let may_refuse = may_refuse && report.uses.contains_key(&quota);
-                let own = report.uses.entry(quota).or_insert(Use { limit, ..Use::default() });
-                grants.insert(quota, round.grant(quota, own, may_refuse));
+                let usage = report.uses.entry(quota).or_insert(Use { limit, ..Use::default() });
+                grants.insert(quota, round.grant(quota, usage, may_refuse));
             }
         }
         tally(&mut self.totals, &report, usize::wrapping_add);
@@ -162,33 +169,33 @@ struct Round<'a> {
     /// The sums of the other writers' reports.
     totals: &'a BTreeMap<Quota, Total>,
     writers: usize,
-    /// Those among them that have a database which another has counted.
+    /// The other writers' reports that have a database which another has counted.
     sharing: Vec<&'a Report>,
-    /// Each database is in them at least once, or exactly once.
+    /// Each database is in the reports at least once, or exactly once.
     is_whole: bool,
     is_exact: bool,
 }
 
 impl Round<'_> {
-    fn grant(&self, quota: Quota, own: &mut Use, may_refuse: bool) -> Grant {
+    fn grant(&self, quota: Quota, usage: &mut Use, may_refuse: bool) -> Grant {
         let theirs = self.totals.get(&quota).copied().unwrap_or_default();
-        let used = own.used + theirs.used;
-        let waiting = own.waiting + theirs.waiting;
+        let used = usage.used + theirs.used;
+        let waiting = usage.waiting + theirs.waiting;
         let mut sure = Others { used: theirs.used, runaway: theirs.runaway };
         for other in self.sharing.iter().filter_map(|report| report.uses.get(&quota)) {
             sure.used -= other.used;
             sure.runaway -= other.runaway;
         }
         // A runaway must not get at the room past the limit, so that is dealt last.
-        let is_full = may_refuse && own.used + sure.used >= own.limit;
-        let most = ceiling(own.limit, if is_full { own.runaway + sure.runaway } else { 0 });
+        let is_full = may_refuse && usage.used + sure.used >= usage.limit;
+        let most = ceiling(usage.limit, if is_full { usage.runaway + sure.runaway } else { 0 });
         let free = most.saturating_sub(used);
         // Writers keep a quarter of the rest between them, and so seldom wait.
-        let wanted = own.used + own.waiting + free.saturating_sub(waiting) / 4 / self.writers;
+        let wanted = usage.used + usage.waiting + free.saturating_sub(waiting) / 4 / self.writers;
         let dealt = if self.is_whole { wanted.min(most.saturating_sub(theirs.shares)) } else { 0 };
-        let kept = if self.is_exact { 0 } else { own.held.min(most.saturating_sub(sure.used)) };
-        let share = dealt.max(kept).max(own.used);
-        own.held = own.held.max(share);
+        let kept = if self.is_exact { 0 } else { usage.held.min(most.saturating_sub(sure.used)) };
+        let share = dealt.max(kept).max(usage.used);
+        usage.held = usage.held.max(share);
         Grant { share, others: may_refuse.then_some(sure) }
     }
 }
@@ -205,7 +212,7 @@ impl Node {
         }
         let mut report = uses();
         // A damaged table counts nothing, and takes no series either.
-        for id in open.into_iter().map(|own| own.0.database) {
+        for id in open.into_iter().map(|opened| opened.0.database) {
             report.databases.extend((!report.databases.contains(&id)).then_some(id));
         }
         self.ask_coordinator(Request::Quotas(self.0.cx.id, report)).await
@@ -236,13 +243,13 @@ mod tests {
     fn nothing_is_dealt_while_a_database_is_uncounted_and_none_counts_twice_for_a_refusal() {
         let mut quotas = Quotas::default();
         let mut report = |second, writer, ranges: &[u32], used| {
-            let own = Use { limit: 100, used, held: used, waiting: 100, ..Use::default() };
+            let usage = Use { limit: 100, used, held: used, waiting: 100, ..Use::default() };
             let databases = ranges.iter().map(|&range| DatabaseId { epoch: 0, range }).collect();
-            let report = Report { databases, uses: [((0, 0), own)].into() };
+            let report = Report { databases, uses: [((0, 0), usage)].into() };
             let now = Duration::from_secs(second);
             let grant = quotas.deal_among(|_| &[Holding::Vacant; 2], now, MemberId(writer), report)
                 [&(0, 0)];
-            (grant.share, grant.others.map(|own| own.used))
+            (grant.share, grant.others.map(|others| others.used))
         };
         assert_eq!(report(0, 1, &[0], 50), (50, Some(0)));
         assert_eq!(report(0, 2, &[1], 40), (50, Some(50)));
@@ -261,9 +268,9 @@ mod tests {
     fn an_answer_for_many_tenants_takes_no_longer_among_many_writers() {
         let [few, many] = [2, 100].map(|writers: u64| {
             let mut quotas = Quotas::default();
-            let own = Use { limit: 1000, used: 1, ..Use::default() };
+            let usage = Use { limit: 1000, used: 1, ..Use::default() };
             let answer = |turn| {
-                let uses = (0..1000).map(|seed| ((0, seed), own)).collect();
+                let uses = (0..1000).map(|seed| ((0, seed), usage)).collect();
                 let report = Report { databases: Vec::new(), uses };
                 let started = cpu_time::ThreadTime::now();
                 quotas.deal_among(|_| &[], Duration::ZERO, MemberId(turn % writers), report);
@@ -278,8 +285,8 @@ mod tests {
     #[should_panic = "every grant is repeated in every round"]
     fn known_issue_a_round_without_news_costs_nothing_for_each_tenant() {
         let mut quotas = Quotas::default();
-        let own = Use { limit: 1000, used: 1, ..Use::default() };
-        let uses = (0..1000).map(|seed| ((0, seed), own)).collect();
+        let usage = Use { limit: 1000, used: 1, ..Use::default() };
+        let uses = (0..1000).map(|seed| ((0, seed), usage)).collect();
         quotas.deal_among(
             |_| &[],
             Duration::ZERO,

@@ -58,7 +58,7 @@ impl Node {
         let cold = self.0.writer.followers.catching_up();
         let map = self.map();
         let mut cold = cold.into_iter().filter_map(|id| map.database(id));
-        cold.any(|own| own.is_current(&map) && keys.overlaps(own.bounds.keys))
+        cold.any(|database| database.is_current(&map) && keys.overlaps(database.bounds.keys))
     }
 
     /// Counts what a task has used against the current databases with its keys, of those that it has `read`.
@@ -71,8 +71,9 @@ impl Node {
     ) {
         let map = self.map();
         let read = read.iter().filter_map(|&id| map.database(id));
-        let read = read.filter(|own| own.is_current(&map) && keys.overlaps(own.bounds.keys));
-        let ids = Vec::from_iter(read.map(|own| own.id));
+        let read = read
+            .filter(|database| database.is_current(&map) && keys.overlaps(database.bounds.keys));
+        let ids = Vec::from_iter(read.map(|database| database.id));
         self.0.writer.demand.add(&ids, used, self.0.cx.now());
         if has_queued {
             self.0.writer.spilled.add(&ids, used, self.0.cx.now());

@@ -37,8 +37,10 @@ pub(crate) async fn gather(cx: &Context, reader: &Reader, map: &Map) -> Status {
             true => Vec::new(),
             false => databases.by_ref().take(epoch.firsts.len()).collect(),
         },
-        archived: (epoch.summary.as_ref())
-            .map(|own| ArchivedStatus { ranges: epoch.firsts.len(), usage: own.usage.clone() }),
+        archived: (epoch.summary.as_ref()).map(|summary| ArchivedStatus {
+            ranges: epoch.firsts.len(),
+            usage: summary.usage.clone(),
+        }),
     });
     let members = map.members.iter().map(|(id, member)| MemberStatus {
         id: id.to_string(),
@@ -91,7 +93,10 @@ async fn describe(
             let usage = holding.leases().find_map(|lease| {
                 let target = Target { database: id, token: lease.token };
                 let databases = &reports.get(&lease.member)?.databases;
-                databases.iter().find(|(own, _)| *own == target).map(|(_, usage)| usage.clone())
+                databases
+                    .iter()
+                    .find(|(reported, _)| *reported == target)
+                    .map(|(_, usage)| usage.clone())
             });
             let state = match usage {
                 _ if is_moving => DatabaseState::HandingOver,
@@ -113,7 +118,7 @@ async fn describe(
         last_key: bounds.keys.last,
         state,
         owner: holding.owner().and_then(|owner| map.address(owner)).map(Into::into),
-        standby: holding.standby().and_then(|own| map.address(own.member)).map(Into::into),
+        standby: holding.standby().and_then(|standby| map.address(standby.member)).map(Into::into),
         is_standby_cold,
         token: holding.leases().next().map(|lease| lease.token.0),
         usage,

@@ -79,9 +79,9 @@ impl EarlierRows {
 impl Due {
     fn take(&mut self, row: &[Cell]) -> bool {
         let hash = hash(row, self.key_columns);
-        let first = self.sorted_hashes.partition_point(|&own| own < hash);
-        let found = self.sorted_hashes.get_mut(first).filter(|own| **own == hash);
-        found.map(|own| *own &= !IS_DUE).is_some()
+        let first = self.sorted_hashes.partition_point(|&held| held < hash);
+        let found = self.sorted_hashes.get_mut(first).filter(|held| **held == hash);
+        found.map(|held| *held &= !IS_DUE).is_some()
     }
 }
 
@@ -90,9 +90,9 @@ fn hash(row: &[Cell], key_columns: usize) -> u64 {
     for cell in row.iter().take(key_columns) {
         match cell {
             Cell::Null => hasher.write_u8(0),
-            Cell::Integer(own) => own.hash(&mut hasher),
-            Cell::Float(own) => own.to_bits().hash(&mut hasher),
-            Cell::Text(own) => own.data().hash(&mut hasher),
+            Cell::Integer(integer) => integer.hash(&mut hasher),
+            Cell::Float(float) => float.to_bits().hash(&mut hasher),
+            Cell::Text(text) => text.data().hash(&mut hasher),
         }
     }
     hasher.finish() | IS_DUE
@@ -101,9 +101,9 @@ fn hash(row: &[Cell], key_columns: usize) -> u64 {
 fn rows(file: &SerializedFileReader<File>) -> Result<impl Iterator<Item = Result<Vec<Cell>>>> {
     let cell = |(name, field)| match field {
         Field::Null => Ok(Cell::Null),
-        Field::Long(own) | Field::TimestampMillis(own) => Ok(Cell::Integer(own)),
-        Field::Double(own) => Ok(Cell::Float(own)),
-        Field::Str(own) => Ok(Cell::Text(own.into_bytes().into())),
+        Field::Long(integer) | Field::TimestampMillis(integer) => Ok(Cell::Integer(integer)),
+        Field::Double(float) => Ok(Cell::Float(float)),
+        Field::Str(text) => Ok(Cell::Text(text.into_bytes().into())),
         _ => bail!("its column {name} has a type that no export writes"),
     };
     Ok(file.get_row_iter(None)?.map(move |row| row?.into_columns().into_iter().map(cell).collect()))

@@ -32,7 +32,7 @@ pub async fn run(Args { mut folder, scope, target }: Args) -> Result<()> {
     let length = scope.window_ms();
     let source = Source::new(target.request(Method::GET, "")?, &scope);
     let reader = Reader::new(&source, scope.signal).await?;
-    folder.extend(scope.tenant.iter().map(|own| format!("tenant={own}")));
+    folder.extend(scope.tenant.iter().map(|tenant| format!("tenant={tenant}")));
     folder.push(scope.signal.name());
     fs::create_dir_all(&folder).with_context(|| format!("cannot make {}", folder.display()))?;
     // Two runs would write to one unfinished file, and each replace rows that the other has added.
@@ -40,7 +40,7 @@ pub async fn run(Args { mut folder, scope, target }: Args) -> Result<()> {
     lock.try_lock()
         .with_context(|| format!("another export is writing to {}", folder.display()))?;
 
-    let names = fs::read_dir(&folder)?.map(|own| Ok(own?.file_name().display().to_string()));
+    let names = fs::read_dir(&folder)?.map(|entry| Ok(entry?.file_name().display().to_string()));
     let names = names.collect::<Result<Vec<_>>>()?;
 
     let place_of = |window: &Window| {
@@ -73,12 +73,13 @@ pub async fn run(Args { mut folder, scope, target }: Args) -> Result<()> {
         reader.read(window, async |batch| rows::write(batch, &mut file.borrow_mut())).await?;
         let mut file = file.into_inner();
         if let Reader::Metrics(merged) = &reader
-            && let Some(kept) = file.earlier.as_mut().filter(|own| own.has_due()).map(RefCell::new)
+            && let Some(kept) =
+                file.earlier.as_mut().filter(|earlier| earlier.has_due()).map(RefCell::new)
         {
             let mut apart = merged.clone();
             apart.keeps_replicas_apart = true;
             apart
-                .read(window, async |own| rows::dismiss_replicas(own, &mut kept.borrow_mut()))
+                .read(window, async |batch| rows::dismiss_replicas(batch, &mut kept.borrow_mut()))
                 .await?;
         }
         let (rows, differs) = file.finish()?;
@@ -95,8 +96,9 @@ pub async fn run(Args { mut folder, scope, target }: Args) -> Result<()> {
     };
     // Any window may have had late records. But a run that resumes does the new work first.
     let mut windows = Vec::from_iter(windows);
-    windows
-        .sort_by_cached_key(|own| place_of(own).2.is_some_and(|(name, _)| !name.ends_with(PART)));
+    windows.sort_by_cached_key(|window| {
+        place_of(window).2.is_some_and(|(name, _)| !name.ends_with(PART))
+    });
     let total = windows.len();
     let mut files =
         pin!(stream::iter(windows).map(export).buffered(scope.windows_at_once()).enumerate());

@@ -62,10 +62,10 @@ pub async fn run(args: Args) -> Result<()> {
         let count = Cell::new(0);
         let refused = Cell::new(0);
         let take = async |batch: Batch| {
-            count.update(|own| own + batch.count());
+            count.update(|so_far| so_far + batch.count());
             if let Some(refusal) = target.send(batch).await? {
                 eprintln!("{}", refusal.trim());
-                refused.update(|own| own + 1);
+                refused.update(|so_far| so_far + 1);
             }
             Ok(())
         };

@@ -80,7 +80,7 @@ impl Scope {
         if self.signal == Signal::Logs { 8 } else { 1 }
     }
 
-    /// They end on the hour.
+    /// The windows to copy, which end on the hour.
     fn windows(&self) -> Result<impl DoubleEndedIterator<Item = Window> + Clone> {
         let end = self.end.unwrap_or_else(treering_eval::http::now).millis();
         let start = self.start.millis();
@@ -93,7 +93,9 @@ impl Scope {
     }
 
     fn as_tenant(&self, request: RequestBuilder) -> RequestBuilder {
-        self.tenant.iter().fold(request, |own, name| own.header("x-scope-orgid", name.as_str()))
+        self.tenant
+            .iter()
+            .fold(request, |request, name| request.header("x-scope-orgid", name.as_str()))
     }
 }
 
@@ -110,9 +112,9 @@ fn show_millis(millis: i64) -> String {
 enum Batch {
     /// Each as remote write encodes it.
     Series(Vec<Bytes>),
-    /// The same, with the labels that the target is to store.
+    /// Series of deltas, with the labels that the target is to store.
     Deltas(Vec<Bytes>),
-    /// The same for the target's hidden series.
+    /// The target's hidden series.
     Claims(Vec<Bytes>),
     Lines {
         streams: Vec<logs::Stream>,
@@ -128,8 +130,8 @@ impl Batch {
             Self::Series(all) | Self::Deltas(all) | Self::Claims(all) => all.len(),
             Self::Lines { streams, .. } => streams.iter().map(|it| it.values.len()).sum(),
             Self::Spans(all) => {
-                let scopes = all.resource_spans.iter().flat_map(|own| &own.scope_spans);
-                scopes.map(|own| own.spans.len()).sum()
+                let scopes = all.resource_spans.iter().flat_map(|resource| &resource.scope_spans);
+                scopes.map(|scope| scope.spans.len()).sum()
             }
         }
     }

@@ -45,7 +45,7 @@ pub struct ParquetFile {
     columns: Vec<Column>,
     held_bytes: usize,
     rows: u64,
-    /// Those of them that are not pushed again are added at the end.
+    /// An earlier file's rows. Those that are not pushed again are added at the end.
     pub earlier: Option<EarlierRows>,
 }
 
@@ -69,11 +69,11 @@ impl ParquetFile {
             self.held_bytes += size_of::<Cell>();
             match cell {
                 Cell::Null => {}
-                Cell::Integer(own) => column.integers.push(own),
-                Cell::Float(own) => column.floats.push(own),
-                Cell::Text(own) => {
-                    self.held_bytes += own.len();
-                    column.texts.push(own);
+                Cell::Integer(integer) => column.integers.push(integer),
+                Cell::Float(float) => column.floats.push(float),
+                Cell::Text(text) => {
+                    self.held_bytes += text.len();
+                    column.texts.push(text);
                 }
             }
         }
@@ -89,9 +89,15 @@ impl ParquetFile {
             let mut column = group.next_column()?.expect("it is in the schema");
             let levels = Some(&*levels);
             match column.untyped() {
-                ColumnWriter::Int64ColumnWriter(own) => own.write_batch(&integers, levels, None),
-                ColumnWriter::DoubleColumnWriter(own) => own.write_batch(&floats, levels, None),
-                ColumnWriter::ByteArrayColumnWriter(own) => own.write_batch(&texts, levels, None),
+                ColumnWriter::Int64ColumnWriter(writer) => {
+                    writer.write_batch(&integers, levels, None)
+                }
+                ColumnWriter::DoubleColumnWriter(writer) => {
+                    writer.write_batch(&floats, levels, None)
+                }
+                ColumnWriter::ByteArrayColumnWriter(writer) => {
+                    writer.write_batch(&texts, levels, None)
+                }
                 _ => unreachable!("no cell has that type"),
             }?;
             column.close()?;
@@ -103,8 +109,10 @@ impl ParquetFile {
 
     /// Returns how many rows it has, once they are on disk, and whether they differ from the earlier ones.
     pub fn finish(mut self) -> Result<(u64, bool)> {
-        let differs =
-            self.earlier.take().map_or(Ok(true), |own| own.complete(|row| self.push(row)))?;
+        let differs = self
+            .earlier
+            .take()
+            .map_or(Ok(true), |earlier| earlier.complete(|row| self.push(row)))?;
         if self.held_bytes > 0 {
             self.write_group()?;
         }

@@ -24,7 +24,7 @@ impl Retries {
         loop {
             let reply = write().await?;
             if !is_busy(&reply) {
-                self.taken.update(|own| own + 1);
+                self.taken.update(|so_far| so_far + 1);
                 return Ok(reply);
             }
             let stands_still = std::mem::replace(&mut taken, self.taken.get()) == self.taken.get();
@@ -54,7 +54,8 @@ mod tests {
                 free_at.update(|at| at + Duration::from_secs(gap_seconds) * u32::from(!is_busy));
                 Ok(is_busy)
             };
-            let replies = try_join_all((0..16).map(|_| retries.send(&write, |&own| own))).await;
+            let replies =
+                try_join_all((0..16).map(|_| retries.send(&write, |&is_busy| is_busy))).await;
             assert_eq!(replies.unwrap().iter().filter(|&&is_busy| !is_busy).count(), expected);
         }
     }

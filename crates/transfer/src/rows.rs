@@ -78,10 +78,12 @@ pub fn key_columns(signal: Signal) -> usize {
 pub fn write(batch: Batch, file: &mut ParquetFile) -> Result<()> {
     match batch {
         Batch::Series(all) | Batch::Deltas(all) | Batch::Claims(all) => {
-            all.into_iter().try_for_each(|own| samples(own, |_| true, |row| file.push(row)))
+            all.into_iter().try_for_each(|series| samples(series, |_| true, |row| file.push(row)))
         }
         Batch::Lines { streams, .. } => streams.into_iter().try_for_each(|it| lines(it, file)),
-        Batch::Spans(all) => all.resource_spans.into_iter().try_for_each(|own| spans(own, file)),
+        Batch::Spans(all) => {
+            all.resource_spans.into_iter().try_for_each(|resource| spans(resource, file))
+        }
     }
 }
 
@@ -100,7 +102,7 @@ pub fn dismiss_replicas(batch: Batch, earlier: &mut EarlierRows) -> Result<()> {
         earlier.dismiss(&row);
         Ok(())
     };
-    all.into_iter().try_for_each(|own| samples(own, merge, &mut dismiss))
+    all.into_iter().try_for_each(|series| samples(series, merge, &mut dismiss))
 }
 
 /// `edit` may change the labels, and says whether the series is wanted. Stale markers are left out,
@@ -111,7 +113,7 @@ fn samples(
     mut take: impl FnMut([Cell; 5]) -> Result<()>,
 ) -> Result<()> {
     let Series { labels, samples, histograms } = Series::decode(series)?;
-    let pair = |bytes| Label::decode(bytes).map(|own| (own.name, own.value.into()));
+    let pair = |bytes| Label::decode(bytes).map(|label| (label.name, label.value.into()));
     let mut labels = labels.into_iter().map(pair).collect::<Result<Map<_, _>, _>>()?;
     if !edit(&mut labels) {
         return Ok(());
@@ -122,11 +124,11 @@ fn samples(
     let mut push = |millis, value, histogram| {
         take([Cell::Integer(millis), name.clone(), labels.clone(), value, histogram])
     };
-    for own in samples.iter().filter(|own| !is_stale(own.value)) {
-        push(own.millis, Cell::Float(own.value), Cell::Null)?;
+    for sample in samples.iter().filter(|sample| !is_stale(sample.value)) {
+        push(sample.millis, Cell::Float(sample.value), Cell::Null)?;
     }
-    for own in histograms.iter().filter(|own| !own.sum.is_some_and(is_stale)) {
-        push(own.millis, Cell::Null, Cell::text(own.float_json()))?;
+    for histogram in histograms.iter().filter(|histogram| !histogram.sum.is_some_and(is_stale)) {
+        push(histogram.millis, Cell::Null, Cell::text(histogram.float_json()))?;
     }
     Ok(())
 }
@@ -143,10 +145,10 @@ fn spans(all: ResourceSpans, file: &mut ParquetFile) -> Result<()> {
     let resource = Cell::text(object(all.resource.unwrap_or_default().attributes));
     let id =
         |bytes: &[u8]| if bytes.is_empty() { Cell::Null } else { Cell::text(hex::encode(bytes)) };
-    let event = |own: span::Event| json!({"time_ns": own.time_unix_nano, "name": own.name, "attributes": object(own.attributes)});
-    let link = |own: span::Link| {
-        let [trace, span] = [own.trace_id, own.span_id].map(hex::encode);
-        json!({"trace_id": trace, "span_id": span, "attributes": object(own.attributes)})
+    let event = |event: span::Event| json!({"time_ns": event.time_unix_nano, "name": event.name, "attributes": object(event.attributes)});
+    let link = |link: span::Link| {
+        let [trace, span] = [link.trace_id, link.span_id].map(hex::encode);
+        json!({"trace_id": trace, "span_id": span, "attributes": object(link.attributes)})
     };
     for scoped in all.scope_spans {
         let scope = scoped.scope.unwrap_or_default();
@@ -181,25 +183,25 @@ fn spans(all: ResourceSpans, file: &mut ParquetFile) -> Result<()> {
 }
 
 /// JSON has no NaN or infinity, so those become text.
-pub fn number(own: f64) -> Value {
-    if own.is_finite() { own.into() } else { own.to_string().into() }
+pub fn number(value: f64) -> Value {
+    if value.is_finite() { value.into() } else { value.to_string().into() }
 }
 
 /// Of a key that stands twice the first value counts, as in TraceQL.
 fn object(pairs: Vec<KeyValue>) -> Value {
-    pairs.into_iter().rev().map(|own| (own.key, value(own.value.unwrap_or_default()))).collect()
+    pairs.into_iter().rev().map(|pair| (pair.key, value(pair.value.unwrap_or_default()))).collect()
 }
 
 fn value(any: AnyValue) -> Value {
     use any_value::Value::*;
     match any.value {
-        Some(StringValue(own)) => own.into(),
-        Some(BoolValue(own)) => own.into(),
-        Some(IntValue(own)) => own.into(),
-        Some(DoubleValue(own)) => number(own),
-        Some(BytesValue(own)) => BASE64_STANDARD.encode(own).into(),
-        Some(ArrayValue(own)) => own.values.into_iter().map(value).collect(),
-        Some(KvlistValue(own)) => object(own.values),
+        Some(StringValue(text)) => text.into(),
+        Some(BoolValue(flag)) => flag.into(),
+        Some(IntValue(integer)) => integer.into(),
+        Some(DoubleValue(float)) => number(float),
+        Some(BytesValue(bytes)) => BASE64_STANDARD.encode(bytes).into(),
+        Some(ArrayValue(array)) => array.values.into_iter().map(value).collect(),
+        Some(KvlistValue(map)) => object(map.values),
         _ => Value::Null,
     }
 }

@@ -71,7 +71,7 @@ impl<'a> Reader<'a> {
         take: impl AsyncFn(Batch) -> Result<()>,
     ) -> Result<u64> {
         match self {
-            Self::Metrics(own) => own.read(window, take).await,
+            Self::Metrics(prometheus) => prometheus.read(window, take).await,
             Self::Logs(source) => logs::read(source, window, take).await,
             Self::Traces(source) => traces::read(source, window, take).await.map(|()| 0),
         }

@@ -69,7 +69,7 @@ pub async fn read(
 struct Missing(RefCell<BTreeSet<u128>>);
 
 impl Missing {
-    /// Those that have expired or been deleted meanwhile are no longer listed. Any other is an error.
+    /// Fails if a missing trace is still listed, and so has neither expired nor been deleted.
     async fn confirm(self, source: &Source, window: Window) -> Result<()> {
         let missing = self.0.into_inner();
         if !missing.is_empty()
@@ -103,7 +103,8 @@ async fn ids(source: &Source, window: Window) -> Result<BTreeSet<u128>> {
                     && !error.is::<reqwest::Error>() =>
             {
                 let longer = (0..16).map(|digit| format!("{digit:x}{ending}"));
-                pending.extend(longer.map(|own| (start, end, PAGE_TRACES, own)));
+                pending
+                    .extend(longer.map(|longer_ending| (start, end, PAGE_TRACES, longer_ending)));
                 is_cut_by_id = true;
                 continue;
             }
@@ -127,7 +128,7 @@ async fn ids(source: &Source, window: Window) -> Result<BTreeSet<u128>> {
     Ok(ids)
 }
 
-/// Those of a trace's spans that start in the window.
+/// A trace's spans that start in the window.
 async fn spans(
     source: &Source,
     id: u128,
@@ -148,10 +149,15 @@ async fn spans(
 /// A source may cut or drop attributes, so spans are compared by id and times. If the target has
 /// only some of those that share them, all are sent, and it drops the very same.
 fn leave_out_held(trace: &mut Vec<ResourceSpans>, held: &[ResourceSpans]) {
-    let key = |own: &Span| (own.span_id.clone(), own.start_time_unix_nano, own.end_time_unix_nano);
+    let key =
+        |span: &Span| (span.span_id.clone(), span.start_time_unix_nano, span.end_time_unix_nano);
     let mut lacking = HashMap::<_, i64>::new();
     for (resources, each) in [(&trace[..], 1), (held, -1)] {
-        for span in resources.iter().flat_map(|own| &own.scope_spans).flat_map(|own| &own.spans) {
+        for span in resources
+            .iter()
+            .flat_map(|resource| &resource.scope_spans)
+            .flat_map(|scope| &scope.spans)
+        {
             *lacking.entry(key(span)).or_default() += each;
         }
     }

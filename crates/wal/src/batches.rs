@@ -20,7 +20,7 @@ const SMALL_BYTES: u64 = 32 << 10;
 
 type Wanted = (Range<u64>, oneshot::Sender<Bytes>);
 
-/// Those of one log, by slot.
+/// The queued reads of one log, by slot.
 #[derive(Debug, Default)]
 pub(super) struct Batches(Mutex<BTreeMap<u64, Weak<Queue>>>);
 
@@ -63,8 +63,8 @@ impl Batches {
         let mut queues = self.0.lock();
         while queues
             .first_entry()
-            .filter(|own| own.get().strong_count() == 0)
-            .map(|own| own.remove())
+            .filter(|entry| entry.get().strong_count() == 0)
+            .map(|entry| entry.remove())
             .is_some()
         {}
         let queue = queues.get(&slot).and_then(Weak::upgrade).unwrap_or_default();
@@ -100,10 +100,11 @@ impl Queue {
         let is_covered = |(range, _): &mut Wanted| start <= range.start && range.end <= end;
         group.extend(self.wanted.lock().extract_if(.., is_covered));
         for (range, reader) in group {
-            if let Some(own) = all.get((range.start - start) as usize..(range.end - start) as usize)
+            if let Some(wanted) =
+                all.get((range.start - start) as usize..(range.end - start) as usize)
             {
                 // A slice would keep the whole reply for as long as its reader waits for a core.
-                let _ = reader.send(Bytes::copy_from_slice(own));
+                let _ = reader.send(Bytes::copy_from_slice(wanted));
             }
         }
     }

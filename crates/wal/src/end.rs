@@ -76,6 +76,7 @@ pub(super) async fn read(bucket: &Bucket, log: LogId) -> Result<Option<Result<En
     let of_this_log = |end: End| {
         (end.footer.log == log).then_some(end).ok_or(Error::Corrupt("it is another log's".into()))
     };
-    let found = bucket.get(&log.end()).await?.map(|own| decode(&own.bytes).and_then(of_this_log));
+    let found =
+        bucket.get(&log.end()).await?.map(|object| decode(&object.bytes).and_then(of_this_log));
     Ok(found.map(|end| end.map_err(|error| error.in_object(log.end()))))
 }

@@ -39,7 +39,7 @@ const LOOK_WITHIN: Duration = Duration::from_millis(225);
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Standing {
     Doubtful,
-    /// They hold, unless its clock has stood still.
+    /// The leases hold, unless this node's clock has stood still.
     Likely,
     Vouched,
 }
@@ -137,19 +137,20 @@ impl Log {
 
     fn witnesses(&self, map: &Map, targets: &[Target]) -> Witnesses {
         let (mut standbys, mut most): Witnesses = (BTreeMap::new(), Standing::Vouched);
-        for &own in targets.iter().filter(|&&own| self.queue.read(|queue| queue.acknowledges(own)))
+        for &target in
+            targets.iter().filter(|&&target| self.queue.read(|queue| queue.acknowledges(target)))
         {
-            if !(self.cx.view.is_in_touch() && map.grants(own.database, own.token)) {
+            if !(self.cx.view.is_in_touch() && map.grants(target.database, target.token)) {
                 return (BTreeMap::new(), Standing::Doubtful);
             }
-            let holding = map.holding(own.database);
-            let standby = holding.and_then(Holding::standby).filter(|to| to.token > own.token);
+            let holding = map.holding(target.database);
+            let standby = holding.and_then(Holding::standby).filter(|to| to.token > target.token);
             if let Some(standby) = standby {
-                let leases = [own, Target { token: standby.token, ..own }];
+                let leases = [target, Target { token: standby.token, ..target }];
                 standbys.entry(standby.member).or_default().push(leases);
             }
             // A standby cannot speak for those before it.
-            let is_first = holding.and_then(Holding::dismissed) <= Some(own.token);
+            let is_first = holding.and_then(Holding::dismissed) <= Some(target.token);
             let unmarked_at = self.unmarked_at.load(Ordering::Relaxed);
             if !standby.is_some_and(|standby| is_first || standby.token.0 <= unmarked_at) {
                 most = Standing::Likely;
@@ -166,7 +167,7 @@ impl Log {
             let request = Request::Vouch(leases.concat());
             let word = self.cx.call(address.unwrap_or_default(), &request, PING_TIMEOUT).await;
             let word: BTreeSet<Target> = word.unwrap_or_default();
-            match [0, 1].map(|whose| leases.iter().all(|own| word.contains(&own[whose]))) {
+            match [0, 1].map(|whose| leases.iter().all(|pair| word.contains(&pair[whose]))) {
                 [true, true] => Standing::Vouched,
                 [false, true] => Standing::Likely,
                 [_, false] => Standing::Doubtful,

@@ -62,7 +62,7 @@ async fn fetch_sections(
         }
         let bytes = match &slot.batches {
             Some(batches) => {
-                batches.read(slot.number, all.clone(), |own| download(Some(own))).await
+                batches.read(slot.number, all.clone(), |range| download(Some(range))).await
             }
             None => download(Some(all.clone())).await,
         };

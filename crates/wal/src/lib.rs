@@ -52,7 +52,7 @@ impl LogId {
         layout::log_ends().join(self.to_string())
     }
 
-    /// It says whether the log is open or sealed.
+    /// The object that says whether the log is open or sealed.
     pub fn mark(self) -> Path {
         layout::seal_marks().join(self.to_string())
     }

@@ -61,8 +61,12 @@ struct Past {
 
 impl Log {
     pub fn start(cx: &Arc<Context>, id: LogId, first: Target) -> (Arc<Self>, (Stream, Landings)) {
-        let (queue, unmarked_at) = Default::default();
-        let log = Arc::new(Self { cx: cx.clone(), id, queue, unmarked_at });
+        let log = Arc::new(Self {
+            cx: cx.clone(),
+            id,
+            queue: Default::default(),
+            unmarked_at: Default::default(),
+        });
         let stream = log.queue.update(|queue| log.stream(queue, first));
         let writing = log.clone();
         cx.spawn(Lane::Log, async move {
@@ -209,8 +213,8 @@ impl Past {
         if !slot.is_multiple_of(INDEX_EVERY) {
             return self.directories[last - 1..].to_vec();
         }
-        let own = self.directories[last..].to_vec();
-        std::mem::replace(&mut self.directories, own)
+        let newest = self.directories[last..].to_vec();
+        std::mem::replace(&mut self.directories, newest)
     }
 }
 

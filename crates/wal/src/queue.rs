@@ -41,7 +41,7 @@ pub struct Landing {
     pub slot: u64,
     /// By signal.
     pub records: [Vec<Queued>; 3],
-    /// They have sent again what this slot or an earlier one has, and are told once it is applied.
+    /// The senders of repeats of this slot or an earlier one, who are told once it is applied.
     pub repeats: Vec<oneshot::Sender<()>>,
     /// The slot has the database's release.
     pub is_last: bool,
@@ -50,7 +50,7 @@ pub struct Landing {
 enum Entry {
     /// With about what it will take in its slot, and its digests if repeats are left out.
     Record(Signal, Queued, usize, Vec<u128>),
-    /// It takes no bytes. It still needs a slot, which only a writer that is not sealed out can store.
+    /// A repeat takes no bytes, but needs a slot, which only a writer that is not sealed out can store.
     Repeat(oneshot::Sender<()>),
     Release,
 }
@@ -58,9 +58,9 @@ enum Entry {
 #[derive(Clone, Copy, PartialEq, PartialOrd)]
 enum Stage {
     Open,
-    /// It takes records until the next slot leaves.
+    /// The database takes records until the next slot leaves.
     Closing,
-    /// Its release is on its way.
+    /// The database's release is on its way.
     Closed,
     Released,
 }
@@ -117,9 +117,14 @@ pub(super) struct Queue {
 impl Queue {
     pub fn attach(&mut self, target: Target, landings: UnboundedSender<Result<Landing>>) {
         let unflushed = [(); 3].map(|()| self.stored_below..0);
-        let (release_slot, recent, seals) = Default::default();
-        let attached =
-            Attached { stage: Stage::Open, landings, unflushed, release_slot, recent, seals };
+        let attached = Attached {
+            stage: Stage::Open,
+            landings,
+            unflushed,
+            release_slot: None,
+            recent: Default::default(),
+            seals: Default::default(),
+        };
         self.databases.insert(target, attached);
     }
 
@@ -166,7 +171,8 @@ impl Queue {
         digests: Vec<u128>,
         now: Duration,
     ) {
-        let open = self.databases.get_mut(&target).filter(|own| own.stage < Stage::Closed);
+        let open =
+            self.databases.get_mut(&target).filter(|database| database.stage < Stage::Closed);
         let Some(database) = open else { return };
         let recent = &mut database.recent[signal as usize];
         let repeats = digests.iter().filter(|&&digest| recent.note(digest, now)).count();
@@ -194,7 +200,7 @@ impl Queue {
     pub fn forget_records_below(&mut self, (target, signal): (Target, Signal), slot: u64) {
         self.databases
             .entry(target)
-            .and_modify(|own| own.recent[signal as usize].forget_below(slot));
+            .and_modify(|database| database.recent[signal as usize].forget_below(slot));
     }
 
     pub fn close(&mut self, target: Target) {
@@ -240,7 +246,7 @@ impl Queue {
 
     /// The slot after the last that has a record of the database.
     pub fn end_of(&self, target: Target) -> u64 {
-        let all = self.databases.get(&target).into_iter().flat_map(|own| &own.unflushed);
+        let all = self.databases.get(&target).into_iter().flat_map(|database| &database.unflushed);
         all.map(|slots| slots.end).max().unwrap_or(0)
     }
 

@@ -44,11 +44,14 @@ impl Recent {
 
     pub fn place(&mut self, digest: u128, slot: u64) {
         for generation in &mut self.generations {
-            generation.get_mut(&digest.to_le_bytes()).into_iter().for_each(|own| *own = slot);
+            generation
+                .get_mut(&digest.to_le_bytes())
+                .into_iter()
+                .for_each(|kept_in| *kept_in = slot);
         }
     }
 
     pub fn forget_below(&mut self, slot: u64) {
-        self.generations.iter_mut().for_each(|all| all.retain(|_, own| *own >= slot));
+        self.generations.iter_mut().for_each(|all| all.retain(|_, kept_in| *kept_in >= slot));
     }
 }

@@ -75,7 +75,7 @@ impl Replayer {
     pub(super) async fn read(
         &self,
         key: (u64, bool),
-        own: impl Future<Output = Found> + Send + 'static,
+        fresh_read: impl Future<Output = Found> + Send + 'static,
     ) -> Found {
         let other = self.reads.by_slot.lock().get(&key).and_then(WeakJoint::upgrade);
         if let Some(other) = other
@@ -83,9 +83,9 @@ impl Replayer {
         {
             return sound;
         }
-        let own = Joint::new(own);
-        self.reads.by_slot.lock().insert(key, own.downgrade());
-        self.wait_for(own).await
+        let joint = Joint::new(fresh_read);
+        self.reads.by_slot.lock().insert(key, joint.downgrade());
+        self.wait_for(joint).await
     }
 
     async fn wait_for(&self, read: Joint<Found>) -> Found {

@@ -37,7 +37,8 @@ const USUAL_DIRECTORY_BYTES: u64 = 2 << 10;
 const FOOTERS_AT_ONCE: usize = 256;
 /// A replay reads a log of up to this size whole, in one round and not two.
 const SHORT_LOG_BYTES: u64 = 4 << 20;
-/// Or up to this size, if its replayers on the node save requests, each of which is worth so many bytes.
+/// A log of up to this size is read whole if its replayers on the node save requests that way, each of
+/// which is worth [`REQUEST_BYTES`].
 const SHARED_LOG_BYTES: usize = 64 << 20;
 const REQUEST_BYTES: u64 = 8 << 10;
 /// A live writer may fill a slot before its seal arrives, so each round tries more, up to this.
@@ -71,8 +72,17 @@ pub struct Slot {
 impl Slot {
     /// A slot of which nothing else is known.
     pub fn at(source: Source, owner: Target, number: u64) -> Self {
-        let (size, spans, whole, batches, cut_at) = Default::default();
-        Self { source, owner, number, size, spans, whole, batches, newest: Timestamp::MAX, cut_at }
+        Self {
+            source,
+            owner,
+            number,
+            size: 0,
+            spans: None,
+            whole: None,
+            batches: None,
+            newest: Timestamp::MAX,
+            cut_at: None,
+        }
     }
 
     pub fn path(&self) -> Path {
@@ -118,16 +128,18 @@ pub(super) fn last_slot(listed: &[ObjectMeta]) -> Option<u64> {
 pub struct Owners {
     pub known: BTreeSet<Target>,
     pub released: BTreeSet<Target>,
-    /// It has lost slots, which may have been anyone's.
+    /// The log has lost slots, which may have been anyone's.
     pub may_be_more: bool,
 }
 
 pub async fn owners_in(bucket: &Bucket, log: LogId, cache: Option<Cache>) -> Result<Owners> {
     let scanner = Scanner::new(bucket.clone(), Source::Shared { log, from: 0 }, Target::NOBODY, 0);
     let index = Scanner { cache, ..scanner }.look().await?;
-    let sections = index.directories.range(index.needed_from..).flat_map(|(_, own)| &own.sections);
-    let known = sections.map(|section| section.target).filter(|&own| own != Target::NOBODY);
-    let released = index.directories.values().flat_map(|own| own.released.clone()).collect();
+    let sections =
+        index.directories.range(index.needed_from..).flat_map(|(_, directory)| &directory.sections);
+    let known = sections.map(|section| section.target).filter(|&target| target != Target::NOBODY);
+    let released =
+        index.directories.values().flat_map(|directory| directory.released.clone()).collect();
     Ok(Owners { known: known.collect(), released, may_be_more: !index.doubtful(0).is_empty() })
 }
 
@@ -160,7 +172,7 @@ pub struct Scanner {
     /// Every slot before this has been returned, or has nothing that is needed.
     pub next: u64,
     pub has_ended: bool,
-    /// It may have passed over slots that were freed, and that no longer say whose records they had. Nothing that it
+    /// The scan may have passed over slots that were freed, and that no longer say whose records they had. Nothing that it
     /// has found may be used until a map that is read afterwards accepts the manifest that it began from.
     pub has_skipped: bool,
     /// Where the logs of the database's earlier owners end, as far as this log's footers have said.
@@ -226,7 +238,6 @@ impl Scanner {
             Source::Format1 { end } => (from, end.is_some_and(|end| from >= end)),
         };
         let folder = source.folder(owner);
-        let (is_at_tail, has_listed, replayer, cache) = Default::default();
         Self {
             bucket,
             source,
@@ -238,10 +249,10 @@ impl Scanner {
             earlier_seals: BTreeMap::new(),
             sealed_at: None,
             is_cut: false,
-            is_at_tail,
-            has_listed,
-            replayer,
-            cache,
+            is_at_tail: false,
+            has_listed: false,
+            replayer: Default::default(),
+            cache: Default::default(),
         }
     }
 
@@ -251,7 +262,7 @@ impl Scanner {
 
     /// Goes by the place where an earlier owner found the seal. Returns false if it is too late for that.
     pub fn expect_seal(&mut self, place: u64) -> bool {
-        let fits = self.sealed_at.map_or(self.next <= place, |own| own == place);
+        let fits = self.sealed_at.map_or(self.next <= place, |sealed_at| sealed_at == place);
         self.sealed_at = Some(place);
         self.is_at_tail = false;
         self.has_ended |= self.next >= place;
@@ -261,10 +272,11 @@ impl Scanner {
     /// Takes the seal after the slots that [`Self::seal_tail`] gave for the log's end.
     pub fn end_after(&mut self, last: &[Slot]) {
         self.next += last.len() as u64;
-        (self.has_ended, self.sealed_at) = (true, Some(self.next));
+        self.has_ended = true;
+        self.sealed_at = Some(self.next);
     }
 
-    /// Its writer has just said what lies before `slot`.
+    /// The log's writer has just said what lies before `slot`.
     pub fn skip_to(&mut self, slot: u64) {
         self.next = self.next.max(slot);
         self.is_at_tail = true;
@@ -328,7 +340,7 @@ impl Scanner {
         self.read_below(u64::MAX).await
     }
 
-    /// The same, but none from `limit` on.
+    /// Reads the next slots, but none from `limit` on.
     pub async fn read_below(&mut self, limit: u64) -> Result<Vec<Slot>> {
         if self.has_ended {
             return Ok(Vec::new());
@@ -364,7 +376,8 @@ impl Scanner {
                 });
             }
             self.next += 1;
-            self.has_ended = directory.is_some_and(|own| own.released.contains(&self.owner))
+            self.has_ended = directory
+                .is_some_and(|directory| directory.released.contains(&self.owner))
                 || self.source == Source::Format1 { end: Some(self.next) };
         }
         if let (cut_at @ Some(_), false) = (index.cut_at, self.has_ended) {
@@ -373,8 +386,8 @@ impl Scanner {
         }
         if !self.has_ended && self.next < limit && index.seals.contains(&self.next) {
             let is_known = !self.is_cut && self.source.log().is_some();
-            (self.has_ended, self.sealed_at) =
-                (true, self.sealed_at.or(is_known.then_some(self.next)));
+            self.has_ended = true;
+            self.sealed_at = self.sealed_at.or(is_known.then_some(self.next));
         }
         self.has_ended |= self.sealed_at.is_some_and(|place| self.next >= place);
         self.is_at_tail = true;
@@ -432,8 +445,8 @@ impl Scanner {
         let is_kept = !index.is_collected;
         let end = end.filter(|_| is_kept);
         if let (Some(Err(_)), false) = (&end, self.has_listed) {
-            index.cut_at =
-                (self.next.max(index.stored_below)..).find(|own| !index.sizes.contains_key(own));
+            index.cut_at = (self.next.max(index.stored_below)..)
+                .find(|number| !index.sizes.contains_key(number));
         }
         if let Some(Ok(End { footer: last, is_idle })) = end {
             index.add(&last);

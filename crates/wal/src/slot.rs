@@ -18,7 +18,7 @@ use super::{LogId, Packed};
 
 const FOOTER_MAGIC: &layout::Magic = b"TRSLOT\x02\x00";
 const SEAL_MAGIC: &layout::Magic = b"TRSEAL\x02\x00";
-/// Its magic and a checksum. Every other slot is longer.
+/// A seal's magic and a checksum. Every other slot is longer.
 pub(super) const SEAL_BYTES: u64 = 12;
 pub(super) const INDEX_EVERY: u64 = 32;
 /// A length and a range of times.
@@ -98,8 +98,10 @@ pub(super) struct Footer {
 
 impl Weigh for Footer {
     fn weight_bytes(&self) -> usize {
-        let each =
-            self.directories.iter().map(|own| size_of_val(&**own) + size_of_val(&*own.sections));
+        let each = self
+            .directories
+            .iter()
+            .map(|directory| size_of_val(&**directory) + size_of_val(&*directory.sections));
         size_of::<Self>() + each.sum::<usize>()
     }
 }
@@ -128,7 +130,7 @@ impl Footer {
         Ok(Self { seals, ..footer })
     }
 
-    /// The same, if it is that of `slot` in `log`.
+    /// Decodes a footer, if it is that of `slot` in `log`.
     pub fn decode(tail: &[u8], log: LogId, slot: u64) -> Result<Self> {
         let footer = Self::decode_any(tail)?;
         if (footer.log, footer.slot) != (log, slot) || footer.directories.is_empty() {
@@ -155,8 +157,8 @@ impl Footer {
             let (length, rest) = whole.split_first_chunk()?;
             let header = rest.get(..u32::from_le_bytes(*length) as usize)?;
             let mut footer = Self::decode(header, log, slot).ok()?;
-            let own = Arc::get_mut(footer.directories.last_mut()?)?;
-            own.sections.insert(0, Section::header(length.len() + header.len()));
+            let directory = Arc::get_mut(footer.directories.last_mut()?)?;
+            directory.sections.insert(0, Section::header(length.len() + header.len()));
             Some(footer)
         };
         match Self::decode(whole, log, slot) {

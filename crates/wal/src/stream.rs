@@ -75,7 +75,8 @@ impl Stream {
         time: TimeRange,
         digests: Vec<u128>,
     ) -> BoxFuture<'static, Result<()>> {
-        let bytes = packed.as_ref().map_or(plain.len() / USUAL_SHRINKAGE, |own| own.bytes.len());
+        let bytes =
+            packed.as_ref().map_or(plain.len() / USUAL_SHRINKAGE, |packed| packed.bytes.len());
         let packed = Arc::new(packed.map_or_else(OnceLock::new, OnceLock::from));
         let (waiter, applied) = oneshot::channel();
         let target = self.target;
@@ -110,14 +111,18 @@ impl Stream {
 
     /// Notes parts whose records have all been applied, in whatever form they were logged.
     pub fn remember(&self, signal: Signal, digests: impl Iterator<Item = u128>) {
-        self.with_recent(signal, |recent, now| digests.for_each(|own| _ = recent.note(own, now)));
+        self.with_recent(signal, |recent, now| {
+            digests.for_each(|digest| _ = recent.note(digest, now))
+        });
     }
 
     /// The positions of those that are remembered.
     pub fn recall(&self, signal: Signal, digests: impl Iterator<Item = u128>) -> Vec<usize> {
         let mut found = Vec::new();
         self.with_recent(signal, |recent, now| {
-            found.extend(digests.enumerate().filter(|own| recent.has(own.1, now)).map(|own| own.0));
+            found.extend(
+                digests.enumerate().filter(|entry| recent.has(entry.1, now)).map(|entry| entry.0),
+            );
         });
         found
     }
@@ -136,7 +141,7 @@ impl Stream {
         self.log.queue.update(|queue| queue.forget_records(self.target));
     }
 
-    /// So are those of one signal's records before `slot`.
+    /// Forgets the digests of one signal's records before `slot`.
     pub fn forget_records_below(&self, signal: Signal, slot: u64) {
         self.log.queue.update(|queue| queue.forget_records_below((self.target, signal), slot));
     }

@@ -63,7 +63,8 @@ impl Tail {
             return;
         }
         if let Some((size, directory)) = self.directories.lock().get(&slot.number) {
-            (slot.size, slot.spans) = (*size, Some(directory.spans(slot.owner)));
+            slot.size = *size;
+            slot.spans = Some(directory.spans(slot.owner));
             return;
         }
         let bucket = bucket.clone();
@@ -87,7 +88,9 @@ impl Tail {
     fn keep_directory(&self, log: LogId, number: u64, whole: &[u8]) {
         let Ok(mut footer) = Footer::of_whole(whole, log, number) else { return };
         let mut directories = self.directories.lock();
-        directories.extend(footer.directories.pop().map(|own| (number, (whole.len() as u64, own))));
+        directories.extend(
+            footer.directories.pop().map(|directory| (number, (whole.len() as u64, directory))),
+        );
         if directories.len() > KEPT_DIRECTORIES {
             directories.pop_first();
         }
@@ -108,7 +111,7 @@ fn join<T: Clone>(
     let mut under_way = under_way.lock();
     under_way.get(&slot).and_then(WeakJoint::upgrade).unwrap_or_else(|| {
         let work = Joint::new(work);
-        under_way.retain(|_, own| own.upgrade().is_some());
+        under_way.retain(|_, earlier| earlier.upgrade().is_some());
         under_way.insert(slot, work.downgrade());
         work
     })
@@ -138,7 +141,7 @@ async fn seal(bucket: Bucket, log: LogId, next: u64) -> Sealed {
     Ok(slots.filter(|slots| {
         let seal = next + slots.len() as u64;
         last.is_some_and(|last| last < seal)
-            && noted.is_none_or(|own| own.is_ok_and(|own| own.footer.slot < seal))
+            && noted.is_none_or(|read| read.is_ok_and(|end| end.footer.slot < seal))
     }))
 }
 

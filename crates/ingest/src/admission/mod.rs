@@ -19,7 +19,7 @@ use treering_core::{
 };
 
 /// A flow starts on more requests while those in progress hold this many times what is still free.
-/// Those that wait may hold as much as is free. So however many storms there are, a quiet flow
+/// Requests that wait may hold as much as is free. So however many storms there are, a quiet flow
 /// finds room.
 const SHARE_OF_FREE: usize = 2;
 /// More for a request that is being decoded, so that work once begun is seldom wasted.
@@ -37,7 +37,7 @@ const LONGEST_BACKOFF: Duration = Duration::from_secs(330);
 /// A request is refused this long after it began to arrive. With a usual write after it, that is
 /// inside the 5 s after which the least patient sender gives up.
 const MAX_WAIT: Duration = Duration::from_secs(4);
-/// But one whose body was slow to arrive may still wait this long.
+/// A request whose body was slow to arrive may still wait this long, in spite of [`MAX_WAIT`].
 const LEAST_WAIT: Duration = Duration::from_secs(1);
 /// One that has waited this long lets newer ones pass. Otherwise, in a queue that stands, each would
 /// start just before its sender leaves.
@@ -132,7 +132,7 @@ pub(crate) struct Turn {
 
 impl Turn {
     /// Lets the next request share the core if this one is still at work after [`LONGEST_TURN`].
-    /// It keeps its place in its flow, which bounds how many do.
+    /// The request keeps its place in its flow, which bounds how many do.
     pub fn limit(&mut self) {
         let Some(core) = self.core.take() else { return };
         let (end, ended) = oneshot::channel();
@@ -317,12 +317,12 @@ impl Permit {
         self.grow_within(bytes, if self.is_decoding { DECODING_SHARE_OF_FREE } else { 1 })
     }
 
-    /// The same for a decoded request, whose work is as far along.
+    /// Takes memory for a decoded request's parts, as readily as for decoding: its work is as far along.
     pub fn grow_for_parts(&mut self, bytes: usize) -> Result<()> {
         self.grow_within(bytes, DECODING_SHARE_OF_FREE)
     }
 
-    /// Its flow may hold so many `times` what is free.
+    /// The request's flow may hold so many `times` what is free.
     fn grow_within(&mut self, bytes: usize, times: usize) -> Result<()> {
         self.over_rate.clone().map_or(Ok(()), Err)?;
         let Admission { budget_bytes, headroom, held, .. } = &*self.admission;
@@ -354,7 +354,8 @@ impl Permit {
             held.has_large = true;
             self.is_large = true;
         }
-        (self.bytes, self.granted_bytes) = (wanted, self.granted_bytes.max(wanted));
+        self.bytes = wanted;
+        self.granted_bytes = self.granted_bytes.max(wanted);
         Ok(())
     }
 

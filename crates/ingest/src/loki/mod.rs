@@ -121,8 +121,8 @@ fn parse_labels(written: &str, labels: &mut LabelSet) -> Option<u64> {
             name.into()
         };
         rest = rest.trim_start().strip_prefix('=')?.trim_start();
-        let (value, own) = unquote(&mut rest).filter(|_| !name.is_empty())?;
-        all_gaps = all_gaps.wrapping_add(gaps::named(name.as_bytes(), own));
+        let (value, value_gaps) = unquote(&mut rest).filter(|_| !name.is_empty())?;
+        all_gaps = all_gaps.wrapping_add(gaps::named(name.as_bytes(), value_gaps));
         push_metadata(labels, &name, &value).ok()?;
         rest = rest.trim_start();
         if !rest.is_empty() {

@@ -13,7 +13,7 @@ pub(super) struct Collisions {
     streams: HashMap<u64, u64>,
     /// The streams that have met another, each with its export.
     found: HashSet<(u32, u64)>,
-    /// Those that an earlier decoding of the request found.
+    /// The collisions that an earlier decoding of the request found.
     known: HashSet<(u32, u64)>,
 }
 

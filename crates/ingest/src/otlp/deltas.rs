@@ -48,13 +48,13 @@ pub(super) const DELTA_BYTES: usize = 192;
 const MILLISECOND: u64 = 1_000_000;
 /// How far back each attempt may move a point. Each costs a round trip to the bucket.
 const REACHES_MS: [u64; 8] = [0, 16, 128, 1024, 1024, 1024, 1024, 1024];
-/// These attempts take no account of relabelling, so that a resend across a change of rules that
+/// So many first attempts take no account of relabelling, so that a resend across a change of rules that
 /// merges nothing finds its place. The others part the equal points of series that were merged.
 const ATTEMPTS_AS_SENT: usize = 3;
 /// The value of every stale marker's claim.
 const MARKER: u32 = 0;
 
-/// Its labels and its value are part of the storage format.
+/// A claim's labels and its value are part of the storage format.
 #[derive(Clone, Copy)]
 pub(crate) struct Claim {
     /// The number of its point in the request.
@@ -99,7 +99,7 @@ impl Moves {
 /// What the deltas of one request come to.
 #[derive(Default)]
 pub(crate) struct Deltas {
-    /// These are settled before any record is stored.
+    /// Claims are settled before any record is stored.
     pub claims: Vec<Claim>,
     /// How many points of each service were refused for want of a sender.
     unnamed: BTreeMap<String, u64>,
@@ -169,8 +169,8 @@ impl Deltas {
 
     #[inline]
     pub(super) fn end_point(&mut self, rows: (u32, u32)) {
-        let own = self.claims.iter_mut().rev().take_while(|own| own.point == self.point);
-        own.for_each(|claim| claim.rows = rows);
+        let of_point = self.claims.iter_mut().rev().take_while(|claim| claim.point == self.point);
+        of_point.for_each(|claim| claim.rows = rows);
     }
 
     /// Refuses a delta that has no sender, or that got no millisecond after an earlier decoding.
@@ -312,9 +312,9 @@ impl Delta<'_> {
     /// Hashes when and in which spans its exemplars were measured, in any order. Two processes do
     /// not share those, even if they share a resource.
     fn exemplars_hash(&self) -> u32 {
-        let hash = |own: Fields<'_>| {
-            let of_span = xxh3_64_with_seed(own.bytes(4).ok()?, own.number(2).ok()?);
-            Some(xxh3_64_with_seed(own.bytes(5).ok()?, of_span) as u32)
+        let hash = |exemplar: Fields<'_>| {
+            let of_span = xxh3_64_with_seed(exemplar.bytes(4).ok()?, exemplar.number(2).ok()?);
+            Some(xxh3_64_with_seed(exemplar.bytes(5).ok()?, of_span) as u32)
         };
         let all = self.point.repeated(self.instrument.shape.fields().2).map_while(Result::ok);
         all.map(Fields).filter_map(hash).fold(0, u32::wrapping_add)
@@ -381,7 +381,7 @@ fn distance_ms(seed: u32, attempt: usize) -> i64 {
 }
 
 fn example(refusals: &Refusals, reason: Reason) -> &str {
-    refusals.iter().find(|own| own.reason == reason).map_or("", |own| &own.example)
+    refusals.iter().find(|refusal| refusal.reason == reason).map_or("", |refusal| &refusal.example)
 }
 
 /// Stores the claims, and returns the points that have to move. One whose rows are all `erased` is
@@ -419,7 +419,8 @@ pub(crate) async fn settle<F: Future<Output = Result<Refusals>>>(
         let refusals = write(Arc::new(batch)).await?;
         let refused = || refusals.by_row().map(|(row, reason)| (rows[row as usize], reason));
         // Only a conflict lasts. After any other refusal, a resend may get this millisecond.
-        let lost = refused().filter(|((_, own), why)| own.moves_point && *why == Reason::Conflict);
+        let lost =
+            refused().filter(|((_, claim), why)| claim.moves_point && *why == Reason::Conflict);
         let lost = BTreeSet::from_iter(lost.map(|((number, _), _)| number));
         // A marker needs its claim only to be in no delta's way.
         let failed =
@@ -435,13 +436,13 @@ pub(crate) async fn settle<F: Future<Output = Result<Refusals>>>(
         }
         pending = lost.into_iter().map(|number| pending[number]).collect();
         let was_last = attempt + 1 == REACHES_MS.len();
-        for own in pending.extract_if(.., |delta| was_last || delta[0].is_marker) {
-            let cause = if own[0].is_marker {
+        for given_up in pending.extract_if(.., |delta| was_last || delta[0].is_marker) {
+            let cause = if given_up[0].is_marker {
                 "a point with no recorded value has the series and millisecond of a delta"
             } else {
                 "a series has more delta points than milliseconds to keep them in: add them up in the sender"
             };
-            moves.refused.insert(own[0].point, (Reason::Conflict, cause.into()));
+            moves.refused.insert(given_up[0].point, (Reason::Conflict, cause.into()));
         }
     }
     Ok(moves)

@@ -72,8 +72,9 @@ pub(super) fn to_protobuf(signal: Signal, json: &[u8]) -> Result<Transcoded> {
     if out.protobuf.is_empty()
         && let Ok(top) = serde_json::from_slice::<AnySignal>(json)
         && let held = [top.metrics, top.logs, top.spans]
-        && let Some(other) =
-            Signal::ALL.into_iter().find(|&own| own != signal && held[own as usize].is_some())
+        && let Some(other) = Signal::ALL
+            .into_iter()
+            .find(|&candidate| candidate != signal && held[candidate as usize].is_some())
     {
         let name = other.as_str();
         return Err(Error::Invalid(format!("the body holds {name}: send it to /v1/{name}")));

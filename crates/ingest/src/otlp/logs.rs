@@ -54,8 +54,13 @@ struct Reader<'a, 'b> {
 
 pub(super) fn decode(context: &Context<'_>, body: &[u8]) -> Result<Decoded> {
     lines::decode(context, body.len(), |lines| {
-        let (labels, metadata, line) = Default::default();
-        let mut reader = Reader { memory: &context.memory, lines, labels, metadata, line };
+        let mut reader = Reader {
+            memory: &context.memory,
+            lines,
+            labels: Default::default(),
+            metadata: Default::default(),
+            line: Default::default(),
+        };
         for resource_logs in Fields(body).repeated(1) {
             let read = reader.push_resource(Fields(resource_logs?));
             reader.lines.refuse_unread(read)?;
@@ -125,10 +130,11 @@ pub(crate) fn is_label(key: &[u8]) -> bool {
 
 /// Of the attributes that become labels, or of the others.
 fn resource_gaps(resource: &[u8], of_labels: bool) -> u64 {
-    let is_meant =
-        |own: &&[u8]| Fields(own).pair().is_ok_and(|(key, _)| is_label(key) == of_labels);
+    let is_meant = |attribute: &&[u8]| {
+        Fields(attribute).pair().is_ok_and(|(key, _)| is_label(key) == of_labels)
+    };
     let attributes = Fields(resource).repeated(1).flatten().filter(is_meant);
-    attributes.map(|own| attribute_gaps(own, 0)).fold(0, u64::wrapping_add)
+    attributes.map(|attribute| attribute_gaps(attribute, 0)).fold(0, u64::wrapping_add)
 }
 
 fn scope_gaps(scope_logs: &Fields<'_>) -> u64 {

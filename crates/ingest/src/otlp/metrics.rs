@@ -178,8 +178,8 @@ fn instrument(
     let name = if is_sum && kind == "gauge" { named("sum") } else { former.clone() };
     let instrument = |name| Instrument::new(name, shape, [is_delta, is_sum], sent_hash);
     let former = (former != name).then(|| Box::new(instrument(former)));
-    let mut own = instrument(name);
-    own.former = former;
-    own.unit = names::unit(unit);
-    own
+    let mut current = instrument(name);
+    current.former = former;
+    current.unit = names::unit(unit);
+    current
 }

@@ -39,7 +39,8 @@ pub(crate) fn decode(context: &Context<'_>, signal: Signal, body: Bytes) -> Resu
         Signal::Traces => {
             let bytes = body.len();
             let resources = Fields(&body).repeated(1).flatten();
-            let origins: usize = resources.map(|own| 1 + Fields(own).repeated(2).count()).sum();
+            let origins: usize =
+                resources.map(|resource| 1 + Fields(resource).repeated(2).count()).sum();
             context.memory.keep(bytes + origins * SPAN_ORIGIN_BYTES)?;
             let (spans, refusals) = SpanBatch::decode(context.tenant.clone(), body)?;
             Ok(Decoded::new(spans, refusals, bytes))
@@ -67,13 +68,18 @@ pub(crate) fn isolated(read: Result<()>) -> Result<Option<Refused>> {
     }
 }
 
-/// It is zero, which makes the message a warning, if no sample of a point was refused. A line that
+/// The count is zero, which makes the message a warning, if no sample of a point was refused. A line that
 /// is named as a repeat is stored, and so is not rejected either.
 fn rejected(signal: Signal, stored: &Stored) -> u64 {
     if signal == Signal::Metrics {
         return stored.counts.points_rejected;
     }
-    stored.refusals.iter().filter(|own| own.reason != Reason::Repeat).map(|own| own.count).sum()
+    stored
+        .refusals
+        .iter()
+        .filter(|refusal| refusal.reason != Reason::Repeat)
+        .map(|refusal| refusal.count)
+        .sum()
 }
 
 /// An `Export…ServiceResponse`. The three signals' differ only in the names of their fields.

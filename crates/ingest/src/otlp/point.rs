@@ -93,7 +93,7 @@ pub(super) struct Instrument {
     pub sent_hash: u64,
     /// The hash of its first series' name.
     pub name_hash: u64,
-    /// It has this in format 2, if its name differs there.
+    /// The instrument as it is in format 2, if its name differs there.
     pub former: Option<Box<Self>>,
     /// As its metadata spells it.
     pub unit: String,
@@ -138,14 +138,14 @@ pub(super) struct Points<'a> {
     attributes: LabelSet,
     /// The hash of the point's metric, scope and attributes as they were sent.
     stream: u64,
-    /// The same without the attributes' values.
+    /// The hash of `stream` without the attributes' values.
     spelling: u64,
     /// The packed labels that all of the point's series have, and at most how many they are.
     common: String,
     common_count: usize,
     /// The [`length_bit`] of each name that any of them has.
     name_lengths: u64,
-    /// Those with the name of the last series, its suffix, and where its extra label goes.
+    /// The common labels with the name of the last series, its suffix, and where its extra label goes.
     named: String,
     suffix: Option<&'static str>,
     extra_place: Option<Range<usize>>,
@@ -199,10 +199,10 @@ impl<'a> Points<'a> {
         self.samples.date_series(Some(self.millis));
         self.samples.may_merge = instrument.is_delta;
         let rules = if self.millis < self.switch_ms { Rules::Format2 } else { Rules::Current };
-        let own = instrument.under(rules);
-        self.label(own, rules, &point)?;
-        match self.admit(own, rules, &point)? {
-            Ok(()) => self.push_samples(own, point.clone())?,
+        let ruled = instrument.under(rules);
+        self.label(ruled, rules, &point)?;
+        match self.admit(ruled, rules, &point)? {
+            Ok(()) => self.push_samples(ruled, point.clone())?,
             Err(refused) => self.refuse(refused)?,
         }
         self.samples.end_point(first_row);

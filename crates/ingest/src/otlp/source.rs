@@ -15,7 +15,7 @@ use crate::{
     samples::length_bit,
 };
 
-/// These begin the `instance` of a resource that states none, best first.
+/// The attributes that begin the `instance` of a resource that states none, best first.
 const PLACES: [&str; 2] = ["k8s_pod_name", "host_name"];
 /// Each of these tells a replica from all others. A pod's name does so only within its cluster.
 const SENDERS: [&str; 4] = ["k8s_pod_uid", "container_id", "faas_instance", "aws_ecs_task_arn"];
@@ -29,7 +29,7 @@ pub(super) const SCHEMA: &str = "otel_scope_schema_url";
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Rules {
     Current,
-    /// These hold before the identity switch.
+    /// The rules that hold before the identity switch.
     Format2,
 }
 
@@ -80,7 +80,7 @@ pub(super) struct Source {
 #[derive(Default)]
 struct Identity {
     instance: String,
-    /// It is empty where job and instance say all.
+    /// Empty where job and instance say all.
     resource_id: String,
     /// The labels that every series of the scope has, and how many they are once they are written.
     shared: String,
@@ -109,7 +109,7 @@ impl Source {
                 b"service.instance.id" => Some(&mut instance),
                 _ => None,
             };
-            let own = match part.filter(|part| part.is_empty()) {
+            let is_identifying = match part.filter(|part| part.is_empty()) {
                 Some(part) => {
                     write_text(part, value)?;
                     if !matches!(Fields(value).next(), None | Some(Ok((1, _)))) {
@@ -119,10 +119,10 @@ impl Source {
                 }
                 None => push_identifying(&mut self.attributes, "", attribute)?,
             };
-            hash = hash.wrapping_add(own);
+            hash = hash.wrapping_add(is_identifying);
             if let Some(subject) = only_describes(key) {
                 let (hash, count) = &mut by_subject[subject as usize];
-                *hash = hash.wrapping_add(own);
+                *hash = hash.wrapping_add(is_identifying);
                 *count += 1;
             }
         }
@@ -138,7 +138,9 @@ impl Source {
             || has_any(&HOSTS) && has_any(&["process_pid"]);
         // Where nothing else says which pod or host it is, its labels may be all that tells.
         let (describing_hash, describing) = match by_subject {
-            [own, host] if self.names_sender => (own.0.wrapping_add(host.0), own.1 + host.1),
+            [of_sender, host] if self.names_sender => {
+                (of_sender.0.wrapping_add(host.0), of_sender.1 + host.1)
+            }
             [_, host] if has_any(&["host_id"]) => host,
             _ => (0, 0),
         };
@@ -212,10 +214,10 @@ impl Source {
         if identity.shared_count.is_none() {
             let of_scope = self.scope.len();
             identity.push_to(&mut self.scope, &self.job);
-            let own = self.scope.pack(Clash::Join);
+            let scope_labels = self.scope.pack(Clash::Join);
             let promoted = self.promoted.pack(Clash::Join);
             let is_reserved = |name: &str| matches!(name, METRIC_NAME | "le" | "quantile");
-            merge(&promoted, &own, is_reserved, |_| false, &mut identity.shared);
+            merge(&promoted, &scope_labels, is_reserved, |_| false, &mut identity.shared);
             identity.shared_count = Some(LabelsRef::from_packed(&identity.shared).count());
             self.scope.truncate(of_scope);
         }
@@ -240,8 +242,8 @@ impl Source {
         self.identities[rules as usize].push_to(&mut self.scratch, &self.job);
         self.scratch.push(METRIC_NAME, "target_info");
         let attributes = self.attributes.pack(Clash::Join);
-        let own = self.scratch.pack(Clash::Join);
-        merge(&attributes, &own, |name| name == "job", |_| false, out);
+        let target_labels = self.scratch.pack(Clash::Join);
+        merge(&attributes, &target_labels, |name| name == "job", |_| false, out);
         !attributes.packed().is_empty()
     }
 
@@ -284,14 +286,16 @@ fn merge(
     let mut next = rest.next();
     for (name, value) in sent.clone() {
         let is_earlier = |other: &str| other.bytes().lt(name.bytes());
-        while let Some((earlier, _)) = next.filter(|own| is_earlier(own.0)) {
+        while let Some((earlier, _)) = next.filter(|label| is_earlier(label.0)) {
             lengths |= length_bit(earlier.len());
             unpassed = rest.packed();
             next = rest.next();
         }
         out.push_str(&uncopied[..uncopied.len() - unpassed.len()]);
-        let namesake = next.filter(|own| own.0 == name);
-        if is_reserved(name) || namesake.is_some_and(|own| own.1 != value) && !yields(name) {
+        let namesake = next.filter(|namesake| namesake.0 == name);
+        if is_reserved(name)
+            || namesake.is_some_and(|namesake| namesake.1 != value) && !yields(name)
+        {
             displaced.push((name, value));
         } else {
             if namesake.is_some() {
@@ -308,7 +312,7 @@ fn merge(
         return next
             .into_iter()
             .chain(rest)
-            .fold(lengths, |all, own| all | length_bit(own.0.len()));
+            .fold(lengths, |all, label| all | length_bit(label.0.len()));
     }
     let placed = std::mem::take(out);
     let mut all: BTreeMap<_, _> =

@@ -185,18 +185,19 @@ pub(super) fn attribute_gaps(attribute: &[u8], depth: usize) -> u64 {
     Fields(attribute).pair().map_or(0, |(key, value)| gaps::named(key, value_gaps(value, depth)))
 }
 
-/// That of an `AnyValue`'s.
+/// Hashes what reading an `AnyValue` as text leaves out.
 pub(super) fn value_gaps(value: &[u8], depth: usize) -> u64 {
     // Flattened maps and the JSON inside them each have their own limit.
     match Fields(value).next().filter(|_| depth <= 2 * MAX_NESTING) {
         Some(Ok((1, Value::Bytes(string)))) => gaps::of_text(string),
         Some(Ok((5, Value::Bytes(list)))) => {
-            let items = Fields(list).repeated(1).flatten().map(|own| value_gaps(own, depth + 1));
-            items.fold(0, |before, own| gaps::named(b"", before).wrapping_add(own))
+            let items =
+                Fields(list).repeated(1).flatten().map(|element| value_gaps(element, depth + 1));
+            items.fold(0, |before, of_element| gaps::named(b"", before).wrapping_add(of_element))
         }
         Some(Ok((6, Value::Bytes(map)))) => {
             let entries = Fields(map).repeated(1).flatten();
-            entries.map(|own| attribute_gaps(own, depth + 1)).fold(0, u64::wrapping_add)
+            entries.map(|attribute| attribute_gaps(attribute, depth + 1)).fold(0, u64::wrapping_add)
         }
         _ => 0,
     }

@@ -48,7 +48,7 @@ pub(super) struct Packer<'a> {
     /// Every symbol of 2.0 is ASCII.
     is_table_ascii: bool,
     symbols: &'a [&'a [u8]],
-    /// Those that a reference of two bytes can name.
+    /// The symbols that a reference of two bytes can name.
     short_symbols: Vec<Option<Short<'a>>>,
     previous: &'a [u8],
     flaw: Flaw,
@@ -125,23 +125,26 @@ fn is_ascii(bytes: &[u8]) -> bool {
 impl<'a> Packer<'a> {
     pub fn new(body: &'a [u8], symbols: &'a [&'a [u8]]) -> Self {
         let is_table_ascii = symbols.iter().all(|symbol| symbol.is_ascii());
-        let (length, packed, count, name_lengths, is_ascii, previous, slow) = Default::default();
         let quick = [0; QUICK_BYTES + WINDOW_BYTES];
         let flaw = Flaw::None;
         Self {
             body,
             quick,
-            length,
-            packed,
-            count,
-            name_lengths,
-            is_ascii,
+            length: 0,
+            packed: Default::default(),
+            count: 0,
+            name_lengths: 0,
+            is_ascii: false,
             is_table_ascii,
             symbols,
-            short_symbols: symbols.iter().take(1 << 14).map(|own| Short::of(body, own)).collect(),
-            previous,
+            short_symbols: symbols
+                .iter()
+                .take(1 << 14)
+                .map(|symbol| Short::of(body, symbol))
+                .collect(),
+            previous: Default::default(),
             flaw,
-            slow,
+            slow: Default::default(),
         }
     }
 
@@ -207,7 +210,7 @@ impl<'a> Packer<'a> {
         &body[at..end]
     }
 
-    /// The same for the references of a 2.0 message.
+    /// Packs labels by the quick path, from the references of a 2.0 message.
     #[inline]
     fn take_quick_v2(&mut self, references: &[u8]) -> &'a [u8] {
         let body = self.body;
@@ -234,13 +237,13 @@ impl<'a> Packer<'a> {
             && (name.head > last.head || name.text() > last.text())
         {
             for Short { packed, .. } in [name, value] {
-                let own = usize::from(packed[0]) % SHORT_TEXT_BYTES;
+                let text_bytes = usize::from(packed[0]) % SHORT_TEXT_BYTES;
                 let half = SHORT_TEXT_BYTES / 2;
                 quick[length..][..half].copy_from_slice(&packed[..half]);
-                if own >= half {
+                if text_bytes >= half {
                     quick[length + half..][..half].copy_from_slice(&packed[half..]);
                 }
-                length += 1 + own;
+                length += 1 + text_bytes;
             }
             last = name;
             at = next;
@@ -250,7 +253,8 @@ impl<'a> Packer<'a> {
         self.length = length;
         self.count = count;
         self.previous = last.text();
-        (self.name_lengths, self.is_ascii) = (name_lengths, self.is_table_ascii);
+        self.name_lengths = name_lengths;
+        self.is_ascii = self.is_table_ascii;
         &body[at..end]
     }
 
@@ -464,11 +468,12 @@ mod tests {
 
             let unused = round % 200;
             let mut references = Vec::new();
-            (unused..unused + 2 * pairs.len())
-                .for_each(|own| prost::encoding::encode_varint(own as u64, &mut references));
+            (unused..unused + 2 * pairs.len()).for_each(|reference| {
+                prost::encoding::encode_varint(reference as u64, &mut references)
+            });
             let texts =
-                std::iter::repeat_n("", unused).chain(pairs.iter().flatten().map(|own| &**own));
-            let table = Vec::from_iter(texts.flat_map(|own| field(0x22, own.as_bytes())));
+                std::iter::repeat_n("", unused).chain(pairs.iter().flatten().map(|text| &**text));
+            let table = Vec::from_iter(texts.flat_map(|text| field(0x22, text.as_bytes())));
             let body = [&table[..], &field(0x0a, &references), &padding].concat();
             let symbols = Vec::from_iter(Fields(&body).repeated(4).flatten());
             let mut packer = Packer::new(&body, &symbols);

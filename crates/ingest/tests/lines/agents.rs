@@ -28,7 +28,7 @@ struct Agent {
 }
 
 impl Agent {
-    /// Its streams are its own, unless its lines are marked.
+    /// An agent's streams are its own, unless its lines are marked.
     fn new(number: u32, marks: Marks, has_twins: bool, rng: &mut StdRng) -> Self {
         let tick = *[SECOND, 1_000_000, 125_000_000, 1000].choose(rng).unwrap();
         let is_coarse = tick == SECOND;
@@ -58,7 +58,7 @@ impl Agent {
             places.reverse();
         }
         let mut streams = Vec::from_iter(places.iter().into_group_map_by(|&&at| self.log[at].0));
-        streams.sort_by_key(|own| own.0);
+        streams.sort_by_key(|stream| stream.0);
         if rng.random() {
             streams.reverse();
         }
@@ -94,16 +94,16 @@ impl Agent {
     /// Whether each stream of a batch has other lines than in the last, and so it is no resend.
     fn is_new_batch(&self, places: &[usize], last: &[Vec<usize>]) -> bool {
         let lines = |places: &[usize], stream| {
-            places.iter().map(|&at| &self.log[at]).filter(|own| own.0 == stream).collect_vec()
+            places.iter().map(|&at| &self.log[at]).filter(|line| line.0 == stream).collect_vec()
         };
         places.iter().map(|&at| self.log[at].0).all(|stream| {
-            let own = lines(places, stream);
+            let sent = lines(places, stream);
             let earlier = last.iter().rev().map(|batch| lines(batch, stream));
             let mut earlier = earlier.filter(|lines| !lines.is_empty());
             // An instant may lie in two batches, and not in three.
             let [before, older] = [earlier.next(), earlier.next()];
-            before.is_none_or(|before| before != own)
-                && older.is_none_or(|older| older[older.len() - 1].1 < own[0].1)
+            before.is_none_or(|before| before != sent)
+                && older.is_none_or(|older| older[older.len() - 1].1 < sent[0].1)
         })
     }
 

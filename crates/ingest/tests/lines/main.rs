@@ -36,7 +36,8 @@ struct Cluster {
 impl Sink for Cluster {
     async fn write(&self, batch: Arc<dyn Batch>) -> Result<Refusals> {
         batch.hold(0)?;
-        let rows = (0..).zip(batch.places()).map(|(row, own)| (own.1, batch.encode(&[row], &[])));
+        let rows =
+            (0..).zip(batch.places()).map(|(row, place)| (place.1, batch.encode(&[row], &[])));
         self.rows.lock().extend(rows);
         self.local.write(batch).await
     }
@@ -129,7 +130,10 @@ fn text(value: &str) -> Value {
 
 /// Puts this byte in the place of each `?`.
 fn with_byte((path, body): (&'static str, Vec<u8>), byte: u8) -> (&'static str, Vec<u8>) {
-    (path, body.into_iter().map(|own| if own == b'?' { byte } else { own }).collect())
+    (
+        path,
+        body.into_iter().map(|original| if original == b'?' { byte } else { original }).collect(),
+    )
 }
 
 #[tokio::test]
@@ -146,9 +150,11 @@ async fn lines_that_were_sent_differently_all_count_although_they_read_alike() {
             [with(json!({"detected_level": "unknown"})), with(json!({}))],
             [with(json!({"detected_level": "warn"})), with(json!({"detected_level": "info"}))],
             [labelled(json!({"a.b": "1"})), labelled(json!({"a_b": "1"}))],
-            [text("1"), json!({"intValue": "1"})].map(|own| otlp(time, text("x"), &[("a", own)])),
-            [text("1"), json!({"intValue": "1"})].map(|own| otlp(time, own, &[])),
-            [("a", nested), ("a_b", text("1"))].map(|own| otlp(time, text("x"), &[own])),
+            [text("1"), json!({"intValue": "1"})]
+                .map(|value| otlp(time, text("x"), &[("a", value)])),
+            [text("1"), json!({"intValue": "1"})].map(|value| otlp(time, value, &[])),
+            [("a", nested), ("a_b", text("1"))]
+                .map(|attribute| otlp(time, text("x"), &[attribute])),
             ["a", "a_2"].map(|key| otlp(time, text("x"), &[("a", text("1")), (key, text("2"))])),
             [0xe8, 0xe9].map(|byte| with_byte(with(json!({"a": "?"})), byte)),
             [0xe8, 0xe9].map(|byte| with_byte(labelled(json!({"a": "?"})), byte)),
@@ -241,7 +247,8 @@ async fn twins_of_one_request_both_count_if_only_one_has_an_observed_time() {
         [(SECOND, [7, -START]), (1_000_000, [7, -START]), (1_000_000, [-START, 7])]
     {
         let cluster = Cluster::new(Timestamp::MIN).await;
-        let log = [1, 2, 3, 4].map(|at| observed.map(|own| (at * time, 0, own))).concat();
+        let log =
+            [1, 2, 3, 4].map(|at| observed.map(|observed_at| (at * time, 0, observed_at))).concat();
         for _ in 0..2 {
             post(&cluster.gateway(Timestamp(START)), OTLP, &with_offsets(&log), None).await;
         }

@@ -46,10 +46,10 @@ async fn hashes(switch: Timestamp, now: Timestamp) -> [u64; 2] {
     }
     let rows = cluster.rows.lock();
     [true, false].map(|is_early| {
-        let own = rows.iter().filter(|row| (row.0 < SWITCH) == is_early);
+        let of_period = rows.iter().filter(|row| (row.0 < SWITCH) == is_early);
         let has_position = |row: &[u8]| String::from_utf8_lossy(row).contains("log_offset");
-        let own = own.filter(|row| !is_early || !has_position(&row.1));
-        own.map(|row| xxh3_64(&row.1)).fold(0, u64::wrapping_add)
+        let of_period = of_period.filter(|row| !is_early || !has_position(&row.1));
+        of_period.map(|row| xxh3_64(&row.1)).fold(0, u64::wrapping_add)
     })
 }
 
@@ -83,7 +83,7 @@ async fn lines_whose_positions_an_earlier_release_ignored_all_stay_and_a_resend_
         let cluster = Cluster::new(Timestamp::MAX).await;
         let log = |observed: i64| {
             (0..size).map(move |at| {
-                let [offset, observed] = [at, START + observed].map(|own| own.to_string());
+                let [offset, observed] = [at, START + observed].map(|number| number.to_string());
                 let pairs = [
                     ("detected_level", "info"),
                     ("log_offset", &offset),
@@ -95,14 +95,16 @@ async fn lines_whose_positions_an_earlier_release_ignored_all_stay_and_a_resend_
         for observed in [1, 2] {
             let mut batch = LogBatchBuilder::new(&Tenant::default());
             batch.stream(Labels::from_pairs([("service_name", "a")]).iter());
-            log(observed).for_each(|(time, own)| batch.push(Timestamp(time), "x", own.iter()));
+            log(observed)
+                .for_each(|(time, metadata)| batch.push(Timestamp(time), "x", metadata.iter()));
             let batch =
                 batch.finish_request(Identity::Format2 { key: None }, &FineClocks::default());
             cluster.write(Arc::new(batch)).await.unwrap();
         }
         for observed in [2, 3] {
-            let values = log(observed)
-                .map(|(time, own)| json!([time.to_string(), "x", Value::from_iter(own.iter())]));
+            let values = log(observed).map(|(time, metadata)| {
+                json!([time.to_string(), "x", Value::from_iter(metadata.iter())])
+            });
             let (path, body) = loki(json!({"service_name": "a"}), values.collect());
             post(&cluster.gateway(SWITCH), path, &body, None).await;
             assert_eq!(cluster.lines().await.len(), 2 * size as usize);

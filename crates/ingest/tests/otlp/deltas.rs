@@ -180,7 +180,8 @@ async fn check(seed: u64, rules: Value, changing: Changing) -> usize {
                 waiting.dedup();
                 continue;
             };
-            let refused = groups.concat().into_iter().filter(|own| senders[own.sender].is_refused);
+            let refused =
+                groups.concat().into_iter().filter(|point| senders[point.sender].is_refused);
             let refused = refused.count();
             let has_changed = |point: &Point| roles.get(point).is_some_and(|all| all.len() > 1);
             let changed = groups.concat().into_iter().filter(has_changed).count();
@@ -197,7 +198,7 @@ async fn check(seed: u64, rules: Value, changing: Changing) -> usize {
 
     let mut expected = BTreeMap::<_, f64>::new();
     let mut found = BTreeMap::<_, f64>::new();
-    for point in points.iter().filter(|own| !senders[own.sender].is_refused) {
+    for point in points.iter().filter(|point| !senders[point.sender].is_refused) {
         let amount = f64::from(point.amount);
         let series: &[_] = match point.metric {
             1 => {
@@ -268,11 +269,11 @@ async fn refusals_are_listed_by_service_and_push_out_no_others() {
         let refusals =
             gateway.ledger.usage(Default::default()).remove(&Tenant::default()).unwrap().refusals;
         let (by_service, others): (Vec<_>, Vec<_>) =
-            refusals.iter().partition(|own| own.service.is_some());
+            refusals.iter().partition(|refusal| refusal.service.is_some());
         assert_eq!([by_service.len(), others.len()], [exports.len().min(100), 1]);
-        let names_its_service = |own: &&_| {
-            let Value::Object(own) = json!(own) else { unreachable!() };
-            own["example"].as_str().unwrap().contains(&own["service"].to_string())
+        let names_its_service = |refusal: &&_| {
+            let Value::Object(fields) = json!(refusal) else { unreachable!() };
+            fields["example"].as_str().unwrap().contains(&fields["service"].to_string())
         };
         assert!(by_service.iter().all(names_its_service));
     }

@@ -35,11 +35,11 @@ async fn requests_give_the_samples_that_0_4_0_stored() {
         let labels = json!(BTreeMap::from_iter(labels.iter()));
         found.extend(samples.iter().map(|(millis, value)| format!("{labels} {millis} {value}")));
     }
-    let describe = |own: Value| {
-        let labels: BTreeMap<String, String> = serde_json::from_value(own[0].clone()).unwrap();
-        format!("{} {} {}", json!(labels), own[1], own[2])
+    let describe = |sample: Value| {
+        let labels: BTreeMap<String, String> = serde_json::from_value(sample[0].clone()).unwrap();
+        format!("{} {} {}", json!(labels), sample[1], sample[2])
     };
     let expected = BTreeSet::from_iter(lines("samples.jsonl.gz").into_iter().map(describe));
-    assert!(expected.iter().filter(|own| own.contains("otel_stream_id")).count() > 100);
+    assert!(expected.iter().filter(|line| line.contains("otel_stream_id")).count() > 100);
     assert_eq!(Vec::from_iter(found.symmetric_difference(&expected).take(9)), [""; 0]);
 }

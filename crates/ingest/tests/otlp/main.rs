@@ -31,7 +31,7 @@ use treering_engine::local::Local;
 use treering_ingest::{Config, Ingest, Ledger};
 use treering_metrics::{MetricsEngine, select};
 
-/// This is a whole minute.
+/// A whole minute.
 const START: Timestamp = Timestamp::from_secs(1_800_000_000);
 const SECOND: i64 = 1_000_000_000;
 const HORIZON: Timestamp = Timestamp::from_secs(2_000_000_000);
@@ -161,10 +161,11 @@ impl Gateway {
         while let Some(part) = parts.try_next().await.unwrap() {
             let mut reader = part.read();
             while let Some(series) = reader.next().await.unwrap() {
-                let own = all.entry(Labels::from_packed(series.labels.packed())).or_default();
-                own.extend(series.times.iter().zip(series.values));
-                let highest = series.histograms.iter().map(|own| own.positive_buckets.last());
-                own.extend(series.histogram_times.iter().zip(highest.map(Option::unwrap)));
+                let samples = all.entry(Labels::from_packed(series.labels.packed())).or_default();
+                samples.extend(series.times.iter().zip(series.values));
+                let highest =
+                    series.histograms.iter().map(|histogram| histogram.positive_buckets.last());
+                samples.extend(series.histogram_times.iter().zip(highest.map(Option::unwrap)));
             }
         }
         all

@@ -42,10 +42,10 @@ fn sources() -> Vec<(Value, &'static [&'static str])> {
         json!({"host.name": "localhost", "host.ip": "10.0.0.2"}),
     ];
     let on_host = ["a", "b"].map(|role| json!({"host.id": "h", "k8s.pod.label.role": role}));
-    let placed = placed.map(|own| (own, &DESCRIBING[..])).into_iter();
+    let placed = placed.map(|attributes| (attributes, &DESCRIBING[..])).into_iter();
     placed
-        .chain(on_host.map(|own| (own, &DESCRIBING[4..])))
-        .chain(others.map(|own| (own, &[][..])))
+        .chain(on_host.map(|attributes| (attributes, &DESCRIBING[4..])))
+        .chain(others.map(|attributes| (attributes, &[][..])))
         .collect()
 }
 
@@ -55,7 +55,7 @@ const NAMES: [&str; 8] =
 
 /// Writes a point of a stream in one of its two spellings.
 fn metric(stream: usize, spelling: usize, time: i64, value: i64) -> Value {
-    let (name, unit, field, own) = match (stream, spelling) {
+    let (name, unit, field, extra) = match (stream, spelling) {
         (0, _) => (["queue.depth", "queue_depth"][spelling], "", "gauge", json!({})),
         (1, _) => ("calls", ["{call}", "{calls}"][spelling], "sum", json!({})),
         (2, _) => ("keys", "", "gauge", json!({(["a.b", "a_b"][spelling]): "x", "instance": "db"})),
@@ -68,7 +68,7 @@ fn metric(stream: usize, spelling: usize, time: i64, value: i64) -> Value {
         _ => ("waits.count", "", "gauge", json!({})),
     };
     let value_field = if field == "histogram" { "count" } else { "asInt" };
-    let mut data = json!({"dataPoints": [{"timeUnixNano": time, "attributes": attributes(&own), value_field: value}]});
+    let mut data = json!({"dataPoints": [{"timeUnixNano": time, "attributes": attributes(&extra), value_field: value}]});
     if field == "sum" {
         data["aggregationTemporality"] = 2.into();
         data["isMonotonic"] = (stream == 1).into();
@@ -86,10 +86,10 @@ async fn send(gateway: &Gateway, seed: u64, switch: Timestamp) -> BTreeSet<(i64,
     let random = &mut StdRng::seed_from_u64(seed);
     let mut exports = Vec::new();
     let mut expected = BTreeSet::new();
-    for (source, (mut own, describing)) in sources().into_iter().enumerate() {
-        own["service.name"] = "shop".into();
+    for (source, (mut of_resource, describing)) in sources().into_iter().enumerate() {
+        of_resource["service.name"] = "shop".into();
         // Format 2 kept these apart by its spellings, which this bucket has none of.
-        if switch > START && own["service.instance.id"] == 3 {
+        if switch > START && of_resource["service.instance.id"] == 3 {
             continue;
         }
         let mut spellings = [0; NAMES.len()];
@@ -99,8 +99,8 @@ async fn send(gateway: &Gateway, seed: u64, switch: Timestamp) -> BTreeSet<(i64,
             let may_change = round == 0 || time > switch.0 + LOOKBACK_MS * 1_000_000;
             if !describing.is_empty() && may_change && random.random_bool(0.6) {
                 let key = *describing.choose(random).unwrap();
-                if own.as_object_mut().unwrap().remove(key).is_none() {
-                    own[key] = random.random_range(0..3).into();
+                if of_resource.as_object_mut().unwrap().remove(key).is_none() {
+                    of_resource[key] = random.random_range(0..3).into();
                 }
             }
             let mut metrics = Vec::new();
@@ -123,7 +123,10 @@ async fn send(gateway: &Gateway, seed: u64, switch: Timestamp) -> BTreeSet<(i64,
                 }
             }
             metrics.shuffle(random);
-            exports.extend(vec![(resource(&own, metrics), refused); random.random_range(1..3)]);
+            exports.extend(vec![
+                (resource(&of_resource, metrics), refused);
+                random.random_range(1..3)
+            ]);
         }
     }
     exports.shuffle(random);
@@ -144,11 +147,11 @@ async fn send(gateway: &Gateway, seed: u64, switch: Timestamp) -> BTreeSet<(i64,
 /// Leaves out `target_info`, and the bucket that repeats its histogram's count.
 fn streams(stored: &Stored) -> impl Iterator<Item = (&Labels, &BTreeMap<i64, f64>)> {
     let name = |labels: &Labels| labels.get("__name__").unwrap().to_owned();
-    stored.iter().filter(move |own| !["target_info", "waits_bucket"].contains(&&*name(own.0)))
+    stored.iter().filter(move |series| !["target_info", "waits_bucket"].contains(&&*name(series.0)))
 }
 
 fn samples(stored: &Stored) -> Vec<(i64, i64)> {
-    let all = streams(stored).flat_map(|own| own.1).filter(|own| !is_stale(*own.1));
+    let all = streams(stored).flat_map(|series| series.1).filter(|sample| !is_stale(*sample.1));
     let mut all = Vec::from_iter(all.map(|(&millis, &value)| (value as i64, millis)));
     all.sort_unstable();
     all
@@ -171,14 +174,14 @@ async fn a_stream_is_one_series_under_prometheus_name_and_two_in_an_export_are_r
         let mut targets = BTreeMap::new();
         for (labels, samples) in streams(&stored) {
             let whose = BTreeSet::from_iter(samples.values().map(|&value| value as usize / 100));
-            let (source, stream) = whose.first().map(|own| (own / 100, own % 100)).unwrap();
+            let (source, stream) = whose.first().map(|code| (code / 100, code % 100)).unwrap();
             assert_eq!((whose.len(), labels.get("__name__")), (1, Some(NAMES[stream])), "{labels}");
             assert_eq!(labels.get("exported_instance").is_some(), stream == 2, "{labels}");
             let target = ["job", "instance", "otel_resource_id"].map(|name| labels.get(name));
             assert_eq!(*targets.entry(target).or_insert(source), source, "{labels}");
         }
         assert_eq!(targets.len(), sources().len(), "seed {seed}");
-        for info in stored.keys().filter(|own| own.get("__name__") == Some("target_info")) {
+        for info in stored.keys().filter(|labels| labels.get("__name__") == Some("target_info")) {
             let target = ["job", "instance", "otel_resource_id"].map(|name| info.get(name));
             assert!(targets.contains_key(&target), "{info}");
         }
@@ -196,15 +199,21 @@ async fn across_the_identity_switch_no_stream_is_found_twice_or_missed() {
         assert_eq!(samples(&stored), Vec::from_iter(expected.iter().copied()), "seed {seed}");
         for round in 0..ROUNDS {
             let millis = START.plus_nanos((round + 1) * STEP - SECOND).millis();
-            let mut found = Vec::from_iter(streams(&stored).filter_map(|own| at(own.1, millis)));
+            let mut found =
+                Vec::from_iter(streams(&stored).filter_map(|series| at(series.1, millis)));
             found.sort_unstable();
-            let latest = expected.iter().map(|own| own.0).filter(|value| value % 100 == round);
+            let latest =
+                expected.iter().map(|sample| sample.0).filter(|value| value % 100 == round);
             assert_eq!(found, Vec::from_iter(latest), "seed {seed}, round {round}");
             // A join fails where one resource has two of these.
-            let infos = stored.iter().filter(|own| own.0.get("service_version") == Some("1"));
+            let infos = stored.iter().filter(|series| series.0.get("service_version") == Some("1"));
             if START.plus_nanos(round * STEP + SECOND) <= switch.plus_nanos(LOOKBACK_MS * 1_000_000)
             {
-                assert_eq!(infos.filter_map(|own| at(own.1, millis)).count(), 1, "seed {seed}");
+                assert_eq!(
+                    infos.filter_map(|series| at(series.1, millis)).count(),
+                    1,
+                    "seed {seed}"
+                );
             }
         }
     }

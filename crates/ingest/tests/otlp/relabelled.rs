@@ -7,12 +7,12 @@ use treering_metrics::is_stale;
 
 use super::*;
 
-fn delta(name: &str, nanos: i64, value: u32, own: Value) -> Value {
+fn delta(name: &str, nanos: i64, value: u32, of_point: Value) -> Value {
     let point = json!({
         "startTimeUnixNano": nanos - SECOND,
         "timeUnixNano": nanos,
         "asInt": value,
-        "attributes": attributes(&own),
+        "attributes": attributes(&of_point),
     });
     json!({"name": name, "sum": {"aggregationTemporality": 1, "dataPoints": [point]}})
 }
@@ -24,8 +24,8 @@ fn export(service: &str, metrics: Vec<Value>) -> Value {
 async fn totals<const N: usize>(gateway: &Gateway, names: [&str; N]) -> [f64; N] {
     let stored = gateway.stored().await;
     names.map(|name| {
-        let own = stored.iter().filter(|own| own.0.get("__name__") == Some(name));
-        own.flat_map(|own| own.1.values()).sum()
+        let named = stored.iter().filter(|series| series.0.get("__name__") == Some(name));
+        named.flat_map(|series| series.1.values()).sum()
     })
 }
 
@@ -34,11 +34,11 @@ async fn a_dropped_label_merges_deltas_but_not_gauges_or_two_spellings() {
     let gateway = Gateway::new(Timestamp::MIN, 0.0, 0).await;
     gateway.relabel(json!([{"action": "labeldrop", "regex": "user"}]));
     let of_user = |user: i64| {
-        let own = json!({"user": user});
-        let point = json!({"timeUnixNano": START.0 + user * SECOND, "asInt": 2, "attributes": attributes(&own)});
+        let of_point = json!({"user": user});
+        let point = json!({"timeUnixNano": START.0 + user * SECOND, "asInt": 2, "attributes": attributes(&of_point)});
         [
             json!({"name": "basket", "gauge": {"dataPoints": [point]}}),
-            delta("clicks", START.0, 5, own),
+            delta("clicks", START.0, 5, of_point),
         ]
     };
     let spelled = ["a.b", "a_b"].map(|name| delta(name, START.0, 1, json!({"user": 0})));

@@ -4,23 +4,23 @@ use super::*;
 
 const END: i64 = START.0 + 60 * SECOND;
 
-fn metric(kind: &str, name: &str, own: &Value, [start, end]: [i64; 2]) -> Value {
-    let points = json!([{"startTimeUnixNano": start, "timeUnixNano": end, "attributes": attributes(own), "asInt": 5}]);
+fn metric(kind: &str, name: &str, of_point: &Value, [start, end]: [i64; 2]) -> Value {
+    let points = json!([{"startTimeUnixNano": start, "timeUnixNano": end, "attributes": attributes(of_point), "asInt": 5}]);
     match kind {
         "gauge" => json!({"name": name, "gauge": {"dataPoints": points}}),
         _ => json!({"name": name, "sum": {"aggregationTemporality": 1, "dataPoints": points}}),
     }
 }
 
-fn export(role: &str, kind: &str, name: &str, own: Value) -> impl Fn(i64) -> Value {
+fn export(role: &str, kind: &str, name: &str, attributes: Value) -> impl Fn(i64) -> Value {
     let source = json!({"service.instance.id": "0", "k8s.pod.label.role": role});
-    move |end| resource(&source, vec![metric(kind, name, &own, [end - SECOND, end])])
+    move |end| resource(&source, vec![metric(kind, name, &attributes, [end - SECOND, end])])
 }
 
 async fn total(gateway: &Gateway) -> f64 {
     let stored = gateway.stored().await;
-    let own = stored.iter().filter(|own| own.0.get("__name__") == Some("m_n"));
-    own.flat_map(|own| own.1.values()).sum()
+    let named = stored.iter().filter(|series| series.0.get("__name__") == Some("m_n"));
+    named.flat_map(|series| series.1.values()).sum()
 }
 
 /// Tries both orders, with the first point in the same request, in memory, in a file, replayed, and
@@ -104,7 +104,7 @@ async fn equal_deltas_of_two_processes_of_one_pod_count_once_unless_their_resour
 
 #[tokio::test]
 async fn equal_points_of_two_spellings_in_separate_exports_are_no_resend() {
-    let gauge = |name, own| export("a", "gauge", name, own);
+    let gauge = |name, attributes| export("a", "gauge", name, attributes);
     the_second_is_refused(gauge("m.n", json!({})), gauge("m_n", json!({}))).await;
     for [one, other] in [
         [json!({"a.b": "1"}), json!({"a_b": "1"})],

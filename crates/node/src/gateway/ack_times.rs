@@ -17,7 +17,7 @@ const FORGET_AFTER: Duration = Duration::from_secs(900);
 pub struct AckTimes {
     /// In the order of [`Self::STAGES`]. They add up to the time of all writers below.
     pub stages: [Duration; Self::STAGES.len()],
-    /// The same, of late writes alone.
+    /// The time in each stage, of late writes alone.
     pub late_stages: [Duration; Self::STAGES.len()],
     /// By the address of the owner of each request's last part.
     pub writers: BTreeMap<String, Awaited>,
@@ -44,7 +44,7 @@ pub(super) struct RoundTrip {
 pub(super) struct Timeline {
     pub began_at: Duration,
     pub posted_at: Duration,
-    /// That of the part that ended last, if it was also the last to be answered for the first time.
+    /// The trip of the part that ended last, if it was also the last to be answered for the first time.
     pub trip: Option<RoundTrip>,
     pub ended_at: Duration,
 }

@@ -104,12 +104,15 @@ impl Bundle {
         let head @ PartHead { newest, is_compressed, .. } = sources[0].head;
         let newest = sources.iter().fold(newest, |newest, parcel| newest.max(parcel.head.newest));
         let packed = match sources[0].is_loose {
-            true => Packed::of_rows(part, sources.iter().map(|own| own.piece.rows as usize).sum()),
+            true => {
+                Packed::of_rows(part, sources.iter().map(|source| source.piece.rows as usize).sum())
+            }
             false => Packed { bytes: part, is_compressed },
         };
         let length = packed.bytes.len() as u64;
         let is_compressed = packed.is_compressed;
-        let deadline = sources.iter().fold(sources[0].deadline, |last, own| last.max(own.deadline));
+        let deadline =
+            sources.iter().fold(sources[0].deadline, |last, source| last.max(source.deadline));
         let millis_left = (deadline - Instant::now()).as_millis() as u32;
         let pieces = sources.len() as u32;
         self.heads.push(PartHead { newest, pieces, millis_left, length, is_compressed, ..head });

@@ -72,7 +72,9 @@ impl Credits {
         let State { accounts, pruned_at } = &mut *self.0.lock();
         let now = Instant::now();
         if pruned_at.is_none_or(|at| now >= at + FORGET_AFTER) {
-            accounts.retain(|_, own| own.in_progress > 0 || now < own.used_at + FORGET_AFTER);
+            accounts.retain(|_, account| {
+                account.in_progress > 0 || now < account.used_at + FORGET_AFTER
+            });
             *pruned_at = Some(now);
         }
         let account = accounts.entry(flow).or_insert(Account {

@@ -11,7 +11,8 @@ use parking_lot::Mutex;
 use treering_context::Context;
 use treering_core::{DatabaseId, Signal};
 
-/// So that a few bad reads, which another owner or attempt would not meet, refuse nothing. Other
+/// Damage must last this long before writes are refused, so that a few bad reads, which another owner
+/// or attempt would not meet, refuse nothing. Other
 /// writes' success proves nothing, since only old samples need the files.
 const REFUSE_AFTER: Duration = Duration::from_secs(60);
 const REFUSE_AFTER_OCCASIONS: u32 = 5;
@@ -36,7 +37,8 @@ impl Sighting {
     fn note(&mut self, now: Duration) -> bool {
         let is_new = now >= self.until;
         if is_new {
-            (self.until, self.occasions) = (now + OCCASION, self.occasions + 1);
+            self.until = now + OCCASION;
+            self.occasions += 1;
         }
         is_new
     }
@@ -59,11 +61,12 @@ impl Sightings {
         if is_new {
             cx.ask_to_end_epoch(database.epoch);
         }
-        let has_ended = map.database(database).is_some_and(|own| own.bounds.time.end <= map.time);
+        let has_ended =
+            map.database(database).is_some_and(|database| database.bounds.time.end <= map.time);
         has_ended && is_lasting
     }
 
-    /// The same for a write of which a table deferred some rows.
+    /// Notes that a table deferred some rows of a write for damage, and returns whether that has lasted.
     pub fn note_rows(&self, now: Duration, database: DatabaseId, signal: Signal) -> bool {
         self.sight(now, database, signal).1
     }

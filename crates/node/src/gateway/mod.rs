@@ -134,7 +134,8 @@ impl Gateway {
         let posted_at = self.cx.now();
         let note_times = |last: Option<&Part>, trip| {
             let Some(last) = last else { return };
-            let owner = map.holding(last.database).and_then(|own| map.address(own.owner()?));
+            let owner =
+                map.holding(last.database).and_then(|holding| map.address(holding.owner()?));
             let timeline = Timeline { began_at: began, posted_at, trip, ended_at: self.cx.now() };
             self.ack_times.lock().add(batch, &timeline, owner.unwrap_or("none"));
         };
@@ -152,8 +153,9 @@ impl Gateway {
         // meanwhile, they would stop the live ones. Only memory bounds them.
         let open_since = map.time.plus_nanos(-nanos(self.cx.config.turn()));
         let has_stayed_open = |oldest: &&Part| {
-            let is_recent =
-                |own: Placement| own.is_current(&map) || own.bounds.time.end > open_since;
+            let is_recent = |placement: Placement| {
+                placement.is_current(&map) || placement.bounds.time.end > open_since
+            };
             map.database(oldest.database).is_some_and(is_recent)
         };
         let claim =
@@ -202,8 +204,8 @@ impl Gateway {
                 }
                 // A paused owner never answers.
                 (at, target) = self.cx.view.find(|seen| {
-                    let is_replaced = |own: &mut Target| seen.is_replaced(*own);
-                    standing.iter_mut().enumerate().find_map(|(at, own)| Some((at, own.take_if(is_replaced)?)))
+                    let is_replaced = |target: &mut Target| seen.is_replaced(*target);
+                    standing.iter_mut().enumerate().find_map(|(at, awaited)| Some((at, awaited.take_if(is_replaced)?)))
                 }), if is_counting => tally.settle(at, Err(target.moved()), None),
                 () = &mut late => {
                     let cause = match parts.iter().any(|part| part.is_dormant(map)) {
@@ -420,7 +422,7 @@ impl Gateway {
                 continue;
             }
             if outcome.incomplete.is_empty() {
-                if outcome.refusals.iter().any(|own| own.reason == Reason::Damaged)
+                if outcome.refusals.iter().any(|refusal| refusal.reason == Reason::Damaged)
                     && self.damaged.note_rows(self.cx.now(), database, signal)
                 {
                     outcome.refusals.make_final(Reason::Damaged);

@@ -77,8 +77,13 @@ impl Queue {
 
 impl Outbox {
     pub fn start(cx: Arc<Context>, own_writer: Arc<Writer>) -> Arc<Self> {
-        let (queues, sooner, staging) = Default::default();
-        let outbox = Arc::new(Self { cx, own_writer, queues, sooner, staging });
+        let outbox = Arc::new(Self {
+            cx,
+            own_writer,
+            queues: Default::default(),
+            sooner: Default::default(),
+            staging: Default::default(),
+        });
         outbox.cx.spawn(Lane::Ingest, outbox.clone().keep_sending());
         if let Some(least_bytes) = outbox.cx.config.least_staged_bytes {
             outbox.cx.spawn(Lane::Ingest, outbox.clone().keep_staging(least_bytes));
@@ -217,7 +222,11 @@ impl Outbox {
                 let times =
                     RoundTrip { sent_at, answered_at: self.cx.now(), at_writer: written.times };
                 for (piece, outcome) in written.outcomes {
-                    bundle.settle(piece, outcome.map_or(Ok(Outcome::default()), |own| *own), times);
+                    bundle.settle(
+                        piece,
+                        outcome.map_or(Ok(Outcome::default()), |outcome| *outcome),
+                        times,
+                    );
                 }
                 let Some(ticket) = written.ticket else { return Result::<()>::Ok(()) };
                 written = self.exchange(&trip, Request::Await { ticket }, Vec::new()).await?;
@@ -273,8 +282,9 @@ impl Outbox {
         if let Some(receipt) = written.receipt {
             timetable.note_receipt(trip.began_at, receipt);
         }
-        let unusual = written.outcomes.iter().filter_map(|own| own.1.as_deref()).flatten();
-        timetable.note_new_series(unusual.map(|own| own.incomplete.len()).sum(), self.cx.now());
+        let unusual = written.outcomes.iter().filter_map(|outcome| outcome.1.as_deref()).flatten();
+        timetable
+            .note_new_series(unusual.map(|outcome| outcome.incomplete.len()).sum(), self.cx.now());
     }
 
     fn now(&self) -> Moment {

@@ -31,7 +31,8 @@ const BYTES_PER_SERIES: usize = 1024;
 const LONGEST_PER_SERIES: Duration = Duration::from_micros(100);
 /// Timers are coarser than a small batch's time, so this much of a delay is made up for.
 const CATCH_UP: Duration = Duration::from_millis(100);
-/// They outlast a failover. A part that waited for longer would hold back the seeds of every other database.
+/// Attempts at a part of seeds, which outlast a failover.
+/// A part that waited for longer would hold back the seeds of every other database.
 const MOST_ATTEMPTS: usize = 3;
 
 /// The next epoch's databases that are passed over until the next round.
@@ -78,7 +79,8 @@ impl Gateway {
                 let (seeds, until) = open.seeds(since);
                 drop(open);
                 let notice = next.start.0.saturating_sub(self.cx.view.map().time.0).max(0) as u64;
-                let others = left.iter().filter_map(|own| Some(own.1.upgrade()?.unseeded_series()));
+                let others =
+                    left.iter().filter_map(|entry| Some(entry.1.upgrade()?.unseeded_series()));
                 let series = others.fold(until.saturating_sub(since), u32::saturating_add);
                 pace = pace.min(Duration::from_nanos(notice / 2) / series.max(1));
                 // The next owner of a database that has moved goes on after the last round that ended.
@@ -91,7 +93,7 @@ impl Gateway {
                     _ = self.cx.view.until(is_needless) => {}
                     outcome = self.send_seeds(next, seeds, pace, &stuck) => match outcome {
                         Ok(()) => {
-                            database.upgrade().inspect(|own| *own.seeded_below.lock() = until);
+                            database.upgrade().inspect(|database| *database.seeded_below.lock() = until);
                         }
                         Err(error) => {
                             tracing::warn!(database = %target.database, %error, "seeding the next epoch failed");
@@ -129,7 +131,7 @@ impl Gateway {
         let missed = &Mutex::new(None);
         let send = async |(batch, parts, _room): (Box<dyn Batch>, Vec<Part>, _)| {
             try_join_all(parts.iter().map(|part| self.deliver_seeds(&*batch, part, stuck))).await?;
-            if let Some(part) = parts.iter().find(|own| stuck.lock().contains(&own.database)) {
+            if let Some(part) = parts.iter().find(|part| stuck.lock().contains(&part.database)) {
                 *missed.lock() = Some(part.database);
             }
             Ok(())

@@ -56,7 +56,7 @@ impl Edits {
             }
             outcome => outcome.map(drop),
         };
-        batch.into_iter().for_each(|own| _ = own.done.send(outcome.clone()));
+        batch.into_iter().for_each(|edit| _ = edit.done.send(outcome.clone()));
     }
 
     /// Moves the waiting edits to `batch`. Returns a map whose policy has them, if any is left.
@@ -64,7 +64,7 @@ impl Edits {
         let _turn = self.turn.lock().await;
         loop {
             batch.append(&mut self.waiting.lock());
-            batch.retain(|own| !own.done.is_closed());
+            batch.retain(|edit| !edit.done.is_closed());
             if batch.is_empty() {
                 return Ok(None);
             }
@@ -90,10 +90,13 @@ impl Edits {
             let to = PolicyId { version, nonce: cx.random() };
             let bytes = encode(&policy);
             let paths = to.paths();
-            try_join_all(paths.iter().map(|own| cx.data.put_if_absent(own, bytes.clone().into())))
-                .await?;
+            try_join_all(
+                paths.iter().map(|path| cx.data.put_if_absent(path, bytes.clone().into())),
+            )
+            .await?;
             let expiries = policy.all_terms().flat_map(|terms| &terms.expiries);
-            let periods = expiries.filter(|own| own.is_current()).map(|own| own.period).collect();
+            let periods =
+                expiries.filter(|expiry| expiry.is_current()).map(|expiry| expiry.period).collect();
             let request = PolicyRequest::Replace { from, to, until, horizon, periods, erases };
             let is_over =
                 |map: &Map| map.policy.id != from || map.time > until || map.horizon > horizon;
@@ -137,9 +140,11 @@ fn edited(
 /// Drops what concerns only records below the cluster's floor.
 fn forget_what_has_expired(policy: &mut Policy, map: &Map) {
     for terms in policy.tenants.values_mut().chain([&mut policy.defaults]) {
-        terms.deletions.retain(|own| own.time.end > map.floor || !map.policy.is_done(own.version));
+        terms.deletions.retain(|deletion| {
+            deletion.time.end > map.floor || !map.policy.is_done(deletion.version)
+        });
         terms.relabel.forget_before(map.floor);
-        terms.expiries.retain(|own| own.cutoff(Timestamp::MAX) > map.floor);
+        terms.expiries.retain(|expiry| expiry.cutoff(Timestamp::MAX) > map.floor);
         terms.imports.forget_below(map.floor);
     }
 }
@@ -147,10 +152,10 @@ fn forget_what_has_expired(policy: &mut Policy, map: &Map) {
 /// Backs up a map, and then deletes the policies that nothing can name any more.
 async fn back_up(cx: &Context, map: &Map) -> Result<()> {
     backup::write(&cx.control, map).await?;
-    let listed = cx.data.list(&FOLDER.into()).await?.into_iter().map(|own| own.location);
+    let listed = cx.data.list(&FOLDER.into()).await?.into_iter().map(|object| object.location);
     let former = listed.filter_map(|path| Some((layout::leading_number(&path)?, path)));
-    let former = former.filter(|own| own.0 < map.policy.id.version).sorted().collect_vec();
+    let former = former.filter(|version| version.0 < map.policy.id.version).sorted().collect_vec();
     let old = former.chunk_by(|a, b| a.0 == b.0).rev().skip(KEPT_VERSIONS).flatten();
-    cx.delete(old.map(|own| own.1.clone()).collect()).await;
+    cx.delete(old.map(|version| version.1.clone()).collect()).await;
     Ok(())
 }

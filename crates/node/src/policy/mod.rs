@@ -22,7 +22,7 @@ use super::Node;
 
 /// One attempt at a change of the policy.
 pub struct Draft<'a> {
-    /// It already has its new version.
+    /// The policy to edit, which already has its new version.
     pub policy: &'a mut Policy,
     pub map: &'a Map,
     /// No map with the former policy is later than this.
@@ -59,7 +59,7 @@ impl Node {
         self.0.edits.make(&self.0.cx, Box::new(edit)).await
     }
 
-    /// The same for a change that may alter rules, or lengthen a retention. The former one goes on
+    /// Makes a change that may alter rules, or lengthen a retention. The former one goes on
     /// until [`Draft::until`], and would take records that were sent after an earlier return.
     pub async fn change_limits(
         &self,
@@ -77,7 +77,7 @@ impl Node {
         outcome.await.map_err(|_| Error::Unavailable("the node is stopping".into()))??;
         let policy = self.policy().await?;
         let expiries = policy.all_terms().flat_map(|terms| &terms.expiries);
-        let ends = expiries.filter(|own| !own.is_current()).map(|own| own.until).max();
+        let ends = expiries.filter(|expiry| !expiry.is_current()).map(|expiry| expiry.until).max();
         if let Some(end) = ends {
             let awaited = "a former retention to end. The limits are stored: load them again to go on waiting";
             within(3 * LAPSES_AFTER, awaited, self.0.cx.view.until(|map| map.policy.aged >= end))
@@ -90,15 +90,15 @@ impl Node {
     /// Makes all that has been erased pending again in the databases of `time`, for one whose
     /// files are about to be replaced by older ones.
     pub(crate) async fn erase_again(&self, time: TimeRange) -> Result<()> {
-        let has_erased = |own: &Terms| !own.deletions.is_empty() || !own.expiries.is_empty();
+        let has_erased = |terms: &Terms| !terms.deletions.is_empty() || !terms.expiries.is_empty();
         if !self.current_policy().await?.0.all_terms().any(has_erased) {
             return Ok(());
         }
         self.change_policy(move |Draft { policy, map, erases, .. }| {
             let all = policy.tenants.values_mut().chain([&mut policy.defaults]);
-            for terms in all.filter(|own| has_erased(own)) {
+            for terms in all.filter(|terms| has_erased(terms)) {
                 terms.erased_by = policy.version;
-                terms.deletions.iter_mut().for_each(|own| own.version = policy.version);
+                terms.deletions.iter_mut().for_each(|deletion| deletion.version = policy.version);
             }
             // The new version also stands for the deletions that are still under way.
             *erases = map.policy.unpurged.values().copied().fold(time, TimeRange::hull);

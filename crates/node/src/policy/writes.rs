@@ -23,7 +23,7 @@ impl Node {
         let current = async { cx.policy(&*cx.confirmed_map().await?).await };
         let current =
             within(WRITE_DEADLINE, "the bucket to confirm the tenant's limits", current).await??;
-        let [applied, current] = [applied, &current].map(|own| own.terms(tenant));
+        let [applied, current] = [applied, &current].map(|policy| policy.terms(tenant));
         if applied.rules_changed_by != current.rules_changed_by
             || applied.expiries != current.expiries
             || applied.limits.single_senders != current.limits.single_senders
@@ -70,7 +70,7 @@ impl Node {
             };
             let outcome = if refusals.has(Reason::Dropped) || refusals.has(Reason::TooOld) {
                 let confirm = Box::pin(self.check_rules(batch.tenant(), &policy));
-                try_join(write, confirm).await.map(|own| own.0)
+                try_join(write, confirm).await.map(|results| results.0)
             } else {
                 write.await
             };
@@ -162,11 +162,11 @@ fn erased_rows(batch: &dyn Batch, erased: &Erased) -> Vec<u32> {
     let mut last = None::<(&str, Holes)>;
     let is_erased = |&(row, &(key, time)): &(u32, &Place)| {
         let labels = LabelsRef::from_packed(batch.labels(row));
-        last.take_if(|own| own.0 != labels.packed());
+        last.take_if(|remembered| remembered.0 != labels.packed());
         let (_, holes) = last.get_or_insert_with(|| (labels.packed(), erased.holes(&labels)));
         traces.contains(key) || holes.have(time, |name| batch.field(row, name))
     };
-    (0..).zip(batch.places()).filter(is_erased).map(|own| own.0).collect()
+    (0..).zip(batch.places()).filter(is_erased).map(|row| row.0).collect()
 }
 
 impl Batch for Passed {
@@ -179,12 +179,13 @@ impl Batch for Passed {
     }
 
     fn places(&self) -> &[Place] {
-        self.some.as_ref().map_or_else(|| self.batch.places(), |own| &own.1)
+        self.some.as_ref().map_or_else(|| self.batch.places(), |subset| &subset.1)
     }
 
     fn encode(&self, rows: &[u32], complete: &[u32]) -> Bytes {
-        let Some((own, _)) = &self.some else { return self.batch.encode(rows, complete) };
-        self.batch.encode(&Vec::from_iter(rows.iter().map(|&row| own[row as usize])), complete)
+        let Some((kept_rows, _)) = &self.some else { return self.batch.encode(rows, complete) };
+        self.batch
+            .encode(&Vec::from_iter(rows.iter().map(|&row| kept_rows[row as usize])), complete)
     }
 
     fn fence(&self) -> Option<Fence> {

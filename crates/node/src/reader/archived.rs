@@ -52,7 +52,7 @@ pub(super) fn split(map: &Map, scope: &Scope) -> (Vec<DatabaseId>, Vec<(Database
             changes.publish();
             stand_ins.push((DatabaseId { epoch: epoch.id, range: u32::MAX }, changes));
         } else {
-            databases.extend(map.databases_with(index, &scope.keys).map(|own| own.id));
+            databases.extend(map.databases_with(index, &scope.keys).map(|database| database.id));
         }
     }
     (databases, stand_ins)

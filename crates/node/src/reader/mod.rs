@@ -49,8 +49,14 @@ pub(crate) struct Reader {
 
 impl Reader {
     pub fn new(cx: Arc<Context>, writer: Arc<Writer>, membership: Arc<Membership>) -> Self {
-        let (known, ownerless, probes) = Default::default();
-        Self { cx, writer, membership, known, ownerless, probes }
+        Self {
+            cx,
+            writer,
+            membership,
+            known: Default::default(),
+            ownerless: Default::default(),
+            probes: Default::default(),
+        }
     }
 
     pub async fn snapshots(
@@ -143,7 +149,7 @@ impl Reader {
         let Erased { floor, erasures } =
             policy.erased(query.tenant(), scope.signal, age.present.max(age.stored));
         let floor = floor.max(unconfirmed::expired_below(&map, age));
-        let ends = erasures.iter().map(|own| own.time.end).collect();
+        let ends = erasures.iter().map(|erasure| erasure.time.end).collect();
         let cutoffs = Cutoffs { erased_by: policy.terms(query.tenant()).erased_by, ends };
         Ok(Survey {
             floor: self.cx.retained_from(&map).max(floor),
@@ -190,7 +196,7 @@ impl Reader {
         // A request may be lost with its link, and the next can take another way.
         let attempt = |lease, target: Target| {
             timeout(READ_DEADLINE, owned(lease, target))
-                .map(move |own| own.unwrap_or(Err(target.moved())))
+                .map(move |answer| answer.unwrap_or(Err(target.moved())))
         };
         let usual = async {
             let mut attempts = Attempts::new(&self.cx, id);
@@ -244,9 +250,9 @@ impl Reader {
             // Others hear an owner that is only cut from this node, so no takeover will come.
             let address = map.holding(id).and_then(|holding| map.address(holding.owner()?));
             if let Some(address) = address.filter(|address| self.cx.links.is_cut(address)) {
-                let own = &self.cx.config.address;
+                let local_address = &self.cx.config.address;
                 return Error::Unavailable(format!(
-                    "{own} cannot call {address}, which owns database {id}"
+                    "{local_address} cannot call {address}, which owns database {id}"
                 ));
             }
         }
@@ -286,14 +292,16 @@ impl Reader {
             None => self.cx.exchange(&self.address(lease, target)?, &request, None).await?,
         };
         // Another query may have brought it up to date meanwhile.
-        let latest = self.with_list(id, signal, |list| list.clone().filter(|own| own.0 == version));
+        let latest =
+            self.with_list(id, signal, |list| list.clone().filter(|cached| cached.0 == version));
         let list = match latest {
             Some((_, list)) => list,
             None => {
                 let deltas = wire::decode::<Vec<Delta>>(&deltas)?;
                 let old = known.filter(|_| !is_whole);
-                let list =
-                    deltas.iter().try_fold(old.unwrap_or_default(), |old, own| own.apply(&old))?;
+                let list = deltas
+                    .iter()
+                    .try_fold(old.unwrap_or_default(), |old, delta| delta.apply(&old))?;
                 self.with_list(id, signal, |known| *known = Some((version, list.clone())));
                 list
             }

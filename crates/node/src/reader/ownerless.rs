@@ -31,7 +31,7 @@ const LOOK_GAP: Duration = Duration::from_secs(1);
 const LOOKS_AT_ONCE: usize = 32;
 /// Records this recent are nearly sure to be unflushed, so looking would only cost requests.
 const RECENT: Duration = Duration::from_secs(30);
-/// So are those that were this long ago.
+/// Records that were unflushed this long ago are taken to be so still, with no new look.
 const STAYS_UNFLUSHED_FOR: Duration = Duration::from_secs(10);
 
 /// By signal, the times of the records that a database's files lack.
@@ -40,7 +40,7 @@ type Look = Result<(Arc<Manifest>, Unflushed)>;
 
 #[derive(Default)]
 struct Looking {
-    /// It has yet to begin, and so will see all that has been acknowledged by now.
+    /// A look that has yet to begin, and so will see all that has been acknowledged by now.
     next: Option<WeakJoint<Look>>,
     /// Held by the look that is under way.
     turn: Arc<tokio::sync::Mutex<()>>,
@@ -70,20 +70,21 @@ impl Looks {
     ) -> Option<Arc<Manifest>> {
         let map = cx.view.map();
         let database =
-            map.database(id).filter(|own| !matches!(own.holding, Holding::Dormant(_)))?;
+            map.database(id).filter(|database| !matches!(database.holding, Holding::Dormant(_)))?;
         let time = time.intersect(database.bounds.time);
         if is_recent(time, &map) {
             return None;
         }
         sleep(SILENCE).await;
-        let is_needed =
-            |found: &Unflushed| found[signal as usize].iter().any(|own| own.overlaps(time));
+        let is_needed = |found: &Unflushed| {
+            found[signal as usize].iter().any(|unflushed| unflushed.overlaps(time))
+        };
         let look = {
             let mut all = self.by_database.lock();
             let now = cx.now();
             let is_recent = |at: Duration| now < at + STAYS_UNFLUSHED_FOR;
-            all.retain(|_, own| {
-                Arc::strong_count(&own.turn) > 1 || own.began_at.is_some_and(is_recent)
+            all.retain(|_, looks| {
+                Arc::strong_count(&looks.turn) > 1 || looks.began_at.is_some_and(is_recent)
             });
             let looking = all.entry(id).or_default();
             if looking

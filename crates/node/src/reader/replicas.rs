@@ -26,7 +26,7 @@ impl Reader {
         self.writer.followers.look((id, selection.signal), read).await
     }
 
-    /// The same for a reader elsewhere, which may have the list of files already.
+    /// Reads a local follower for a reader elsewhere, which may have the list of files already.
     pub async fn follow_for_other(
         &self,
         id: DatabaseId,

@@ -31,8 +31,9 @@ impl Writer {
                 found = waiting.take_until(sleep(GATHER_FOR)).collect().await;
                 found.push(first);
             }
-            let news =
-                found.iter().map(|(target, own, heard)| (target.database, own.announce(heard)));
+            let news = found
+                .iter()
+                .map(|(target, database, heard)| (target.database, database.announce(heard)));
             let quiet = heard.iter().filter_map(|(target, heard)| {
                 let database = writer.tenures.lock().by_target.get(target)?.database()?;
                 Some((target.database, database.quiet_since(heard)?))

@@ -160,7 +160,8 @@ impl Writer {
                 progress.outcomes.push((number, (!is_usual).then(|| Box::new(outcome))));
                 progress.unfinished -= 1;
             }
-            (progress.flight, progress.queued_at) = (flight, progress.queued_at.max(part.taken_at));
+            progress.flight = flight;
+            progress.queued_at = progress.queued_at.max(part.taken_at);
             had_none || progress.unfinished == 0
         });
     }

@@ -194,7 +194,7 @@ impl Writer {
                 break;
             }
             let lacking =
-                part.shares(&outcome).enumerate().filter(|own| !own.1.incomplete.is_empty());
+                part.shares(&outcome).enumerate().filter(|share| !share.1.incomplete.is_empty());
             let (positions, outcomes): (Vec<_>, Vec<_>) = lacking.unzip();
             let numbers = part.remove(&positions);
             self.answer(part, numbers.into_iter().zip(outcomes.into_iter().map(Ok)));

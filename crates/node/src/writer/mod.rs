@@ -119,9 +119,9 @@ impl Writer {
             for lease in database.holding.leases().filter(|lease| lease.member == self.cx.id) {
                 let target = Target { database: database.id, token: lease.token };
                 let is_standby = database.holding.standby() == Some(lease);
-                let others = database.holding.leases().filter(|&own| own != lease);
+                let others = database.holding.leases().filter(|&other| other != lease);
                 let peers = if is_standby { &mut owners } else { &mut standbys };
-                peers.extend(others.map(|own| own.member));
+                peers.extend(others.map(|other| other.member));
                 let tenure = old.remove(&target).unwrap_or_else(|| {
                     let follower = self.followers.get(database.id).filter(|_| is_standby);
                     let tenure =
@@ -134,7 +134,9 @@ impl Writer {
             }
         }
         old.values().for_each(|tenure| tenures.revoke(tenure));
-        tenures.retired.retain(|&id, _| map.holding(id).is_some_and(|own| own.owner().is_some()));
+        tenures
+            .retired
+            .retain(|&id, _| map.holding(id).is_some_and(|holding| holding.owner().is_some()));
         tenures.standbys.keep(&self.cx, &standbys, |id, words| self.clone().keep_asking(id, words));
         tenures.owners.keep(&self.cx, &owners, |id, _| self.clone().keep_watching(id));
     }
@@ -189,7 +191,7 @@ impl Writer {
     pub async fn keep_relieving_memory(self: Arc<Self>) {
         loop {
             tokio::time::sleep(std::time::Duration::from_millis(100)).await;
-            let databases = self.open_databases().into_iter().map(|own| own.1);
+            let databases = self.open_databases().into_iter().map(|opened| opened.1);
             treering_database::relieve_memory(&self.shared, &Vec::from_iter(databases));
         }
     }
@@ -205,18 +207,18 @@ impl Writer {
         // A cutover holds live series twice, so one large range is no reason for it.
         let tenures = self.all_tenures();
         let newest = tenures.last().map(|tenure| tenure.target.database.epoch);
-        let current = tenures.iter().filter(|own| Some(own.target.database.epoch) == newest);
-        let resident = current.filter_map(|own| Some(own.database()?.resident_bytes()));
+        let current = tenures.iter().filter(|tenure| Some(tenure.target.database.epoch) == newest);
+        let resident = current.filter_map(|tenure| Some(tenure.database()?.resident_bytes()));
         let is_bloated = resident.sum::<u64>() >= self.cx.config.memory_bytes / 2;
         let report = |tenure: &Arc<Tenure>| LeaseReport {
             target: tenure.target,
             progress: tenure.progress(),
-            load_bytes_per_second: tenure.database().map_or(0, |own| own.weighted_load()),
+            load_bytes_per_second: tenure.database().map_or(0, |database| database.weighted_load()),
             backup: tenure.database().map(|database| database.backed_up()).unwrap_or_default(),
             is_idle: tenure.is_idle(),
             fenced: tenure.fenced(),
             is_loading: tenure.is_opening(),
-            cannot_sleep: tenure.database().is_some_and(|own| own.cannot_sleep()),
+            cannot_sleep: tenure.database().is_some_and(|database| database.cannot_sleep()),
             resident_share: tenure.lasting_bytes() as f32 / self.cx.config.memory_bytes as f32,
             is_bloated,
         };

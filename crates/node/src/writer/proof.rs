@@ -25,7 +25,7 @@ use super::{Writer, tenure::Tenure};
 const QUESTION_PACE: (Duration, Duration) = (Duration::from_millis(2), Duration::from_millis(20));
 /// After this a slot is tried too, which costs a PUT.
 const WORD_WITHIN: Duration = Duration::from_millis(50);
-/// And after this the manifest, which costs two GETs for each database, at this pace.
+/// After this the manifest is tried too, which costs two GETs for each database, at this pace.
 const SLOT_WITHIN: Duration = Duration::from_millis(500);
 const MANIFEST_PACE: (Duration, Duration) =
     (Duration::from_millis(100), Duration::from_millis(100));
@@ -52,8 +52,9 @@ impl Tenure {
         let Some(dismissed) = self.unfenced(map) else { return Ok(()) };
         let request = Request::Dismiss(Target { token: dismissed, ..self.target });
         // Any other standby since then would have a higher token.
-        let only_one = before.and_then(Holding::standby).filter(|own| own.token == dismissed);
-        let has_retired = match only_one.and_then(|own| map.address(own.member)) {
+        let only_one =
+            before.and_then(Holding::standby).filter(|standby| standby.token == dismissed);
+        let has_retired = match only_one.and_then(|standby| map.address(standby.member)) {
             Some(address) => cx.call(address, &request, WORD_WITHIN).await == Ok(true),
             None => false,
         };
@@ -81,7 +82,9 @@ impl Tenure {
         };
         let is_unclaimed = || async {
             let stored = Stored::unresolved(&cx.data, self.target.database).await;
-            stored.is_ok_and(|own| own.manifest.token == self.target.token && own.damage.is_none())
+            stored.is_ok_and(|stored| {
+                stored.manifest.token == self.target.token && stored.damage.is_none()
+            })
         };
         join(fences, self.manifest_checks.keep_running(MANIFEST_PACE, is_unclaimed)).await;
         pending().await
@@ -143,7 +146,8 @@ impl Writer {
         let mut map = view.map();
         while map.grants(database, token) {
             let holding = map.holding(database);
-            let standby = holding.and_then(Holding::standby).filter(|own| own.token > token);
+            let standby =
+                holding.and_then(Holding::standby).filter(|standby| standby.token > token);
             let vouched = async {
                 tenure
                     .until_fenced(
@@ -195,20 +199,20 @@ impl Writer {
         tenures.is_retired(target)
     }
 
-    /// Those of the leases under which this node has never served, and those by which, as far as it
+    /// Returns the leases under which this node has never served, and those by which, as far as it
     /// knows, another owns.
     pub async fn vouch(self: &Arc<Self>, targets: Vec<Target>) -> BTreeSet<Target> {
         let mut following = BTreeSet::new();
         for target in targets {
             let owner = self.cx.view.map().holding(target.database).and_then(Holding::lease);
-            let is_others =
-                owner.is_some_and(|own| own.token == target.token && own.member != self.cx.id);
+            let is_others = owner
+                .is_some_and(|lease| lease.token == target.token && lease.member != self.cx.id);
             let vouches = match safeguard::holds(Safeguard::OnlyFollowerVouches) {
                 _ if is_others => self.cx.view.is_in_touch(),
                 // A process never goes back to an older map, so it has not forgotten this lease.
                 true if self.cx.view.map().generation < target.token.0 => true,
                 true => {
-                    self.tenure(target).await.is_ok_and(|own| own.is_following())
+                    self.tenure(target).await.is_ok_and(|tenure| tenure.is_following())
                         || self.tenures.lock().is_retired(target)
                 }
                 false => !self.is_serving(target),

@@ -88,7 +88,7 @@ impl Writer {
     }
 
     pub fn is_serving(&self, target: Target) -> bool {
-        self.tenures.lock().by_target.get(&target).is_some_and(|own| own.database().is_some())
+        self.tenures.lock().by_target.get(&target).is_some_and(|tenure| tenure.database().is_some())
     }
 
     /// Gives up a database, so that its successor need not seal the log.
@@ -107,8 +107,9 @@ impl Writer {
         self.follow(&map);
         let tenures = self.all_tenures();
         let only = layout::parse_database(object);
-        let tenures = tenures.iter().filter(|own| only.is_none_or(|id| id == own.target.database));
-        let losses = tenures.filter(|own| !own.is_following()).map(|tenure| {
+        let tenures =
+            tenures.iter().filter(|tenure| only.is_none_or(|id| id == tenure.target.database));
+        let losses = tenures.filter(|tenure| !tenure.is_following()).map(|tenure| {
             let tenure = tenure.clone();
             let object = object.clone();
             // To its end even if the caller leaves, since a commit must not be cut short.

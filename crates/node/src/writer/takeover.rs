@@ -20,7 +20,7 @@ const LOOK_EVERY: Duration = Duration::from_millis(25);
 
 pub(super) enum Opened {
     Database(Arc<Database>),
-    /// It has been put back to sleep instead.
+    /// The database has been put back to sleep instead.
     AtRest(Dormant),
 }
 
@@ -39,7 +39,7 @@ impl Tenure {
             return Ok(Opened::AtRest(dormant));
         }
         let follower = writer.followers.get(target.database);
-        if !follower.as_ref().is_some_and(|own| own.is_warm()) {
+        if !follower.as_ref().is_some_and(|follower| follower.is_warm()) {
             self.give_way(writer).await;
         }
         if let Some(follower) = &follower {
@@ -49,7 +49,7 @@ impl Tenure {
             return Ok(Opened::AtRest(dormant));
         }
         // The cores are idle during the claim. The writes that have waited need them next.
-        let unpack = OptionFuture::from(follower.as_ref().map(|own| own.unpack()));
+        let unpack = OptionFuture::from(follower.as_ref().map(|follower| follower.unpack()));
         tokio::select! {
             biased;
             taken = opening.take_over(how) => taken?,
@@ -73,8 +73,8 @@ impl Tenure {
         let how = tokio::select! {
             biased;
             how = self.until_promoting() => how,
-            map = view.until(|map| owner_on(map).is_some_and(|own| own.token == token)) => {
-                let owns_more = map.awake().any(|own| own.holding.owner() == Some(owner.member));
+            map = view.until(|map| owner_on(map).is_some_and(|lease| lease.token == token)) => {
+                let owns_more = map.awake().any(|other| other.holding.owner() == Some(owner.member));
                 if owns_more { Seal::UnlessReleased } else { Seal::AtOnce }
             }
             received = self.receive(writer, owner, opening) => {
@@ -92,8 +92,8 @@ impl Tenure {
     async fn receive(&self, writer: &Writer, owner: Lease, opening: &mut Opening) -> Result<()> {
         let view = &writer.cx.view;
         let database = self.target.database;
-        let is_coming = |own: Holding| {
-            own.is_moving() && own.standby().is_some_and(|to| to.token == self.target.token)
+        let is_coming = |holding: Holding| {
+            holding.is_moving() && holding.standby().is_some_and(|to| to.token == self.target.token)
         };
         let map = view.until(|map| map.holding(database).is_some_and(is_coming)).await;
         let address = map.address(owner.member).ok_or_else(|| self.target.moved())?;
@@ -117,7 +117,7 @@ impl Tenure {
         let may_wait = || {
             let map = cx.view.map();
             let database = map.database(self.target.database);
-            database.is_some_and(|own| !own.is_current(&map))
+            database.is_some_and(|database| !database.is_current(&map))
                 && !self.is_awaited.load(Ordering::Relaxed)
         };
         // One whose time has come meanwhile must not wait for itself.

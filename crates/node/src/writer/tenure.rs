@@ -50,24 +50,23 @@ pub(super) struct Tenure {
     pub vouched_at: parking_lot::Mutex<Duration>,
     /// Whether the manifest still had this token.
     pub manifest_checks: Rounds<bool>,
-    /// It holds its memory until it has closed.
+    /// The database, which holds its memory until it has closed.
     opened: OnceLock<Weak<Database>>,
 }
 
 impl Tenure {
     /// A standby has a `follower`.
     pub fn new(target: Target, follower: Option<Arc<Follower>>, stop: CancellationToken) -> Self {
-        let (is_awaited, is_idle, fenced, manifest_checks, opened) = Default::default();
         Self {
             target,
             stop,
             stage: Watched::new(follower.map_or(Stage::Opening(None), Stage::Following)),
-            is_awaited,
-            is_idle,
-            fenced,
+            is_awaited: Default::default(),
+            is_idle: Default::default(),
+            fenced: Default::default(),
             vouched_at: Default::default(),
-            manifest_checks,
-            opened,
+            manifest_checks: Default::default(),
+            opened: Default::default(),
         }
     }
 
@@ -82,7 +81,7 @@ impl Tenure {
         self.stage.find(look).await
     }
 
-    /// The same for a part, which hurries the opening if it `has_records`.
+    /// Waits while the database opens for a part, which hurries that if it `has_records`.
     pub async fn serving_records(&self, has_records: bool) -> Result<Arc<Database>> {
         if let Some(database) = self.database() {
             return Ok(database);
@@ -156,7 +155,7 @@ impl Tenure {
     }
 
     pub fn lasting_bytes(&self) -> u64 {
-        self.opened.get().and_then(Weak::upgrade).map_or(0, |own| own.lasting_bytes())
+        self.opened.get().and_then(Weak::upgrade).map_or(0, |database| database.lasting_bytes())
     }
 
     pub fn progress(&self) -> Progress {

@@ -33,11 +33,11 @@ impl Writer {
         let tenures = self.tenures.lock();
         let standing = |&Target { database, token }: &Target| {
             let lease = map.holding(database).and_then(Holding::lease);
-            let own =
-                lease.and_then(|own| tenures.by_target.get(&Target { database, token: own.token }));
+            let current = lease
+                .and_then(|lease| tenures.by_target.get(&Target { database, token: lease.token }));
             if map.generation >= token.0 && !map.grants(database, token) {
                 Standing::Dismissed
-            } else if own.is_some_and(|own| own.progress() == Progress::Failed) {
+            } else if current.is_some_and(|tenure| tenure.progress() == Progress::Failed) {
                 Standing::Needed
             } else {
                 Standing::Waiting
@@ -151,7 +151,7 @@ impl Writer {
         let map = self.cx.view.map();
         let tenures = self.followed(owner);
         let is_fit = cx.view.age() < FRESH_FOR
-            && map.members.get(&cx.id).is_some_and(|own| !own.leaving)
+            && map.members.get(&cx.id).is_some_and(|member| !member.leaving)
             // A false alarm must not cost a loading, but a refused connection is no false alarm.
             && (late_by.is_none() || tenures.iter().all(|tenure| tenure.is_warm()));
         let Some(address) = map.address(owner).filter(|_| is_fit && !tenures.is_empty()) else {

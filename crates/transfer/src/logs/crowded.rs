@@ -98,7 +98,7 @@ fn middle<'a>(texts: impl Iterator<Item = &'a str>) -> Option<String> {
     Some(after[0].chars().take(shared + 1).collect())
 }
 
-/// It is met by lines with this one's time and text, and at least its metadata.
+/// A condition that is met by lines with this one's time and text, and at least its metadata.
 fn likeness_condition(line: &Line) -> String {
     let metadata = line.labels.metadata.iter();
     let metadata = metadata.map(|(name, value)| format!(" (eq .{name} {})", json!(value)));

@@ -12,7 +12,7 @@ use treering_ingest::as_sent::{OBSERVED, has_bare_offset};
 use super::{Labels, Line, Stream, batches, read_pages};
 use crate::{Batch, Source, show_millis, source::UNREAD_TARGET};
 
-/// This keeps a query's URL short.
+/// The services that one query names, which keeps a query's URL short.
 const SERVICES_AT_ONCE: usize = 32;
 
 type Content = (i64, String, Labels);
@@ -37,14 +37,16 @@ struct Copies {
 
 fn note_lookalikes(lines: &mut HashMap<Content, Copies>) {
     let mut by_text = HashMap::<_, Vec<_>>::new();
-    for ((nanos, text, _), own) in lines.iter_mut().filter(|own| own.0.1.contains('\u{fffd}')) {
-        by_text.entry((nanos, text)).or_default().push(own);
+    for ((nanos, text, _), copies) in
+        lines.iter_mut().filter(|entry| entry.0.1.contains('\u{fffd}'))
+    {
+        by_text.entry((nanos, text)).or_default().push(copies);
     }
-    for alike in by_text.into_values().filter(|own| own.len() > 1) {
-        let is_held = alike.iter().any(|own| own.in_target > 0);
-        for own in alike {
-            own.has_lookalike = true;
-            own.is_lookalike_held |= is_held;
+    for alike in by_text.into_values().filter(|group| group.len() > 1) {
+        let is_held = alike.iter().any(|copies| copies.in_target > 0);
+        for copies in alike {
+            copies.has_lookalike = true;
+            copies.is_lookalike_held |= is_held;
         }
     }
 }
@@ -105,25 +107,25 @@ async fn make_up(
     while !tally.is_empty() {
         count_held(&mut tally, content, target).await.context(UNREAD_TARGET)?;
         tally.values_mut().for_each(note_lookalikes);
-        for ((nanos, text, _), own) in tally.values_mut().flatten() {
-            if own.in_target < own.in_source {
-                let dropped = own.expected.saturating_sub(own.in_target);
-                if dropped > own.in_target {
+        for ((nanos, text, _), copies) in tally.values_mut().flatten() {
+            if copies.in_target < copies.in_source {
+                let dropped = copies.expected.saturating_sub(copies.in_target);
+                if dropped > copies.in_target {
                     // If it has none, it has reported a refusal, or has a rule that drops them.
-                    if own.in_target > 0 || own.is_lookalike_held {
+                    if copies.in_target > 0 || copies.is_lookalike_held {
                         eprintln!(
                             "the target lacks {} of the lines {text:?} at {}, since they look alike and have one position",
-                            own.in_source - own.in_target,
+                            copies.in_source - copies.in_target,
                             show_millis(nanos / 1_000_000)
                         );
                         merged += 1;
                     }
-                    own.in_source = own.in_target;
+                    copies.in_source = copies.in_target;
                     continue;
                 }
-                own.to_send = own.in_source - own.in_target + dropped;
-                own.to_skip = own.in_source - own.to_send;
-                own.expected = own.in_target + own.to_send;
+                copies.to_send = copies.in_source - copies.in_target + dropped;
+                copies.to_skip = copies.in_source - copies.to_send;
+                copies.expected = copies.in_target + copies.to_send;
             }
         }
         let mut has_parted_twins = false;
@@ -158,16 +160,16 @@ fn to_send(
     let of_stream = |Stream { stream, values }: &Stream| {
         let lines = tally.get_mut(stream)?;
         let sent = values.iter().filter_map(|line| {
-            let own = lines.get_mut(&content(line));
-            let own = own.filter(|own| (own.in_target > 0) == wants_twins)?;
-            if let Some(held @ 1..) = own.held.get_mut(&line.labels.metadata)
-                && own.to_skip > 0
+            let copies = lines.get_mut(&content(line));
+            let copies = copies.filter(|copies| (copies.in_target > 0) == wants_twins)?;
+            if let Some(held @ 1..) = copies.held.get_mut(&line.labels.metadata)
+                && copies.to_skip > 0
             {
                 *held -= 1;
-                own.to_skip -= 1;
+                copies.to_skip -= 1;
                 return None;
             }
-            own.to_send = own.to_send.checked_sub(1)?;
+            copies.to_send = copies.to_send.checked_sub(1)?;
             Some(line.clone())
         });
         Some(Stream { stream: stream.clone(), values: sent.collect() })
@@ -187,10 +189,10 @@ async fn count_held(tally: &mut Tally, content: ContentOf, target: &Source) -> R
             }
             let Some(lines) = tally.get_mut(&stream) else { continue };
             for line in values {
-                let Some(own) = lines.get_mut(&content(&line)) else { continue };
-                own.in_target += 1;
-                if own.in_source > 1 {
-                    *own.held.entry(line.labels.metadata).or_default() += 1;
+                let Some(copies) = lines.get_mut(&content(&line)) else { continue };
+                copies.in_target += 1;
+                if copies.in_source > 1 {
+                    *copies.held.entry(line.labels.metadata).or_default() += 1;
                 }
             }
         }
@@ -205,7 +207,8 @@ async fn count_held(tally: &mut Tally, content: ContentOf, target: &Source) -> R
 
 /// The service that the target has for each of these streams matches exactly one of the patterns.
 fn service_patterns(tally: &Tally) -> Vec<String> {
-    let services = tally.keys().map(|own| own.get(SERVICE_NAME).map(|name| regex::escape(name)));
+    let services =
+        tally.keys().map(|labels| labels.get(SERVICE_NAME).map(|name| regex::escape(name)));
     let Some(services) = services.collect::<Option<BTreeSet<_>>>() else {
         return vec!["(?s).+".into()];
     };

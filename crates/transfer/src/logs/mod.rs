@@ -93,8 +93,8 @@ pub async fn read(
 
 fn get(source: &Source, path: &str, time: Range<i64>) -> Result<RequestBuilder> {
     // Fewer digits would be read as seconds.
-    let times =
-        [("start", time.start), ("end", time.end)].map(|own| (own.0, format!("{:011}", own.1)));
+    let times = [("start", time.start), ("end", time.end)]
+        .map(|bound| (bound.0, format!("{:011}", bound.1)));
     let request = source.request(Method::GET, path)?.query(&times);
     Ok(request.header("x-loki-response-encoding-flags", "categorize-labels"))
 }
@@ -159,7 +159,7 @@ async fn read_by_time(
         ensure!(warnings.is_empty(), "the source may have left out lines: {}", warnings.join("; "));
         let Page { result: mut streams } =
             data.context("the source does not answer as Loki does")?;
-        let times = || streams.iter().flat_map(|own| &own.values).map(|line| line.nanos);
+        let times = || streams.iter().flat_map(|stream| &stream.values).map(|line| line.nanos);
         // A full page may end among the lines of one time, so the next begins with all of those.
         let next = times().max().filter(|_| times().count() >= limit);
         if next == Some(start) {
@@ -171,7 +171,8 @@ async fn read_by_time(
         take(streams).await?;
         let Some(next) = next else { return Ok(()) };
         ensure!(next >= start, "the source gives lines from before the time that was asked for");
-        (start, limit) = (next, if next == start { 2 * limit } else { page });
+        limit = if next == start { 2 * limit } else { page };
+        start = next;
     }
 }
 
@@ -188,7 +189,8 @@ fn selectors(mut names: Vec<String>) -> Vec<String> {
 /// Identical lines all count only within one request, or as twins. So a stream's lines of one time stay
 /// together unless they are too many, and a batch that goes on with them is marked as twins.
 fn batches(mut streams: Vec<Stream>, are_all_twins: bool) -> Vec<Batch> {
-    let size = |labels: &Labels| labels.iter().map(|own| own.0.len() + own.1.len()).sum::<usize>();
+    let size =
+        |labels: &Labels| labels.iter().map(|label| label.0.len() + label.1.len()).sum::<usize>();
     streams.sort_by(|a, b| a.stream.cmp(&b.stream));
     let mut all = Vec::new();
     let mut batch = Vec::new();

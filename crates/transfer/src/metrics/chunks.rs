@@ -14,7 +14,7 @@ use crate::rows::number;
 /// The bits of a number, by the count of ones before it: in a float's time, and in histograms.
 const TIME_WIDTHS: [u32; 5] = [0, 14, 17, 20, 64];
 const WIDTHS: [u32; 9] = [0, 3, 6, 9, 12, 18, 25, 56, 64];
-/// The same in a chunk's header and in remote write's hint.
+/// Marks a gauge histogram, both in a chunk's header and in remote write's hint.
 const GAUGE: u8 = 3;
 const CUSTOM_BUCKETS_SCHEMA: i32 = -53;
 const MAX_BUCKETS: u64 = 1 << 20;

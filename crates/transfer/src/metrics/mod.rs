@@ -112,13 +112,13 @@ pub fn write_body(series: Vec<Bytes>) -> Result<Vec<u8>> {
 
 impl<'a> Prometheus<'a> {
     pub async fn new(source: &'a Source) -> Result<Self> {
-        let mut own = Self::unasked(source);
-        let build = own.build().await.context("cannot learn the source's version")?;
+        let mut prometheus = Self::unasked(source);
+        let build = prometheus.build().await.context("cannot learn the source's version")?;
         let version = build["version"].as_str().unwrap_or_default();
-        own.is_treering = build["application"] == "Treering";
-        own.reads_chunks = READ_BY_CHUNKS.iter().any(|release| version.starts_with(release));
-        own.all_names = own.names(&[]).await?;
-        Ok(own)
+        prometheus.is_treering = build["application"] == "Treering";
+        prometheus.reads_chunks = READ_BY_CHUNKS.iter().any(|release| version.starts_with(release));
+        prometheus.all_names = prometheus.names(&[]).await?;
+        Ok(prometheus)
     }
 
     /// Makes it read series as they are stored, and deltas with their claims.
@@ -248,7 +248,7 @@ impl<'a> Prometheus<'a> {
         ask(request.header("x-prometheus-remote-read-version", "0.1.0")).await
     }
 
-    /// These releases cannot send part of a gauge histogram's chunk, or one that is still open. No
+    /// Some releases cannot send part of a gauge histogram's chunk, or one that is still open. No
     /// chunk crosses a block's border.
     async fn read_chunks(&self, name: &str, first_ms: i64, last_ms: i64) -> Result<Vec<Bytes>> {
         let read = async |from, to| {
@@ -260,7 +260,7 @@ impl<'a> Prometheus<'a> {
             Err(error) if !error.is::<reqwest::Error>() => {
                 let [from, to] = [first_ms, last_ms].map(show_millis);
                 eprintln!("cannot read {name} from {from} to {to}: {error:#}");
-                self.failed_reads.update(|own| own + 1);
+                self.failed_reads.update(|so_far| so_far + 1);
                 Ok(Vec::new())
             }
             outcome => outcome.with_context(|| format!("cannot read {name}")),

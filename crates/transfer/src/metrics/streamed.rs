@@ -68,9 +68,11 @@ pub fn series(mut reply: Bytes, millis: RangeInclusive<i64>) -> Result<Vec<Bytes
             let mut series = Series { labels, ..Series::default() };
             for Chunk { encoding, data } in chunks {
                 let decoded = match encoding {
-                    1 => chunks::floats(&data).map(|own| series.samples.extend(own)),
-                    2 => chunks::integer_histograms(&data).map(|own| series.histograms.extend(own)),
-                    3 => chunks::float_histograms(&data).map(|own| series.histograms.extend(own)),
+                    1 => chunks::floats(&data).map(|samples| series.samples.extend(samples)),
+                    2 => chunks::integer_histograms(&data)
+                        .map(|histograms| series.histograms.extend(histograms)),
+                    3 => chunks::float_histograms(&data)
+                        .map(|histograms| series.histograms.extend(histograms)),
                     _ => bail!("the source sent a chunk in the unknown encoding {encoding}"),
                 };
                 decoded.context("the source sent a damaged chunk")?;

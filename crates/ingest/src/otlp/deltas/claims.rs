@@ -12,7 +12,7 @@ use super::{Shape, claim_labels, hashes_of};
 /// The `proto` in the Content-Type of a remote write 1.0 from an import's run, whose series are stored
 /// with no relabelling.
 pub const DELTAS_MESSAGE: &str = "treering.Deltas";
-/// The same for the tenant's hidden series.
+/// As [`DELTAS_MESSAGE`], for the tenant's hidden series.
 pub const CLAIMS_MESSAGE: &str = "treering.Claims";
 
 /// The labels that the claims for a stored series may have. Its name does not show whether it is part

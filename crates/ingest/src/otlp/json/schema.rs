@@ -18,7 +18,7 @@ pub(super) struct FieldType {
     pub kind: Kind,
     pub is_list: bool,
     pub is_in_oneof: bool,
-    /// Its type's place in [`MESSAGES`].
+    /// The place of the field's type in [`MESSAGES`].
     message: Option<usize>,
 }
 
@@ -33,7 +33,7 @@ static MESSAGES: LazyLock<Vec<MessageType>> = LazyLock::new(|| {
             kind: field.kind(),
             is_list: field.is_list(),
             is_in_oneof: field.containing_oneof().is_some(),
-            message: all.iter().position(|own| field.kind().as_message() == Some(own)),
+            message: all.iter().position(|message| field.kind().as_message() == Some(message)),
         });
         MessageType { descriptor: message.clone(), fields: fields.collect() }
     });
@@ -43,7 +43,10 @@ static MESSAGES: LazyLock<Vec<MessageType>> = LazyLock::new(|| {
 impl MessageType {
     pub fn of_request(signal: Signal) -> &'static Self {
         let name = ["MetricsData", "LogsData", "TracesData"][signal as usize];
-        MESSAGES.iter().find(|own| own.descriptor.name() == name).expect("OTLP has this message")
+        MESSAGES
+            .iter()
+            .find(|message| message.descriptor.name() == name)
+            .expect("OTLP has this message")
     }
 
     #[inline]

@@ -88,7 +88,7 @@ def keep(name: str, rows: list[Any]) -> None:
 
 def main(url: str, spellings: str, seed: str = "1") -> None:
     dice = random.Random(int(seed))
-    requests = [[export(dice, START + 4 * n + 2 * own) for own in range(2)] for n in range(30)]
+    requests = [[export(dice, START + 4 * n + 2 * step) for step in range(2)] for n in range(30)]
     for resources in requests:
         body = json.dumps({"resourceMetrics": resources}).encode()
         post = urllib.request.Request(

@@ -33,7 +33,7 @@ pub struct Terms<'a> {
 /// One of the source's series, for as long as the target has the same rules.
 pub struct Sent<'a> {
     pub labels: &'a Labels,
-    /// Its labels in the target.
+    /// The series' labels in the target.
     pub home: Labels,
     pub claims: ClaimsOfSeries<'a>,
     samples: &'a Samples,

@@ -37,7 +37,7 @@ pub struct Deltas<'a> {
     source: &'a Source,
     target: &'a Destination,
     of_source: Status,
-    /// It is asked for at first need, since other samples need no right to read the target.
+    /// Asked for at first need, since other samples need no right to read the target.
     of_target: OnceCell<Status>,
     copies_lookalikes: bool,
     /// See [`Terms::renamed`]. It holds those of the current window.

@@ -14,7 +14,7 @@ use super::{
     stored::{Claims, Samples, Value},
 };
 
-/// This keeps a claim within 32 KiB. Further deltas of that millisecond make another sum.
+/// The deltas in one sum, which keeps a claim within 32 KiB. Further ones make another sum.
 const MOST_IN_SUM: usize = 4096;
 
 /// One or more deltas that become one sample.

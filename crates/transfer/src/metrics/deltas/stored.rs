@@ -31,7 +31,7 @@ pub struct Stored {
 #[derive(Clone, PartialEq)]
 pub enum Value {
     Float(u64),
-    /// It is encoded without its time.
+    /// A histogram, encoded without its time.
     Histogram {
         encoded: Vec<u8>,
         is_stale: bool,
@@ -56,7 +56,7 @@ impl Value {
         }
     }
 
-    /// Their sum, unless they are of different types or have different buckets.
+    /// The sum of two values, unless they are of different types or have different buckets.
     pub fn plus(&self, other: &Self) -> Option<Self> {
         if let (&Self::Float(first), &Self::Float(second)) = (self, other) {
             return Some(Self::Float((f64::from_bits(first) + f64::from_bits(second)).to_bits()));
