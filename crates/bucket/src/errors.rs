@@ -15,7 +15,8 @@ const THROTTLING: [u16; 2] = [429, 503];
 pub(super) fn unavailable(error: StoreError) -> Error {
     let status = reply(&error).and_then(RetryError::status);
     let cause = format!("object store: {error}");
-    if status.is_some_and(|own| THROTTLING.contains(&own.as_u16())) || cause.contains("SlowDown") {
+    if status.is_some_and(|code| THROTTLING.contains(&code.as_u16())) || cause.contains("SlowDown")
+    {
         return Error::Overloaded(cause);
     }
     Error::Unavailable(cause)

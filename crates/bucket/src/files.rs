@@ -22,7 +22,7 @@ const MAX_RETRY_COST: Duration = Duration::from_secs(20);
 pub struct FileStore(Bucket);
 
 impl FileStore {
-    /// It shares `data`'s client and counters, but no connections, hedges or retries that a log may need.
+    /// The store for files shares `data`'s client and counters, but no connections, hedges or retries that a log may need.
     pub fn new(data: &Bucket) -> Arc<Self> {
         let most = (DATA_READS, DATA_WRITES);
         let seconds = data.attempt_timeout.as_secs();

@@ -129,7 +129,7 @@ impl Bucket {
         self.persist(Transfer::Read(0), || self.get_once(path, None, None)).await
     }
 
-    /// The same, but the store sends no bytes if the object is still the `known` one.
+    /// Gets an object, but the store sends no bytes if the object is still the `known` one.
     pub async fn get_again(&self, path: &Path, known: &Object) -> Result<Option<Object>> {
         self.persist(Transfer::Read(0), || self.get_once(path, None, Some(known))).await
     }
@@ -147,7 +147,7 @@ impl Bucket {
     /// Reads all or part of an object that must exist, and may be large.
     pub async fn download(&self, path: &Path, range: Option<Range<u64>>) -> Result<Bytes> {
         let transfer =
-            range.as_ref().map_or(Transfer::Long, |own| Transfer::Read(own.end - own.start));
+            range.as_ref().map_or(Transfer::Long, |range| Transfer::Read(range.end - range.start));
         let found = self.persist(transfer, || self.get_once(path, range.clone(), None)).await?;
         let missing = || Error::Stale(format!("object {path} is missing"));
         found.map(|object| object.bytes).ok_or_else(missing)
@@ -201,7 +201,7 @@ impl Bucket {
         Ok(self.swap_beside(path, expected, body, || ()).await?.0)
     }
 
-    /// The same, but each attempt begins by calling `beside`. It gives what the deciding attempt got.
+    /// Swaps an object, and begins each attempt by calling `beside`. Returns what the deciding attempt got.
     pub async fn swap_beside<T>(
         &self,
         path: &Path,

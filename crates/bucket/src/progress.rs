@@ -88,10 +88,11 @@ impl Link {
     /// The seconds for which so many bytes in buffers may give no sign.
     fn unseen_seconds(&self, direction: Direction, bytes: u64) -> f64 {
         let by_pace = self.pace(direction).map_or(0.0, |pace| bytes as f64 / pace.max(1.0));
-        let applies = |own: &Uploads| {
-            matches!(direction, Direction::Up) && own.at.elapsed() < UPLOADS_FADE * 3
+        let applies = |uploads: &Uploads| {
+            matches!(direction, Direction::Up) && uploads.at.elapsed() < UPLOADS_FADE * 3
         };
-        let per_step = self.1.lock().filter(applies).map_or(0.0, |own| own.seconds / own.steps);
+        let per_step =
+            self.1.lock().filter(applies).map_or(0.0, |uploads| uploads.seconds / uploads.steps);
         by_pace.max(steps(bytes) * per_step * UPLOAD_SLACK)
     }
 
@@ -193,7 +194,8 @@ impl Race {
             while Instant::now() < deadline {
                 sleep_until(deadline).await;
                 deadline =
-                    progress.with(|own| own.expected_at(&self.link)).unwrap_or(began) + limit;
+                    progress.with(|attempt| attempt.expected_at(&self.link)).unwrap_or(began)
+                        + limit;
             }
         };
         let outcome = tokio::select! {
@@ -202,7 +204,7 @@ impl Race {
             () = outrun.cancelled() => Err(Cut::Outrun),
             () = silence => Err(Cut::Silent),
         };
-        let moved_at = progress.with(|own| own.moved_at).flatten();
+        let moved_at = progress.with(|attempt| attempt.moved_at).flatten();
         self.attempts.lock().retain(|other| other.number != number);
         (outcome, moved_at)
     }
@@ -210,14 +212,17 @@ impl Race {
     /// Until when an attempt is only slow, if its next sign may be `grace` late.
     pub fn is_well_until(&self, grace: Duration) -> Option<Instant> {
         let attempts = self.attempts.lock();
-        let well = attempts.iter().filter(|own| !own.straggles(&self.link));
-        let expected = well.map(|own| (own.began, own.expected_at(&self.link)));
+        let well = attempts.iter().filter(|attempt| !attempt.straggles(&self.link));
+        let expected = well.map(|attempt| (attempt.began, attempt.expected_at(&self.link)));
         let last = expected.filter(|(began, at)| at > began).map(|(_, at)| at).max()?;
         Some(last + grace).filter(|&until| until > Instant::now())
     }
 
     pub fn has_moved_within(&self, time: Duration) -> bool {
-        self.attempts.lock().iter().any(|own| own.moved_at.is_some_and(|at| at.elapsed() < time))
+        self.attempts
+            .lock()
+            .iter()
+            .any(|attempt| attempt.moved_at.is_some_and(|at| at.elapsed() < time))
     }
 }
 
@@ -235,23 +240,28 @@ impl Progress {
     }
 
     fn with<T>(&self, change: impl FnOnce(&mut Attempt) -> T) -> Option<T> {
-        self.race.attempts.lock().iter_mut().find(|own| own.number == self.number).map(change)
+        self.race
+            .attempts
+            .lock()
+            .iter_mut()
+            .find(|attempt| attempt.number == self.number)
+            .map(change)
     }
 
     pub fn begin_body(&self, direction: Direction) {
         let (burst_bytes, bytes, stepped_bytes, longest_pause) = Default::default();
         let began = Instant::now();
         let body = Body { direction, began, burst_bytes, bytes, stepped_bytes, longest_pause };
-        self.with(|own| own.body = Some(body));
+        self.with(|attempt| attempt.body = Some(body));
     }
 
-    /// So many bytes of the body have been handed to the connection, or have come from it.
+    /// Notes that `bytes` more of the body have been handed to the connection, or have come from it.
     pub fn note_bytes(&self, bytes: u64) {
         let link = &self.race.link;
         let now = Instant::now();
-        let lead = self.with(|own| {
-            own.bytes += bytes;
-            let body = own.body.as_mut()?;
+        let lead = self.with(|attempt| {
+            attempt.bytes += bytes;
+            let body = attempt.body.as_mut()?;
             if now < body.began + BURST {
                 body.burst_bytes += bytes;
                 return None;
@@ -260,31 +270,34 @@ impl Progress {
             if body.bytes < body.stepped_bytes + STEP_BYTES {
                 return None;
             }
-            let pause = now - own.moved_at.map_or(body.began, |at| at.max(body.began));
+            let pause = now - attempt.moved_at.map_or(body.began, |at| at.max(body.began));
             body.stepped_bytes = body.bytes;
-            own.moved_at = Some(now);
+            attempt.moved_at = Some(now);
             body.longest_pause = body.longest_pause.max(pause);
             link.observe(body.direction, body.speed(), true);
-            (!own.straggles(link)).then_some(own.bytes)
+            (!attempt.straggles(link)).then_some(attempt.bytes)
         });
         if let Some(lead) = lead.flatten() {
             let attempts = self.race.attempts.lock();
-            attempts.iter().filter(|own| own.bytes < lead).for_each(|own| own.outrun.cancel());
+            attempts
+                .iter()
+                .filter(|attempt| attempt.bytes < lead)
+                .for_each(|attempt| attempt.outrun.cancel());
         }
     }
 
     /// The whole body has arrived at its other end.
     pub fn end_body(&self) {
-        self.with(|own| {
-            let body = own.body.take()?;
+        self.with(|attempt| {
+            let body = attempt.body.take()?;
             let now = Instant::now();
-            let seconds = (now - own.began).max(BURST).as_secs_f64();
+            let seconds = (now - attempt.began).max(BURST).as_secs_f64();
             let speed = (body.burst_bytes + body.bytes) as f64 / seconds;
             self.race.link.observe(body.direction, speed, false);
             if let Direction::Up = body.direction {
-                self.race.link.note_upload(body.burst_bytes + body.bytes, now - own.began);
+                self.race.link.note_upload(body.burst_bytes + body.bytes, now - attempt.began);
             }
-            own.moved_at.replace(now)
+            attempt.moved_at.replace(now)
         });
     }
 }

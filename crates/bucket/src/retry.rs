@@ -77,7 +77,7 @@ impl Effort {
 pub(super) struct UnderWay(Mutex<VecDeque<Weak<Instant>>>);
 
 impl UnderWay {
-    /// It is under way until the result is dropped.
+    /// Counts a request as under way until the result is dropped.
     pub fn begin(&self) -> Arc<Instant> {
         let mut all = self.0.lock();
         let began = Arc::new(Instant::now());
@@ -92,7 +92,7 @@ impl UnderWay {
 }
 
 impl Bucket {
-    /// So that nodes do not back off in step.
+    /// Seeds the jitter of retries, so that nodes do not back off in step.
     pub fn seeded(self, seed: u64) -> Self {
         self.effort.jitter.store(seed, Ordering::Relaxed);
         self

@@ -43,7 +43,7 @@ struct Link {
 enum Fault {
     HangsAt(u64),
     BreaksAt(u64),
-    /// So many milliseconds pass between pieces.
+    /// The milliseconds that pass between pieces.
     Trickles(u64),
 }
 

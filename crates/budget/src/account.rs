@@ -313,7 +313,7 @@ mod tests {
         let awaited = budget.for_many(0);
         let newcomer = budget.query(Rank::default());
         let rule = budget.query(Rank { is_rule: true, ..Rank::default() });
-        for usage in [&awaited, &rule].map(|own| own.usage().unwrap()) {
+        for usage in [&awaited, &rule].map(|account| account.usage().unwrap()) {
             usage.spend(Duration::from_secs(5));
             usage.was_large.store(true, Relaxed);
         }

@@ -150,7 +150,8 @@ impl Cores {
         let free = self.count.saturating_sub(state.polls.len());
         let burst = self.write_threads.burst_on(free, now);
         let makes_way = burst.is_some() && !state.queue.is_empty() && state.stop_credit > 0.0;
-        let kept = Class::ALL.map(|own| state.running[own as usize].min(self.kept_for(own)));
+        let kept = Class::ALL
+            .map(|other_class| state.running[other_class as usize].min(self.kept_for(other_class)));
         let kept: usize = kept.iter().sum();
         state.stop_gain = match burst {
             _ if makes_way && state.polls.len() == kept => -1.0,

@@ -98,7 +98,8 @@ async fn transfer<T: Send + 'static>(
     let (permit, start) = link(shared).join(&account, bytes);
     let waiting = Arc::downgrade(&permit);
     let mut task = Task::from(shared.transfers.spawn(async move {
-        let (_permit, _) = (permit, start.await);
+        let _permit = permit;
+        let _ = start.await;
         request.await
     }));
     poll_fn(|context| {
@@ -229,8 +230,9 @@ impl State {
 
 impl Permit {
     fn advance(&self, account: &Account) {
-        let (mut state, mut ticket, place) =
-            (self.link.lock(), self.ticket.lock(), place_of(account));
+        let mut state = self.link.lock();
+        let mut ticket = self.ticket.lock();
+        let place = place_of(account);
         if place < ticket.0
             && let Some(waiter) = state.waiting[ticket.0.class as usize].remove(&ticket)
         {

@@ -93,13 +93,13 @@ impl Account {
         let (Some(usage), memory) = (self.usage(), &self.budget().0.memory) else { return Ok(()) };
         usage.refusal().map_or(Ok(()), Err)?;
         let limit = memory.limit_bytes;
-        let own = usage.held_bytes.load(Relaxed) + bytes;
-        let is_large = own > limit / SMALL_PARTS;
+        let query_bytes = usage.held_bytes.load(Relaxed) + bytes;
+        let is_large = query_bytes > limit / SMALL_PARTS;
         if is_large && !usage.was_large.swap(true, Relaxed) {
             self.budget().with_queue(|queue| queue.update(usage.id));
         }
         // Beside any other query, one would else meet the share before its own limit, at each try.
-        let slack = if own > limit - limit / 8 { limit / 8 } else { 0 };
+        let slack = if query_bytes > limit - limit / 8 { limit / 8 } else { 0 };
         // Small queries may go further on both counts, so that large ones cannot fail them.
         let (ceiling, kept) = if is_large { (slack, limit / 4) } else { (limit / 4, 0) };
         if memory.headroom.bytes() <= kept + bytes {
@@ -138,7 +138,7 @@ impl Budget {
         self.hold_for_client(reply).0
     }
 
-    /// The same, for a reply that had better be cut off than keep other queries out for long.
+    /// Counts the memory of a reply that had better be cut off than keep other queries out for long.
     pub fn hold_for_client(&self, reply: Bytes) -> (Bytes, HeldReply) {
         self.0.memory.held_bytes.fetch_add(reply.len() as u64, Relaxed);
         let held = HeldReply { budget: self.clone(), sent: CancellationToken::new() };

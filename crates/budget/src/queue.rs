@@ -235,11 +235,12 @@ impl Queue {
         let for_cores = self.ready.iter().flat_map(|(&(class, _), ready)| {
             // A task that yields is queued again before its thread has ended the poll.
             let is_queued =
-                |own: &Place| ready.by_age.iter().any(|((_, born), _)| own.born == Some(*born));
-            let running =
-                Vec::from_iter(running.iter().filter(|own| own.class == class && !is_queued(own)));
+                |poll: &Place| ready.by_age.iter().any(|((_, born), _)| poll.born == Some(*born));
+            let running = Vec::from_iter(
+                running.iter().filter(|poll| poll.class == class && !is_queued(poll)),
+            );
             let older_polls =
-                move |born| running.iter().filter(|own| own.born < Some(born)).count();
+                move |born| running.iter().filter(|poll| poll.born < Some(born)).count();
             let waiting = ready
                 .by_age
                 .iter()

@@ -190,7 +190,7 @@ async fn a_query_that_is_queued_again_before_its_poll_has_ended_takes_one_seat()
     let heavy: Vec<_> = (0..4).map(|_| query(&budget, 100_000)).collect();
     let mut runs: Vec<_> = heavy.iter().map(|q| Box::pin(q.run(compute(100)))).collect();
     runs.iter_mut().for_each(|run| assert!(run.now_or_never().is_none()));
-    let polls = Vec::from_iter(heavy.iter().map(|own| own.usage().unwrap().place()));
+    let polls = Vec::from_iter(heavy.iter().map(|account| account.usage().unwrap().place()));
     budget.with_queue(|queue| {
         (0..10).for_each(|_| queue.shed(&polls, &[], &budget.0.memory, Duration::from_secs(1)));
     });
@@ -269,7 +269,8 @@ async fn writes_and_cheap_queries_together_stop_no_flush_or_takeover() {
     };
     let _queries = query(&budget, 0).spawn(naps(usize::MAX));
     for (class, least) in [(Class::Takeover, 0.5), (Class::Flush, 0.15)] {
-        let (started, short_naps) = (Instant::now(), async {
+        let started = Instant::now();
+        let short_naps = async {
             let mut asleep = Duration::ZERO;
             for _ in 0..500 {
                 let started = Instant::now();
@@ -278,7 +279,7 @@ async fn writes_and_cheap_queries_together_stop_no_flush_or_takeover() {
                 yield_now().await;
             }
             asleep
-        });
+        };
         let asleep = budget.background(class).spawn(short_naps).await;
         let share = asleep.div_duration_f64(started.elapsed());
         assert!(share > least, "{class:?} had {share} of a thread");

@@ -158,9 +158,9 @@ impl State {
     fn push(&mut self, waiter: Waiter) {
         let Work { tenant, kind, has_begun } = waiter.0;
         self.begun_waiting += usize::from(has_begun);
-        self.with_tenant(tenant, |own| match has_begun {
-            true => own.begun.push_back(waiter),
-            false => own.new[kind].1.push_back(waiter),
+        self.with_tenant(tenant, |queues| match has_begun {
+            true => queues.begun.push_back(waiter),
+            false => queues.new[kind].1.push_back(waiter),
         });
     }
 
@@ -222,8 +222,8 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_tenants_backlog_holds_up_its_own_new_work_and_no_others() {
         let begun = Work { has_begun: true, ..new(1, 0) };
-        let [_, own, other] = shares([(begun, 5), (new(1, 0), 5), (new(2, 0), 5)]).await;
-        assert!(own == 0 && other >= 6000, "{own} and {other} ms");
+        let [_, same_tenant, other] = shares([(begun, 5), (new(1, 0), 5), (new(2, 0), 5)]).await;
+        assert!(same_tenant == 0 && other >= 6000, "{same_tenant} and {other} ms");
     }
 
     #[tokio::test(start_paused = true)]

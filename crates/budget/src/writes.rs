@@ -42,7 +42,7 @@ impl WriteThreads {
         let [this, parking, unparking] = [(); 3].map(|()| self.clone());
         (0..threads).for_each(|_| self.note_unpark());
         runtime.worker_threads(threads);
-        runtime.on_thread_start(move || OWN.with(|own| _ = own.set(this.clone())));
+        runtime.on_thread_start(move || OWN.with(|threads| _ = threads.set(this.clone())));
         runtime.on_thread_unpark(move || unparking.note_unpark());
         runtime.on_thread_park(move || parking.note_park());
     }
@@ -76,7 +76,7 @@ impl WriteThreads {
 
     /// For the files that a write must read, if this is one of their threads.
     pub(crate) fn reading_account() -> Option<Account> {
-        OWN.with(|own| own.get()?.1.get().cloned())
+        OWN.with(|threads| threads.get()?.1.get().cloned())
     }
 
     pub(crate) fn cores_needed(&self) -> f64 {

@@ -72,7 +72,7 @@ fn unchanged(method: &Method) -> Policy {
     Policy::custom(move |attempt| {
         let keeps_method = is_get || matches!(attempt.status().as_u16(), 307 | 308);
         let keeps_path =
-            attempt.previous().iter().all(|own| attempt.url().path().ends_with(own.path()));
+            attempt.previous().iter().all(|earlier| attempt.url().path().ends_with(earlier.path()));
         if keeps_method && keeps_path {
             Policy::default().redirect(attempt)
         } else {

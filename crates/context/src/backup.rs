@@ -16,7 +16,9 @@ const GENERATION_LEAP: u64 = 1 << 32;
 
 fn of(map: &Map) -> Map {
     let mut backup = Map { generation: map.generation + GENERATION_LEAP, ..map.clone() };
-    (backup.coordinator, backup.deputy, backup.changed) = (None, None, backup.generation);
+    backup.coordinator = None;
+    backup.deputy = None;
+    backup.changed = backup.generation;
     backup.floor = map.lowest_floor();
     backup.unheard.clear();
     backup.members.clear();
@@ -61,8 +63,8 @@ impl Backups {
             Result::<_>::Ok(object.and_then(|object| Map::unframe(&object.bytes).ok()))
         };
         let mut put_back = None;
-        if let Some(at) = all.iter().rposition(|own| own.last_modified > last.last_modified) {
-            let later = all[at + 1..].iter().map(|own| own.location.clone()).collect();
+        if let Some(at) = all.iter().rposition(|listed| listed.last_modified > last.last_modified) {
+            let later = all[at + 1..].iter().map(|listed| listed.location.clone()).collect();
             put_back = get(&all[at].location).await?.map(|backup| (backup, later));
         }
         Ok(Self { last: get(&last.location).await?, put_back })
@@ -85,8 +87,9 @@ impl Backups {
             backup.secret == map.secret && backup.generation <= map.generation + GENERATION_LEAP
         };
         let keeps_as_long = self.last.as_ref().is_none_or(|last| last.retention <= map.retention);
-        let own = self.put_back.as_ref().filter(|(backup, _)| keeps_as_long && is_its_own(backup));
-        own.map(|(_, later)| later.clone()).ok_or(outdated)
+        let matching_backup =
+            self.put_back.as_ref().filter(|(backup, _)| keeps_as_long && is_its_own(backup));
+        matching_backup.map(|(_, later)| later.clone()).ok_or(outdated)
     }
 }
 
@@ -124,7 +127,7 @@ pub async fn is_restored(bucket: &Bucket, map: &Map) -> bool {
         && !Backups::read(bucket).await.is_ok_and(|all| all.last.is_some_and(follows))
 }
 
-/// So is the map of a cluster that was restored earlier, and has since been shut down. That gets no backup of its
+/// Whether `map` looks like a backup, as does that of a restored cluster that was shut down. Such a map gets no backup of its
 /// own, so that the two can be told apart.
 pub fn is_like_a_backup(map: &Map) -> bool {
     map.generation > GENERATION_LEAP
@@ -133,5 +136,5 @@ pub fn is_like_a_backup(map: &Map) -> bool {
         && map
             .listed_epochs()
             .flat_map(|index| map.databases_of(index))
-            .all(|own| own.holding == Holding::Vacant)
+            .all(|placement| placement.holding == Holding::Vacant)
 }

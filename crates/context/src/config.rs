@@ -15,7 +15,7 @@ pub struct Config {
     pub active_zone: Option<String>,
     /// A gateway with this much for other zones in a tick passes it through the bucket.
     pub least_staged_bytes: Option<usize>,
-    /// This and the next two are the [`Settings`] with which it would found a cluster.
+    /// `retention` and the next two fields are the [`Settings`] with which the node would found a cluster.
     pub retention: Option<Duration>,
     pub max_future: Option<Duration>,
     pub ranges_per_writer: Option<u32>,
@@ -44,7 +44,7 @@ pub struct Config {
     pub listed_dormant_databases: usize,
     /// The usual load for one writer, in bytes of parts. Far smaller loads are not balanced.
     pub writer_bytes_per_second: u64,
-    /// So many writers own databases, or half of all if that is more. Fewer logs cost fewer PUTs, and
+    /// How many writers own databases, unless half of all are more. Fewer logs cost fewer PUTs, and
     /// leave each owner less room for a surge: `journal/fewer-logs.md`.
     pub all_own_up_to: usize,
 }

@@ -10,7 +10,7 @@ use treering_map::{
 
 /// An older delay says nothing about the present.
 const KEEP_FOR: Duration = Duration::from_millis(500);
-/// So that a heartbeat does not grow with the cluster.
+/// Bounds the delays that a heartbeat lists, so that it does not grow with the cluster.
 const MOST_LISTED: usize = 16;
 
 /// Each writer's last delay, and when that was noted.

@@ -17,7 +17,7 @@ pub type Engines = [Arc<dyn Engine>; 3];
 #[derive(Clone)]
 pub struct Env {
     pub store: Arc<dyn ObjectStore>,
-    /// The same bucket on a client of its own, so that data traffic cannot starve the map.
+    /// The bucket of `store` on a client of its own, so that data traffic cannot starve the map.
     pub control_store: Arc<dyn ObjectStore>,
     pub transport: Arc<dyn Transport>,
     pub clock: Arc<dyn Clock>,
@@ -34,7 +34,7 @@ pub trait Transport: Send + Sync + 'static {
     /// Sends the chunks as one body. The caller sets deadlines, by dropping the future.
     async fn call(&self, address: &str, request: Vec<Bytes>) -> Result<Bytes>;
 
-    /// The same, for the steady flow of writes, which no other request may have to wait behind.
+    /// Makes a call in the steady flow of writes, which no other request may have to wait behind.
     async fn call_writer(&self, address: &str, request: Vec<Bytes>) -> Result<Bytes> {
         self.call(address, request).await
     }

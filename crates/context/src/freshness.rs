@@ -40,7 +40,7 @@ const MAP_READS: Spacing = spacing(2, 40, 6);
 const SHARER_CALLS: Spacing = spacing(1, 8, 64);
 /// Each is a PUT.
 const CLOCK_PROBES: Spacing = spacing(500, 500, 4);
-/// So many members share one's reads of the map, which bounds the calls that it gets.
+/// How many members share one's reads of the map. This bounds the calls that it gets.
 const MEMBERS_PER_SHARER: usize = 64;
 const POLICY_PACE: (Duration, Duration) = (Duration::from_millis(2), Duration::from_secs(1));
 /// A node that wakes from a pause has read the map within this time.
@@ -123,8 +123,8 @@ impl Context {
     async fn ask_sharer(&self) -> Result<u64> {
         let map = self.view.map();
         let is_late = &self.inquiries.is_sharer_late;
-        let own = async { Ok(self.current_map().await?.changed) };
-        let Some(address) = self.sharer(&map) else { return own.await };
+        let read_here = async { Ok(self.current_map().await?.changed) };
+        let Some(address) = self.sharer(&map) else { return read_here.await };
         let request = Request::ConfirmMap { member: self.id, generation: map.generation };
         let mut shared = std::pin::pin!(self.call(address, &request, READ_DEADLINE).fuse());
         let due = self.control.usual_read_time() + MAP_READS.most;
@@ -136,7 +136,7 @@ impl Context {
         let (outcome, was_late) = tokio::select! {
             biased;
             Ok(changed) = shared => (Ok(changed), false),
-            outcome = own => (outcome, true),
+            outcome = read_here => (outcome, true),
         };
         is_late.store(was_late, Relaxed);
         outcome

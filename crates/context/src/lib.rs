@@ -121,9 +121,11 @@ impl Context {
     pub async fn delete_scratch(&self, prefix: &str, age: Duration) -> Result<bool> {
         let old_ms = self.view.store_time().start.millis() - age.as_millis() as i64;
         let mut all = self.data.list(&treering_map::layout::scratch()).await?;
-        all.retain(|own| own.last_modified.timestamp_millis() < old_ms);
-        all.retain(|own| own.location.filename().is_some_and(|name| name.starts_with(prefix)));
-        Ok(self.delete(all.into_iter().map(|own| own.location).collect()).await)
+        all.retain(|object| object.last_modified.timestamp_millis() < old_ms);
+        all.retain(|object| {
+            object.location.filename().is_some_and(|name| name.starts_with(prefix))
+        });
+        Ok(self.delete(all.into_iter().map(|object| object.location).collect()).await)
     }
 
     /// Tries once to delete garbage, and returns what may be left.
@@ -173,8 +175,9 @@ impl Context {
         tail: impl IntoIterator<Item = Bytes>,
     ) -> Result<(R, Bytes)> {
         let chunks = std::iter::once(self.head_for(address, request)?).chain(tail).collect();
-        let own = self.loopback.get().filter(|_| address == self.config.address);
-        let transport = own.and_then(Weak::upgrade).unwrap_or_else(|| self.env.transport.clone());
+        let loopback = self.loopback.get().filter(|_| address == self.config.address);
+        let transport =
+            loopback.and_then(Weak::upgrade).unwrap_or_else(|| self.env.transport.clone());
         let unreachable = |error| match error {
             Error::Overloaded(_) => error,
             _ => Error::Stale(format!("cannot reach {address}: {error}")),

@@ -24,7 +24,7 @@ pub(crate) struct Known {
 struct Fetched {
     policy: Arc<Policy>,
     id: PolicyId,
-    /// That of a map which named it. Versions do not order policies, since a restored map names an earlier one.
+    /// The generation of a map that named this policy. Versions do not order policies, since a restored map names an earlier one.
     generation: u64,
     /// The `Terms::fence` of each tenant that it names, by seed.
     fences: BTreeMap<u64, u64>,
@@ -67,7 +67,7 @@ impl Context {
                 .map_err(|error| Error::Unavailable(error.to_string()))?;
             let seeds = policy.tenants.iter().flat_map(|(tenant, terms)| {
                 let version = terms.fence();
-                let others = internal::PURPOSES.map(|own| tenant.internal(own).seed());
+                let others = internal::PURPOSES.map(|purpose| tenant.internal(purpose).seed());
                 others.into_iter().chain([tenant.seed()]).map(move |seed| (seed, version))
             });
             let fences = seeds.collect();

@@ -11,11 +11,11 @@ use crate::watched::Watched;
 pub struct Spacing {
     /// The least time between two rounds.
     pub least: Duration,
-    /// The same, after a round that several callers shared.
+    /// The least time between starts after a round that several callers shared.
     pub shared: Duration,
     /// A round waits until the last has ended, or is this old.
     pub most: Duration,
-    /// So many overlap at most, so that a slow store is not asked more and more.
+    /// The most rounds that overlap, so that a slow store is not asked more and more.
     pub at_once: usize,
 }
 
@@ -47,7 +47,7 @@ impl<T: Clone> Rounds<T> {
             *callers += 1;
             *begun + 1
         });
-        self.last.find(move |last| Some(last.as_ref().filter(|own| own.0 >= wanted)?.1.clone()))
+        self.last.find(move |last| Some(last.as_ref().filter(|ended| ended.0 >= wanted)?.1.clone()))
     }
 
     pub async fn keep_running<F: Future<Output = T>>(
@@ -56,8 +56,9 @@ impl<T: Clone> Rounds<T> {
         ask: impl Fn() -> F,
     ) {
         let Spacing { least, shared, most, at_once } = spacing.into();
-        let has_ended =
-            |round| move |last: &Option<(u64, T)>| last.as_ref().is_some_and(|own| own.0 >= round);
+        let has_ended = |round| {
+            move |last: &Option<(u64, T)>| last.as_ref().is_some_and(|ended| ended.0 >= round)
+        };
         let due = stream::unfold((0, 0), |(before, callers)| async move {
             if before > 0 {
                 let gap = if callers > 1 { shared } else { least };
@@ -65,7 +66,8 @@ impl<T: Clone> Rounds<T> {
                 let _ = timeout(most - gap, self.last.until(has_ended(before))).await;
             }
             self.numbers.until(|&(_, callers)| callers > 0).await;
-            let (_, callers) = self.numbers.update(|own| std::mem::replace(own, (before + 1, 0)));
+            let (_, callers) =
+                self.numbers.update(|numbers| std::mem::replace(numbers, (before + 1, 0)));
             Some((before + 1, (before + 1, callers)))
         });
         let ask = &ask;

@@ -40,14 +40,14 @@ impl Seen {
     pub fn owner(&self, database: DatabaseId) -> Option<Lease> {
         let holding = self.map.holding(database)?;
         let is_promoted =
-            |own: &Lease| self.promoted.contains(&Target { database, token: own.token });
+            |lease: &Lease| self.promoted.contains(&Target { database, token: lease.token });
         holding.standby().filter(is_promoted).or(holding.lease())
     }
 
     /// Whether a lease has ended, or its standby has taken over.
     pub fn is_replaced(&self, Target { database, token }: Target) -> bool {
         !self.map.grants(database, token)
-            || self.owner(database).is_some_and(|own| own.token > token)
+            || self.owner(database).is_some_and(|lease| lease.token > token)
     }
 }
 
@@ -109,9 +109,9 @@ impl View {
     pub fn note_promoted(&self, targets: impl IntoIterator<Item = Target>) {
         self.seen.update(|Seen { map, promoted, .. }| {
             let promoted = Arc::make_mut(promoted);
-            promoted.retain(|own| {
-                let owner = map.holding(own.database).and_then(|holding| holding.lease());
-                owner.is_some_and(|owner| owner.token < own.token)
+            promoted.retain(|target| {
+                let owner = map.holding(target.database).and_then(|holding| holding.lease());
+                owner.is_some_and(|owner| owner.token < target.token)
             });
             promoted.extend(targets);
         });
@@ -254,7 +254,7 @@ impl View {
     }
 
     /// Takes in the coordinator's word of a new generation, and the map itself if it is enclosed.
-    pub fn take_hint(&self, own: MemberId, hint: Hint, enclosed: &[u8]) {
+    pub fn take_hint(&self, this_member: MemberId, hint: Hint, enclosed: &[u8]) {
         if hint.generation <= self.map().generation {
             return;
         }
@@ -263,7 +263,7 @@ impl View {
             stored.into_map()
         });
         // One that does not list this process may come from another copy of the bucket.
-        match map.ok().filter(|map| map.members.contains_key(&own)) {
+        match map.ok().filter(|map| map.members.contains_key(&this_member)) {
             Some(map) => {
                 let version = UpdateVersion { e_tag: hint.e_tag, version: hint.version };
                 self.install(Arc::new(map), version, Duration::ZERO);

@@ -86,7 +86,7 @@ impl Changes {
             return Timestamp::MIN;
         }
         let mut later = self.stretches.iter().filter(|(start, _)| *start > EARLIEST);
-        later.find(|own| own.1 < removal).map_or(Timestamp::MAX, |own| own.0)
+        later.find(|stretch| stretch.1 < removal).map_or(Timestamp::MAX, |stretch| stretch.0)
     }
 
     /// Notes that records of any time may be gone, as from a copy that leaves out the logs. It marks
@@ -99,7 +99,7 @@ impl Changes {
     /// The last revision that may have taken away records of any time, if there is one.
     pub fn last_loss(&self) -> Option<Revision> {
         let last = self.stretches.iter().rfind(|(start, _)| *start < Timestamp::MAX)?;
-        Some(last.1).filter(|&own| own > Revision::default())
+        Some(last.1).filter(|&revision| revision > Revision::default())
     }
 
     fn time_of(&self, index: usize) -> TimeRange {

@@ -54,7 +54,8 @@ impl Subject {
 
     /// Whether any record of a series or stream may belong to it.
     pub fn has(&self, labels: &LabelsRef<'_>) -> bool {
-        let passes = |own: &Matcher| own.matches(labels.get(own.name()).unwrap_or_default());
+        let passes =
+            |matcher: &Matcher| matcher.matches(labels.get(matcher.name()).unwrap_or_default());
         self.traces.is_empty()
             && self.matchers.iter().all(passes)
             && !self.unless.iter().any(|other| other.iter().all(passes))
@@ -96,13 +97,15 @@ impl Erased {
     /// Whether it may have a record of that time.
     pub fn reaches(&self, time: TimeRange) -> bool {
         !time.is_empty()
-            && (time.start < self.floor || self.erasures.iter().any(|own| own.reaches(time)))
+            && (time.start < self.floor
+                || self.erasures.iter().any(|erasure| erasure.reaches(time)))
     }
 
     /// What a reader of `time` must hide, if it reads nothing below the floor.
     #[must_use]
     pub fn within(&self, time: TimeRange) -> Self {
-        let erasures = self.erasures.iter().filter(|own| own.reaches(time)).cloned().collect();
+        let erasures =
+            self.erasures.iter().filter(|erasure| erasure.reaches(time)).cloned().collect();
         Self { erasures, ..Self::default() }.compiled()
     }
 
@@ -113,7 +116,7 @@ impl Erased {
             if subject.all_matchers().any(Matcher::is_deferred) {
                 let Subject { matchers, unless, fields, .. } = Arc::make_mut(subject);
                 let all = unless.iter_mut().chain([matchers, fields]).flatten();
-                all.for_each(|own| *own = own.compiled());
+                all.for_each(|matcher| *matcher = matcher.compiled());
             }
         }
         self
@@ -124,7 +127,7 @@ impl Erased {
     }
 
     pub fn traces(&self) -> KeySet {
-        self.erasures.iter().flat_map(|own| own.subject.traces.ranges()).copied().collect()
+        self.erasures.iter().flat_map(|erasure| erasure.subject.traces.ranges()).copied().collect()
     }
 
     /// What one series or stream has lost.
@@ -133,7 +136,7 @@ impl Erased {
         if self.floor > Timestamp::MIN {
             holes.whole.push(TimeRange::new(Timestamp::MIN, self.floor));
         }
-        for erasure in self.erasures.iter().filter(|own| own.subject.has(labels)) {
+        for erasure in self.erasures.iter().filter(|erasure| erasure.subject.has(labels)) {
             match erasure.subject.fields.is_empty() {
                 true => holes.whole.push(erasure.time),
                 false => holes.filtered.push(erasure.clone()),
@@ -159,23 +162,24 @@ pub struct Holes {
 
 impl Holes {
     pub fn reach(&self, time: TimeRange) -> bool {
-        self.whole.iter().any(|own| own.overlaps(time)) || self.need_text(time)
+        self.whole.iter().any(|hole| hole.overlaps(time)) || self.need_text(time)
     }
 
     /// Whether every record of that time is sure to be lost.
     pub fn cover(&self, time: TimeRange) -> bool {
-        self.whole.iter().any(|own| own.covers(time))
+        self.whole.iter().any(|hole| hole.covers(time))
     }
 
     pub fn need_text(&self, time: TimeRange) -> bool {
-        self.filtered.iter().any(|own| own.time.overlaps(time))
+        self.filtered.iter().any(|erasure| erasure.time.overlaps(time))
     }
 
     /// `field` gives a line's text, or one of its metadata or labels.
     pub fn have<'a>(&self, time: Timestamp, field: impl Fn(&str) -> Option<&'a str>) -> bool {
-        let passes = |own: &Matcher| own.matches(field(own.name()).unwrap_or_default());
-        self.whole.iter().any(|own| own.contains(time))
-            || (self.filtered.iter())
-                .any(|own| own.time.contains(time) && own.subject.fields.iter().all(passes))
+        let passes = |matcher: &Matcher| matcher.matches(field(matcher.name()).unwrap_or_default());
+        self.whole.iter().any(|hole| hole.contains(time))
+            || (self.filtered.iter()).any(|erasure| {
+                erasure.time.contains(time) && erasure.subject.fields.iter().all(passes)
+            })
     }
 }

@@ -11,7 +11,7 @@ pub const EXEMPLARS: &str = "exemplars";
 pub const METADATA: &str = "metadata";
 /// Not lines, but one series of claims for each series of OTLP deltas.
 pub const DELTAS: &str = "deltas";
-/// Those of all internal tenants. The last has the state of rules.
+/// The purposes of all internal tenants. The last has the state of rules.
 pub const PURPOSES: [&str; 4] = [EXEMPLARS, METADATA, DELTAS, "rules"];
 
 /// A gateway stores a metric's metadata at most this often.

@@ -21,8 +21,8 @@ impl Key {
     #[inline]
     pub fn named(tenant_seed: u64, name: &str, labels_hash: u64) -> Self {
         let name_hash = xxh3_64_with_seed(name.as_bytes(), tenant_seed);
-        let own = SALT_MASK | SPREAD_MASK;
-        Self(labels_hash & own | name_hash & !own)
+        let labels_mask = SALT_MASK | SPREAD_MASK;
+        Self(labels_hash & labels_mask | name_hash & !labels_mask)
     }
 
     /// The keys that differ from it only in their last 32 bits, and so are of the same name.
@@ -110,8 +110,8 @@ impl KeySet {
     }
 
     pub fn overlaps(&self, range: KeyRange) -> bool {
-        let next = self.0.partition_point(|own| own.last < range.first);
-        self.0.get(next).is_some_and(|own| own.first <= range.last)
+        let next = self.0.partition_point(|held| held.last < range.first);
+        self.0.get(next).is_some_and(|held| held.first <= range.last)
     }
 
     /// The part of this set that lies in `range`.

@@ -174,7 +174,10 @@ pub fn parse_selectors<'a>(
     let mut tally = re2::Tally::default();
     let counted = |text| {
         let matchers = parse(text)?;
-        matchers.iter().try_for_each(|own| own.count_in(&mut tally)).map_err(Error::Invalid)?;
+        matchers
+            .iter()
+            .try_for_each(|matcher| matcher.count_in(&mut tally))
+            .map_err(Error::Invalid)?;
         Ok(matchers)
     };
     texts.into_iter().map(counted).collect()

@@ -26,7 +26,7 @@ pub struct TenantLimits {
     /// every line. Turn it on where counts must be exact, once all of the tenant's senders give one.
     /// See `journal/unidentified-lines.md`.
     pub reject_unidentified_lines: bool,
-    /// Those above count on one node, and the rest in the whole cluster.
+    /// The `global_` limits count in the whole cluster, and the others on one node.
     pub global_series: Option<usize>,
     pub global_samples_per_sec: Option<u64>,
     /// By signal.
@@ -38,7 +38,7 @@ impl TenantLimits {
     pub fn global_rates(&self, signal: Signal) -> Option<Amounts> {
         let records = self.global_samples_per_sec.filter(|_| signal == Signal::Metrics);
         let both = [records, self.global_bytes_per_sec[signal as usize]];
-        (both != [None; 2]).then(|| both.map(|own| own.map_or(f64::MAX, |own| own as f64)))
+        (both != [None; 2]).then(|| both.map(|limit| limit.map_or(f64::MAX, |rate| rate as f64)))
     }
 }
 
@@ -55,9 +55,9 @@ struct Known {
 }
 
 fn by_seed(all: impl IntoIterator<Item = (Tenant, TenantLimits)>) -> HashMap<u64, TenantLimits> {
-    let with_internal = |(tenant, own): (Tenant, TenantLimits)| {
+    let with_internal = |(tenant, tenant_limits): (Tenant, TenantLimits)| {
         let own_tenants = [internal::DELTAS, internal::EXEMPLARS].map(|name| tenant.internal(name));
-        own_tenants.into_iter().chain([tenant]).map(move |tenant| (tenant.seed(), own))
+        own_tenants.into_iter().chain([tenant]).map(move |tenant| (tenant.seed(), tenant_limits))
     };
     all.into_iter().flat_map(with_internal).collect()
 }
@@ -70,7 +70,7 @@ impl Overrides {
 
     pub fn set_policy(&self, policy: Arc<Policy>) {
         let limits =
-            by_seed(policy.tenants.iter().map(|(tenant, own)| (tenant.clone(), own.limits)));
+            by_seed(policy.tenants.iter().map(|(tenant, terms)| (tenant.clone(), terms.limits)));
         let mut known = self.0.write();
         known.of_policy = limits;
         known.policy = policy;
@@ -84,7 +84,10 @@ impl Overrides {
     /// What a node remembers of stored records holds only while this stays.
     pub fn last_removal(&self, tenant: &Tenant) -> u64 {
         let policy = &self.0.read().policy;
-        tenant.members().map(|own| policy.terms(&own).erased_by).fold(policy.lost_by, u64::max)
+        tenant
+            .members()
+            .map(|member| policy.terms(&member).erased_by)
+            .fold(policy.lost_by, u64::max)
     }
 
     /// Fails if the tenant has a blocked query that `is_asked`.
@@ -94,8 +97,9 @@ impl Overrides {
         is_asked: impl Fn(&Matcher) -> bool,
     ) -> Result<()> {
         let policy = self.policy();
-        let mut blocked = tenant.members().flat_map(|own| &policy.terms(&own).blocked_queries);
-        let Some((_, reason)) = blocked.find(|own| is_asked(&own.0)) else { return Ok(()) };
+        let mut blocked =
+            tenant.members().flat_map(|member| &policy.terms(&member).blocked_queries);
+        let Some((_, reason)) = blocked.find(|block| is_asked(&block.0)) else { return Ok(()) };
         let cause =
             format!("the query is blocked by the cluster's operator (blocked_queries) {reason}");
         Err(Error::Invalid(cause.trim_end().into()))
@@ -107,25 +111,26 @@ impl Overrides {
 
     pub fn of(&self, tenant_seed: u64) -> TenantLimits {
         let known = self.0.read();
-        let own =
+        let tenant_limits =
             known.of_policy.get(&tenant_seed).copied().unwrap_or(known.policy.defaults.limits);
-        let Some(file) = known.of_file.get(&tenant_seed) else { return own };
+        let Some(file) = known.of_file.get(&tenant_seed) else { return tenant_limits };
         TenantLimits {
-            records_per_sec: own.records_per_sec.or(file.records_per_sec),
-            series: own.series.or(file.series),
-            streams: own.streams.or(file.streams),
-            query_timeout: own.query_timeout.or(file.query_timeout),
-            query_memory_bytes: own.query_memory_bytes.or(file.query_memory_bytes),
-            single_senders: own.single_senders || file.single_senders,
-            ..own
+            records_per_sec: tenant_limits.records_per_sec.or(file.records_per_sec),
+            series: tenant_limits.series.or(file.series),
+            streams: tenant_limits.streams.or(file.streams),
+            query_timeout: tenant_limits.query_timeout.or(file.query_timeout),
+            query_memory_bytes: tenant_limits.query_memory_bytes.or(file.query_memory_bytes),
+            single_senders: tenant_limits.single_senders || file.single_senders,
+            ..tenant_limits
         }
     }
 
-    /// These can only be lowered: deleted files outlive the node's time-out and no more.
+    /// The node's `limits`, lowered to the tenant's. None is raised: deleted files outlive the node's time-out and no more.
     pub fn query_limits(&self, tenant: &Tenant, mut limits: QueryLimits) -> QueryLimits {
-        let own = self.of(tenant.seed());
-        limits.timeout = limits.timeout.min(own.query_timeout.unwrap_or(Duration::MAX));
-        limits.memory_bytes = limits.memory_bytes.min(own.query_memory_bytes.unwrap_or(u64::MAX));
+        let tenant_limits = self.of(tenant.seed());
+        limits.timeout = limits.timeout.min(tenant_limits.query_timeout.unwrap_or(Duration::MAX));
+        limits.memory_bytes =
+            limits.memory_bytes.min(tenant_limits.query_memory_bytes.unwrap_or(u64::MAX));
         limits
     }
 }

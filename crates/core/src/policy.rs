@@ -104,11 +104,11 @@ impl Expiry {
 
     /// Whether it is sure to take all that `other` would.
     fn covers(&self, other: &Self) -> bool {
-        let own = &self.subject;
+        let ours = &self.subject;
         let theirs = &other.subject;
         (self.is_current() && self.signal == other.signal && self.period <= other.period)
-            && own.matchers.iter().all(|matcher| theirs.matchers.contains(matcher))
-            && own.unless.iter().all(|selector| theirs.unless.contains(selector))
+            && ours.matchers.iter().all(|matcher| theirs.matchers.contains(matcher))
+            && ours.unless.iter().all(|selector| theirs.unless.contains(selector))
     }
 }
 
@@ -139,7 +139,7 @@ impl Terms {
         self.erased_by.max(self.imports.changed_by).max(self.rules_changed_by)
     }
 
-    /// Those of `next` that may take records which are kept now.
+    /// The expiries of `next` that may take records which are kept now.
     pub fn shortened_by<'a>(&self, next: &'a [Expiry]) -> impl Iterator<Item = &'a Expiry> {
         next.iter().filter(|new| !self.expiries.iter().any(|old| old.covers(new)))
     }
@@ -193,13 +193,18 @@ impl Policy {
         age: Age,
         is_purged: impl Fn(u64) -> bool,
     ) -> (Erased, bool) {
-        let is_pending = |own: &Deletion| !is_purged(own.version);
-        let is_lasting = |own: &Deletion| {
-            own.subjects.iter().all(|own| own.fields.is_empty() && own.traces.is_empty())
+        let is_pending = |deletion: &Deletion| !is_purged(deletion.version);
+        let is_lasting = |deletion: &Deletion| {
+            deletion
+                .subjects
+                .iter()
+                .all(|subject| subject.fields.is_empty() && subject.traces.is_empty())
         };
-        let hidden = self.erased_by(tenant, *signal, age, |own| is_pending(own) || is_lasting(own));
+        let hidden = self.erased_by(tenant, *signal, age, |deletion| {
+            is_pending(deletion) || is_lasting(deletion)
+        });
         let pending = self.erased_by(tenant, *signal, age, is_pending);
-        (hidden.within(*time), !pending.erasures.iter().any(|own| own.reaches(*time)))
+        (hidden.within(*time), !pending.erasures.iter().any(|erasure| erasure.reaches(*time)))
     }
 
     /// What the deletions of some versions have taken.
@@ -209,7 +214,7 @@ impl Policy {
         signal: Signal,
         is_meant: impl Fn(u64) -> bool,
     ) -> Erased {
-        self.erased_by(tenant, signal, Timestamp::MIN.into(), |own| is_meant(own.version))
+        self.erased_by(tenant, signal, Timestamp::MIN.into(), |deletion| is_meant(deletion.version))
     }
 
     fn erased_by(
@@ -219,7 +224,7 @@ impl Policy {
         age: Age,
         counts: impl Fn(&Deletion) -> bool,
     ) -> Erased {
-        let purpose = tenant.as_str().split_once('/').map(|own| own.1);
+        let purpose = tenant.as_str().split_once('/').map(|halves| halves.1);
         let (signal, grace) = match purpose {
             Some(internal::EXEMPLARS | internal::METADATA | internal::DELTAS) => {
                 (Signal::Metrics, Duration::ZERO)
@@ -229,13 +234,13 @@ impl Policy {
         };
         let terms = self.terms(tenant);
         let mut erased = Erased::default();
-        for expiry in terms.expiries.iter().filter(|own| own.signal == signal) {
+        for expiry in terms.expiries.iter().filter(|expiry| expiry.signal == signal) {
             let aged = age.for_period(expiry.period).plus_nanos(-nanos(grace));
             erased.add(&expiry.subject, TimeRange::new(Timestamp::MIN, expiry.cutoff(aged)));
         }
-        for deletion in
-            terms.deletions.iter().filter(|own| own.signal.is_none_or(|own| own == signal))
-        {
+        for deletion in terms.deletions.iter().filter(|deletion| {
+            deletion.signal.is_none_or(|deleted_signal| deleted_signal == signal)
+        }) {
             let subjects = deletion.subjects.iter().filter(|_| counts(deletion));
             subjects.for_each(|subject| erased.add(subject, deletion.time));
         }

@@ -34,7 +34,7 @@ impl Progress {
             (records - self.before.1) as f64,
             (bytes - self.before.2) as f64,
         ];
-        let [seconds, records, bytes] = used.map(|own| own / share);
+        let [seconds, records, bytes] = used.map(|amount| amount / share);
         if share <= 0.0 || seconds < MAX_TIMEOUTS * timeout.as_secs_f64() || used[1] < LEAST_RECORDS
         {
             return Ok(());

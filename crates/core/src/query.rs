@@ -98,7 +98,7 @@ impl Stats {
 #[derive(Clone, Debug, Default)]
 pub struct Query {
     tenant: Tenant,
-    /// It is one tenant's part of a query across several.
+    /// Whether this is one tenant's part of a query across several.
     is_member: bool,
     limits: QueryLimits,
     usage: Arc<Usage>,
@@ -156,7 +156,7 @@ impl Query {
         self.on(self.account().map(|account| account.budget().query(rank)))
     }
 
-    /// The same with a rule's place in the order, for work that many of the tenant's queries wait for.
+    /// This query with a rule's place in the order, for work that many of the tenant's queries wait for.
     #[must_use]
     pub fn for_many(&self) -> Self {
         self.on(self.account().map(|account| account.budget().for_many(self.rank().tenant)))
@@ -248,13 +248,15 @@ impl Query {
 
     /// What a selector asks of stored labels, or `None` if it rules out this member.
     pub fn stored_matchers(&self, matchers: &[Matcher]) -> Option<Vec<Matcher>> {
-        let (on_tenant, others): (Vec<_>, Vec<_>) =
-            matchers.iter().cloned().partition(|own| self.is_member && own.name() == TENANT_LABEL);
-        let stored = |own: Matcher| {
-            let name = self.stored_name(own.name()).to_owned();
-            own.renamed(name)
+        let (on_tenant, others): (Vec<_>, Vec<_>) = matchers
+            .iter()
+            .cloned()
+            .partition(|matcher| self.is_member && matcher.name() == TENANT_LABEL);
+        let stored = |matcher: Matcher| {
+            let name = self.stored_name(matcher.name()).to_owned();
+            matcher.renamed(name)
         };
-        let is_read = on_tenant.iter().all(|own| own.matches(self.tenant.owner()));
+        let is_read = on_tenant.iter().all(|matcher| matcher.matches(self.tenant.owner()));
         is_read.then(|| others.into_iter().map(stored).collect())
     }
 
@@ -272,7 +274,7 @@ impl Query {
     pub fn stored_name<'a>(&self, shown: &'a str) -> &'a str {
         shown
             .strip_prefix(DISPLACED)
-            .filter(|own| self.is_member && names_a_tenant(own))
+            .filter(|name| self.is_member && names_a_tenant(name))
             .unwrap_or(shown)
     }
 

@@ -18,7 +18,7 @@ pub type Quota = (u32, u64);
 /// All that one writer uses.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Report {
-    /// Those whose series it has counted, each as often as it has.
+    /// The databases whose series the node has counted, each as often as it has.
     pub databases: Vec<DatabaseId>,
     pub uses: BTreeMap<Quota, Use>,
 }
@@ -28,7 +28,7 @@ pub struct Report {
 pub struct Use {
     pub limit: usize,
     pub used: usize,
-    /// Those of its largest metric or service, if that has run away.
+    /// The series of its largest metric or service, if that has run away.
     pub runaway: usize,
     /// What it may take before it has the answer.
     pub held: usize,

@@ -110,7 +110,7 @@ impl Relabel {
     pub fn apply(&self, labels: Labels) -> Option<Labels> {
         let regex = self.regex.regex();
         let source = Vec::from_iter(
-            self.source_labels.iter().map(|own| labels.get(own).unwrap_or_default()),
+            self.source_labels.iter().map(|name| labels.get(name).unwrap_or_default()),
         )
         .join(&self.separator);
         match self.action {

@@ -41,13 +41,13 @@ impl Tenant {
         self.0.contains('|')
     }
 
-    /// Those of a federation, or else itself.
+    /// The tenants of a federation, or else this one.
     pub fn members(&self) -> impl Iterator<Item = Self> {
         let (owners, purpose) = self.0.split_at(self.owner().len());
         owners.split('|').map(move |owner| Self([owner, purpose].concat().into()))
     }
 
-    /// Its name, less the purpose of an internal tenant.
+    /// The tenant's name, less the purpose of an internal tenant.
     pub fn owner(&self) -> &str {
         self.0.split('/').next().unwrap_or_default()
     }

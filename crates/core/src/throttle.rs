@@ -65,7 +65,7 @@ pub struct Intake {
 pub struct Balance {
     rates: Amounts,
     owed: Amounts,
-    /// That gateway's fraction of what all have lately taken.
+    /// The reporting gateway's fraction of what all have lately taken.
     share: f64,
 }
 
@@ -82,7 +82,7 @@ struct Account {
     debt: Debt,
     share: f64,
     untold: Intake,
-    /// It is reported although it takes nothing, or the sums would never learn of a raised rate.
+    /// A refused flow is reported although it takes nothing, or the sums would never learn of a raised rate.
     was_refused: bool,
 }
 
@@ -98,7 +98,7 @@ impl Account {
 
     fn charge(&mut self, taken: Amounts, gateways: usize, now: Instant) {
         let share = self.share.max(1.0 / gateways.max(1) as f64);
-        self.debt.add(taken.map(|own| own / share), self.untold.rates, now);
+        self.debt.add(taken.map(|amount| amount / share), self.untold.rates, now);
     }
 }
 
@@ -109,37 +109,38 @@ impl Throttle {
         rates: Amounts,
         now: Instant,
     ) -> Option<(f64, &'static str)> {
-        let own = self.flows.get_mut(&flow)?;
-        own.untold.rates = rates;
-        own.debt.excess(rates, now).inspect(|_| own.was_refused = true)
+        let account = self.flows.get_mut(&flow)?;
+        account.untold.rates = rates;
+        account.debt.excess(rates, now).inspect(|_| account.was_refused = true)
     }
 
     pub fn take(&mut self, flow: Flow, taken: Amounts, rates: Amounts, now: Instant) {
-        let own = self.flows.entry(flow).or_insert_with(|| Account::new(rates, now));
-        own.untold = Intake { rates, taken: [0, 1].map(|of| own.untold.taken[of] + taken[of]) };
-        own.charge(taken, self.gateways, now);
+        let account = self.flows.entry(flow).or_insert_with(|| Account::new(rates, now));
+        account.untold =
+            Intake { rates, taken: [0, 1].map(|of| account.untold.taken[of] + taken[of]) };
+        account.charge(taken, self.gateways, now);
     }
 
     pub fn report(&mut self) -> BTreeMap<Flow, Intake> {
-        let tell = |(&flow, own): (&Flow, &mut Account)| {
-            let taken = take(&mut own.untold.taken);
-            let was_refused = take(&mut own.was_refused);
-            (was_refused || taken != [0.0; 2]).then_some((flow, Intake { taken, ..own.untold }))
+        let tell = |(&flow, account): (&Flow, &mut Account)| {
+            let taken = take(&mut account.untold.taken);
+            let was_refused = take(&mut account.was_refused);
+            (was_refused || taken != [0.0; 2]).then_some((flow, Intake { taken, ..account.untold }))
         };
         self.flows.iter_mut().filter_map(tell).collect()
     }
 
     /// Takes the answer to the last report, which is empty if none came.
     pub fn settle(&mut self, balances: BTreeMap<Flow, Balance>, now: Instant) {
-        self.flows.retain(|_, own| {
-            own.share = 0.0;
-            own.untold.taken != [0.0; 2] || !own.debt.is_paid(own.untold.rates, now)
+        self.flows.retain(|_, account| {
+            account.share = 0.0;
+            account.untold.taken != [0.0; 2] || !account.debt.is_paid(account.untold.rates, now)
         });
         for (flow, Balance { rates, owed, share }) in balances {
-            let own = self.flows.entry(flow).or_insert_with(|| Account::new(rates, now));
-            own.debt = Debt { owed, at: now };
-            own.share = share;
-            own.charge(own.untold.taken, self.gateways, now);
+            let account = self.flows.entry(flow).or_insert_with(|| Account::new(rates, now));
+            account.debt = Debt { owed, at: now };
+            account.share = share;
+            account.charge(account.untold.taken, self.gateways, now);
         }
     }
 }
@@ -171,7 +172,7 @@ impl Totals {
         report: &BTreeMap<Flow, Intake>,
         now: Instant,
     ) -> BTreeMap<Flow, Balance> {
-        let is_recent = |own: &Recent| now < own.1 + FORGET_AFTER;
+        let is_recent = |recent: &Recent| now < recent.1 + FORGET_AFTER;
         for (&flow, &Intake { rates, taken }) in report {
             let debt = Debt::none(now);
             let recent = Recent(0.0, now);
@@ -179,19 +180,19 @@ impl Totals {
             let total = self.0.entry(flow).or_insert(Total { rates, debt, recent, by_gateway });
             total.rates = rates;
             total.debt.add(taken, rates, now);
-            total.by_gateway.retain(|_, own| is_recent(own));
-            let own = total.by_gateway.entry(gateway).or_insert(Recent(0.0, now));
-            for recent in [own, &mut total.recent] {
+            total.by_gateway.retain(|_, recent| is_recent(recent));
+            let of_gateway = total.by_gateway.entry(gateway).or_insert(Recent(0.0, now));
+            for recent in [of_gateway, &mut total.recent] {
                 *recent = Recent(recent.at(now) + taken[0] + taken[1], now);
             }
         }
-        self.0.retain(|_, own| is_recent(&own.recent) || !own.debt.is_paid(own.rates, now));
+        self.0.retain(|_, total| is_recent(&total.recent) || !total.debt.is_paid(total.rates, now));
         let balance = |Total { rates, debt, recent, by_gateway }: &Total| Balance {
             rates: *rates,
             owed: debt.left(*rates, now),
-            share: by_gateway
-                .get(&gateway)
-                .map_or(0.0, |own| own.at(recent.1) / recent.0.max(f64::MIN_POSITIVE)),
+            share: by_gateway.get(&gateway).map_or(0.0, |of_gateway| {
+                of_gateway.at(recent.1) / recent.0.max(f64::MIN_POSITIVE)
+            }),
         };
         self.0.iter().map(|(&flow, total)| (flow, balance(total))).collect()
     }
@@ -211,15 +212,15 @@ mod tests {
         let mut all = 0;
         for round in 0..400 {
             let now = began + crate::quota::DEAL_EVERY * round;
-            for (id, own) in (0..).zip(&mut gateways) {
+            for (id, throttle) in (0..).zip(&mut gateways) {
                 for _ in 0..offered(id) / 2 {
-                    if own.excess(flow, rates, now).is_none() {
-                        own.take(flow, [1.0, 0.0], rates, now);
+                    if throttle.excess(flow, rates, now).is_none() {
+                        throttle.take(flow, [1.0, 0.0], rates, now);
                         all += u64::from(round >= 200);
                     }
                 }
-                let answer = totals.add(id, &own.report(), now);
-                own.settle(if is_answered { answer } else { BTreeMap::new() }, now);
+                let answer = totals.add(id, &throttle.report(), now);
+                throttle.settle(if is_answered { answer } else { BTreeMap::new() }, now);
             }
         }
         all / 100

@@ -81,7 +81,7 @@ pub struct Fence {
 /// What a request is decoded by.
 pub struct WritePolicy {
     pub policy: Arc<Policy>,
-    /// That of a map which names this policy or an earlier one.
+    /// The time of a map that names this policy or an earlier one.
     pub map_time: Timestamp,
 }
 
@@ -156,7 +156,7 @@ pub enum Reason {
     /// A line that is stored already, and may be a twin of that one.
     Repeat,
     Deleted,
-    /// Its time is [fenced by an import](crate::imports).
+    /// The record's time is [fenced by an import](crate::imports).
     Imported,
     /// By a rule in the limits. It is counted, and its sender is not told.
     Dropped,
@@ -204,7 +204,7 @@ pub struct Refusals {
     pub rows: Vec<u32>,
     /// Each of those rows' reason.
     reasons: Vec<Reason>,
-    /// Those of the rows that a later attempt may store, and why the first was not.
+    /// The rows that a later attempt may store, and why the first was not.
     #[serde(default)]
     deferred: Vec<u32>,
     #[serde(default)]
@@ -237,15 +237,16 @@ impl Refusals {
 
     /// Refuses for good the rows that were deferred for this reason.
     pub fn make_final(&mut self, reason: Reason) {
-        let rows =
-            BTreeSet::from_iter(self.by_row().filter(|own| own.1 == reason).map(|own| own.0));
+        let rows = BTreeSet::from_iter(
+            self.by_row().filter(|refused| refused.1 == reason).map(|refused| refused.0),
+        );
         self.deferred.retain(|row| !rows.contains(row));
     }
 
     /// Whether any row is deferred for this reason.
     pub fn defers(&self, reason: Reason) -> bool {
         let deferred = BTreeSet::from_iter(&self.deferred);
-        self.by_row().any(|own| own.1 == reason && deferred.contains(&own.0))
+        self.by_row().any(|refused| refused.1 == reason && deferred.contains(&refused.0))
     }
 
     /// The error that makes a sender try again, if any row was deferred.
@@ -269,20 +270,21 @@ impl Refusals {
     /// The share of one of the parts that were joined. An example may be of another's rows.
     #[must_use]
     pub fn within(&self, rows: Range<u32>) -> Self {
-        let mut own = Self::default();
-        for (row, &reason) in self.rows.iter().zip(&self.reasons).filter(|own| rows.contains(own.0))
+        let mut part = Self::default();
+        for (row, &reason) in
+            self.rows.iter().zip(&self.reasons).filter(|refused| rows.contains(refused.0))
         {
             let refusal = self.by_reason.iter().find(|refusal| refusal.reason == reason);
-            own.add_row(reason, row - rows.start, || {
-                refusal.map_or_else(String::new, |own| own.example.clone())
+            part.add_row(reason, row - rows.start, || {
+                refusal.map_or_else(String::new, |found| found.example.clone())
             });
         }
         let deferred = self.deferred.iter().filter(|row| rows.contains(row));
-        own.deferred.extend(deferred.map(|row| row - rows.start));
-        if !own.deferred.is_empty() {
-            own.deferral.clone_from(&self.deferral);
+        part.deferred.extend(deferred.map(|row| row - rows.start));
+        if !part.deferred.is_empty() {
+            part.deferral.clone_from(&self.deferral);
         }
-        own
+        part
     }
 
     pub fn merge(&mut self, other: Self) {
@@ -302,9 +304,10 @@ impl Refusals {
         let before = self.rows.len();
         (self.rows, self.reasons) =
             self.by_row().filter(|&(row, why)| why != reason || !is_chosen(row)).unzip();
-        self.by_reason.retain_mut(|own| {
-            own.count -= if own.reason == reason { (before - self.rows.len()) as u64 } else { 0 };
-            own.count > 0
+        self.by_reason.retain_mut(|refusal| {
+            refusal.count -=
+                if refusal.reason == reason { (before - self.rows.len()) as u64 } else { 0 };
+            refusal.count > 0
         });
     }
 
@@ -319,11 +322,11 @@ impl Refusals {
 
     /// Leaves a reason out of the reply.
     pub fn hide(&mut self, reason: Reason) {
-        self.by_reason.retain(|own| own.reason != reason);
+        self.by_reason.retain(|refusal| refusal.reason != reason);
     }
 
     pub fn has(&self, reason: Reason) -> bool {
-        self.iter().any(|own| own.reason == reason)
+        self.iter().any(|refusal| refusal.reason == reason)
     }
 
     pub fn is_empty(&self) -> bool {

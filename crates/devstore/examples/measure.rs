@@ -62,7 +62,7 @@ async fn measure(store: &AmazonS3, load: Load) {
     let millis = |percent: usize| times.get(times.len() * percent / 100).map(Duration::as_millis);
     let slow = times.iter().filter(|time| time.as_secs() >= 1).count();
     let answered = times.len();
-    let [p50, p99] = [50, 99].map(|own| millis(own).unwrap_or(0));
+    let [p50, p99] = [50, 99].map(|percentile| millis(percentile).unwrap_or(0));
     println!(
         "{load:?}: {answered} of {total} answered, p50 {p50} ms, p99 {p99} ms, {slow} over 1 s"
     );

@@ -22,7 +22,7 @@ impl Histogram {
 /// The rest of the reply to `GET /_stats`.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Effort {
-    /// It is spelled as for `--latency`.
+    /// The store's latency, spelled as for `--latency`.
     pub latency: Latency,
     /// The least and the most that is added to a request on purpose, apart from rules.
     pub latency_ms: (f64, f64),

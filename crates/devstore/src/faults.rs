@@ -190,7 +190,7 @@ impl Call {
 /// What happens to one request.
 pub struct Fate {
     pub latency: Duration,
-    /// It replaces `latency` if the answer is 304 Not Modified.
+    /// The latency if the answer is 304 Not Modified.
     pub unmodified_latency: Duration,
     pub fault: Option<Fault>,
     /// How long a late write waits.

@@ -15,7 +15,7 @@ use crate::faults::{Call, Delay, Operation};
 const S3_READ: (f64, f64) = (63.0, 85.0);
 const S3_WRITE: (f64, f64) = (100.0, 195.0);
 const S3_NOT_MODIFIED: (f64, f64) = (10.0, 20.0);
-/// This share of requests takes a time in this range of seconds instead.
+/// The share of requests that are slow, and the range of seconds that those take.
 const S3_TAIL: (f64, std::ops::Range<f64>) = (0.001, 1.0..3.0);
 const S3_BYTES_PER_SECOND: f64 = 90e6;
 const S3_READS_PER_SECOND: u32 = 5500;
@@ -147,7 +147,7 @@ impl RateCaps {
             Operation::Put | Operation::Delete => S3_WRITES_PER_SECOND,
         };
         if self.allowances.len() > self.prune_at {
-            self.allowances.retain(|_, own| now - own.counted < Duration::from_secs(1));
+            self.allowances.retain(|_, allowance| now - allowance.counted < Duration::from_secs(1));
             self.prune_at = 2 * self.allowances.len();
         }
         let allowance = self.allowances.entry((prefix.into(), rate));
@@ -175,7 +175,7 @@ mod tests {
             for (drawn, stated) in [millis[100_000], millis[198_000]].into_iter().zip(stated) {
                 assert!((drawn / stated - 1.0).abs() < 0.025, "{operation:?}: {drawn}");
             }
-            let tail = millis.iter().filter(|&&own| own >= 1000.0).count();
+            let tail = millis.iter().filter(|&&latency| latency >= 1000.0).count();
             assert!((150..250).contains(&tail) && millis[199_999] < 3000.0, "{tail}");
         }
     }

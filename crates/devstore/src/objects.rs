@@ -117,7 +117,8 @@ impl Objects {
 
     /// Changes the index and the counts. The caller holds the key's lock.
     fn set(&self, name: &str, object: Option<Object>) {
-        let usage = |object: &Option<Object>| object.as_ref().map_or((0, 0), |own| (1, own.size));
+        let usage =
+            |object: &Option<Object>| object.as_ref().map_or((0, 0), |stored| (1, stored.size));
         let new = usage(&object);
         let replaced = match object {
             Some(object) => self.index.write().insert(name.into(), object),

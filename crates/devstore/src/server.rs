@@ -127,8 +127,8 @@ impl Server {
     }
 
     fn all_stats(&self, key_part: Option<String>) -> AllStats {
-        let (mut counts, mut effort) =
-            (self.objects.counts.lock().clone(), self.effort.lock().clone());
+        let mut counts = self.objects.counts.lock().clone();
+        let mut effort = self.effort.lock().clone();
         if let Some(part) = key_part {
             (counts.all.objects, counts.all.bytes_stored) = self.objects.usage(&part);
         }
@@ -227,7 +227,7 @@ impl Server {
             }
         };
         let is_unmodified =
-            reply.as_ref().is_ok_and(|own| own.status() == StatusCode::NOT_MODIFIED);
+            reply.as_ref().is_ok_and(|response| response.status() == StatusCode::NOT_MODIFIED);
         let latency = if is_unmodified { unmodified_latency } else { latency };
         if !latency.is_zero() {
             tokio::time::sleep_until(began + latency).await;

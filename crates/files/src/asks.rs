@@ -35,7 +35,7 @@ impl Asks {
         self.0.lock().0 >= ASKS_UNTIL_HOT - 1
     }
 
-    /// It needs so many more asks than a new one to be hot.
+    /// Forgets all asks, and then needs `asks` more than a new counter to be hot.
     pub fn hold_off(&self, asks: i32) {
         self.0.lock().0 = -asks;
     }

@@ -323,9 +323,9 @@ impl Files {
             .buffer_unordered(PARALLEL_REQUESTS);
         while let Some((start, bytes, members, is_own)) = replies.try_next().await? {
             if let Some(blocks_within) = blocks_within.filter(|_| is_own) {
-                let own = members.iter().map(|&index| extents[index].range());
-                let starts = iter::once(start).chain(own.clone().map(|own| own.end));
-                let ends = own.map(|own| own.start).chain([start + bytes.len() as u64]);
+                let ranges = members.iter().map(|&index| extents[index].range());
+                let starts = iter::once(start).chain(ranges.clone().map(|range| range.end));
+                let ends = ranges.map(|range| range.start).chain([start + bytes.len() as u64]);
                 let gaps: Vec<_> = starts.zip(ends).filter(|(from, to)| from < to).collect();
                 for extent in gaps.into_iter().flat_map(|(from, to)| blocks_within(from..to)) {
                     // Damage is for whoever wants the block to report.
@@ -383,14 +383,14 @@ impl Files {
             shared.map(|flight| flights.push((flight, vec![index], false))).is_none()
         });
         indexes.sort_unstable_by_key(|&index| extents[index].offset);
-        let own = coalesce(extents, indexes, widens.then_some(file.size)).into_iter().map(
+        let started = coalesce(extents, indexes, widens.then_some(file.size)).into_iter().map(
             |(range, members)| {
                 let get = self.fetch(file, range.clone());
                 (fetcher.start(identity, range, get), members, true)
             },
         );
         // A reader's own go first, since the others are being sent anyway.
-        own.chain(flights).collect()
+        started.chain(flights).collect()
     }
 
     /// Reads a range from the node that wrote the file, which may be this one, or else from the store.

@@ -51,7 +51,7 @@ impl Tried {
     /// It asks the first of them, one of the next two, one of the next four, and so on. So few caches
     /// fill while few are needed, any may get a share, and a cluster that is all busy is asked little.
     pub fn choose(&self, usual: MemberId, others: &[MemberId]) -> Choice {
-        let backlog = |id| self.busy.iter().find(|own| own.0 == id).map(|own| own.1);
+        let backlog = |id| self.busy.iter().find(|busy| busy.0 == id).map(|busy| busy.1);
         let tiers = (0..).map(|tier| (1 << tier) - 1..others.len().min((2 << tier) - 1));
         let mut asked = (tiers.take_while(|tier| !tier.is_empty()))
             .map(|tier| others[tier.start + self.seed as usize % tier.len()]);
@@ -60,7 +60,7 @@ impl Tried {
             (Some(_), None) => (usual, Some(USUAL_BACKLOG)),
             (Some(other), Some(backlog)) => (other, Some(backlog / COST_OF_MOVING)),
         };
-        Choice { worker: Some(worker), most_backlog: most.map(|own| own as u32) }
+        Choice { worker: Some(worker), most_backlog: most.map(|limit| limit as u32) }
     }
 }
 

@@ -56,7 +56,7 @@ impl Frontend {
         let account = self.budget.query(Rank { tenant: seed, is_rule, lot, ..Rank::default() });
         let limits = tenant
             .members()
-            .fold(self.limits, |limits, own| self.overrides.query_limits(&own, limits));
+            .fold(self.limits, |limits, member| self.overrides.query_limits(&member, limits));
         Query::new(tenant, limits).on(Some(account))
     }
 
@@ -75,8 +75,9 @@ impl Frontend {
         // That of a deletion may be a secret.
         let names = TEXT_PARAMETERS.iter().filter(|_| !head.uri.path().contains("/delete"));
         let texts = Vec::from_iter(names.flat_map(|name| params.all(name)).map(str::trim));
-        self.overrides
-            .check_blocked(query.tenant(), |own| texts.iter().any(|text| own.matches(text)))?;
+        self.overrides.check_blocked(query.tenant(), |blocked| {
+            texts.iter().any(|text| blocked.matches(text))
+        })?;
         let running = self.registry.begin(query, &head, &texts.join(" "));
         let mut status = guard(CLIENT_LEFT, |status| self.registry.end(&running, status));
         let outcome = tokio::select! {

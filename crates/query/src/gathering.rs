@@ -25,7 +25,7 @@ pub struct Gathered<'a> {
 impl Gathered<'_> {
     /// Is highest for the member that needs the fewest copies, and then for the one that wrote the files.
     pub fn fitness(&self, member: MemberId) -> (usize, bool) {
-        let owned = self.ranges.iter().filter(|own| own.holding.owner() == Some(member));
+        let owned = self.ranges.iter().filter(|range| range.holding.owner() == Some(member));
         (owned.count(), self.earlier_owner == Some(member))
     }
 }
@@ -47,7 +47,7 @@ pub fn gathered<'a>(
     let readers =
         |keys| BTreeSet::from_iter(ranges[within(newest, keys)].iter().map(&reader)).len() as f64;
     let until = |end: Timestamp| end.0.abs_diff(scope.time.start.max(map.floor).0) as f64;
-    for &family in scope.keys.ranges().iter().filter(|own| readers(**own) > MOST_READS) {
+    for &family in scope.keys.ranges().iter().filter(|keys| readers(**keys) > MOST_READS) {
         let share_until =
             |index| until(map.epoch_time(index).end) / until(scope.time.end.min(map.present().end));
         let waste = |index| {

@@ -49,10 +49,10 @@ pub fn shares(node: &Node, scope: &Scope, tried: &mut Tried) -> Vec<Share> {
     // The map's time lags, and until it reached a cutover the old owners would have every new sample copied.
     let newest = map.epoch_at(scope.time.end.min(map.present().end).plus_nanos(-1)).unwrap_or(0);
     let mut ranges: Vec<_> = map.databases_of(newest).collect();
-    for range in ranges.iter_mut().filter(|own| scope.keys.overlaps(own.bounds.keys)) {
+    for range in ranges.iter_mut().filter(|range| scope.keys.overlaps(range.bounds.keys)) {
         // A standby serves some seconds before the map says so.
         if let Some(lease) =
-            range.holding.standby().filter(|&own| node.owner(range.id) == Some(own))
+            range.holding.standby().filter(|&standby| node.owner(range.id) == Some(standby))
         {
             range.holding = Holding::owned(lease);
         }
@@ -70,25 +70,26 @@ pub fn shares(node: &Node, scope: &Scope, tried: &mut Tried) -> Vec<Share> {
     let dormant = map.overlapping(&scope.keys, scope.time).filter(|d| d.holding.owner().is_none());
     let is_in_files = scope.time.end < map.time.plus_nanos(-UNFLUSHED_NANOS);
     let mut by_worker = BTreeMap::<_, Vec<KeyRange>>::new();
-    let reader = |range: &Placement| usual_worker(&workers, range).map(|own| own.1);
+    let reader = |range: &Placement| usual_worker(&workers, range).map(|worker| worker.1);
     let gathered = match tried.is_spread {
         true => Vec::new(),
         false => gathered(&map, scope, (newest, &ranges), reader),
     };
-    let rest = scope.keys.without(&gathered.iter().map(|own| own.keys).collect());
+    let rest = scope.keys.without(&gathered.iter().map(|gathered| gathered.keys).collect());
     for (range, usual) in place(&rest, &ranges, &workers, dormant) {
         let mut followers = Vec::from_iter(map.followers(range.id));
         // A follower may first have to unpack lines and spans, for seconds in which its own queries would spill.
         let standby = range.holding.standby().filter(|_| scope.signal != Signal::Metrics);
-        followers.retain(|&id| standby.is_none_or(|own| own.member != id) || !owns(id));
+        followers.retain(|&id| standby.is_none_or(|lease| lease.member != id) || !owns(id));
         // Copying unflushed records for another node costs their holder more than the task would.
-        let others = workers.iter().filter(|own| is_in_files || followers.contains(&own.1));
-        let mut others = Vec::from_iter(others.filter(|own| Some(own.1) != usual));
+        let others = workers.iter().filter(|worker| is_in_files || followers.contains(&worker.1));
+        let mut others = Vec::from_iter(others.filter(|worker| Some(worker.1) != usual));
         others.sort_by_cached_key(|(address, _)| Reverse(score(address, range.bounds.keys)));
-        let others = Vec::from_iter(others.into_iter().map(|own| own.1));
+        let others = Vec::from_iter(others.into_iter().map(|worker| worker.1));
         let mut choice = usual.map(|usual| tried.choose(usual, &others));
-        if let Some(moved) =
-            choice.as_mut().filter(|own| own.worker != usual && scope.signal != Signal::Metrics)
+        if let Some(moved) = choice
+            .as_mut()
+            .filter(|chosen| chosen.worker != usual && scope.signal != Signal::Metrics)
         {
             moved.most_backlog = Some(0);
         }
@@ -97,11 +98,11 @@ pub fn shares(node: &Node, scope: &Scope, tried: &mut Tried) -> Vec<Share> {
     }
     let share = |(worker, keys)| Share::new(KeySet::from_iter(keys), worker);
     let mut shares: Vec<_> = by_worker.into_iter().map(share).collect();
-    let rankings = Vec::from_iter(gathered.iter().map(|own| ranked(own, &workers)));
+    let rankings = Vec::from_iter(gathered.iter().map(|gathered| ranked(gathered, &workers)));
     let choices = choose_gathering(&rankings, |id| !map.members[id].leaving, tried);
-    shares.extend(gathered.iter().zip(choices).map(|(own, choice)| Share {
+    shares.extend(gathered.iter().zip(choices).map(|(gathered, choice)| Share {
         is_gathered: true,
-        ..Share::new(KeySet::from_iter([own.keys]), choice)
+        ..Share::new(KeySet::from_iter([gathered.keys]), choice)
     }));
     if scope.time.start < map.time.plus_nanos(-RECENT_NANOS) {
         deal_helpers(&mut shares, &workers);
@@ -115,7 +116,7 @@ fn ranked(gathered: &Gathered<'_>, workers: &[Worker<'_>]) -> Vec<MemberId> {
     ranked.sort_by_cached_key(|&(address, id)| {
         Reverse((gathered.fitness(id), score(address, gathered.keys)))
     });
-    ranked.into_iter().map(|own| own.1).collect()
+    ranked.into_iter().map(|worker| worker.1).collect()
 }
 
 /// All workers need copies for a gathered task, so any that `stays` may take it from a busy one.
@@ -126,9 +127,9 @@ fn choose_gathering(
     tried: &mut Tried,
 ) -> Vec<Choice> {
     if tried.gathering.is_empty() {
-        tried.gathering.extend(rankings.iter().filter_map(|own| own.first()));
+        tried.gathering.extend(rankings.iter().filter_map(|ranking| ranking.first()));
     }
-    let tasks_of = |id| tried.gathering.iter().filter(|&&own| own == id).count();
+    let tasks_of = |id| tried.gathering.iter().filter(|&&gatherer| gatherer == id).count();
     let choose = |ranked: &Vec<MemberId>| {
         let Some((&usual, others)) = ranked.split_first() else { return Choice::QUERIER };
         let is_freer = |id: &MemberId| stays(id) && tasks_of(*id) < tasks_of(usual).max(1);
@@ -206,8 +207,8 @@ mod tests {
         };
         let ranges = Vec::from_iter((0..16).map(range));
         let placed = place(keys, &ranges, workers, 0..dormant).into_iter();
-        let shards = Vec::from_iter(placed.map(|(own, id)| (keys.clip(own.bounds.keys), id)));
-        assert_eq!(shards.iter().fold(KeySet::default(), |all, (own, _)| all.union(own)), *keys);
+        let shards = Vec::from_iter(placed.map(|(range, id)| (keys.clip(range.bounds.keys), id)));
+        assert_eq!(shards.iter().fold(KeySet::default(), |all, (part, _)| all.union(part)), *keys);
         assert!(shards.is_sorted_by(|a, b| a.0.ranges()[0].last < b.0.ranges()[0].first));
         shards.iter().map(|(_, worker)| worker.unwrap().0).collect()
     }
@@ -220,9 +221,9 @@ mod tests {
 
     #[test]
     fn a_gathered_task_moves_only_to_a_worker_that_stays_and_has_fewer() {
-        let rankings = [[0, 1, 2, 3], [1, 0, 2, 3]].map(|own| own.map(MemberId).to_vec());
+        let rankings = [[0, 1, 2, 3], [1, 0, 2, 3]].map(|ranking| ranking.map(MemberId).to_vec());
         let bound = choose_gathering(&rankings, |id| id.0 < 2, &mut Tried::default());
-        assert!(bound.iter().all(|own| own.most_backlog.is_none()), "{bound:?}");
+        assert!(bound.iter().all(|choice| choice.most_backlog.is_none()), "{bound:?}");
 
         let stays = |id: &MemberId| id.0 != 2;
         let mut tried = Tried::default();

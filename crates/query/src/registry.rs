@@ -115,7 +115,7 @@ impl Registry {
         let peer = request
             .extensions
             .get()
-            .map(|own: &ConnectInfo<SocketAddr>| own.ip().to_canonical().to_string());
+            .map(|address: &ConnectInfo<SocketAddr>| address.ip().to_canonical().to_string());
         let header = |name| Some(format!("{name}={}", request.headers.get(name)?.to_str().ok()?));
         let sender =
             Vec::from_iter(peer.into_iter().chain(SENDER_HEADERS.into_iter().filter_map(header)))
@@ -163,9 +163,9 @@ impl Registry {
         let text = if ended.text.is_empty() { &ended.path } else { &ended.text };
         state.texts.add(&ended.tenant, text, ended.cpu_seconds);
         let kept = if has_failed { &mut state.failed } else { &mut state.costly };
-        kept.retain(|own| now < own.0 + KEPT_FOR);
+        kept.retain(|kept| now < kept.0 + KEPT_FOR);
         let place =
-            kept.partition_point(|own| !has_failed && own.1.cpu_seconds > ended.cpu_seconds);
+            kept.partition_point(|kept| !has_failed && kept.1.cpu_seconds > ended.cpu_seconds);
         if place < KEPT {
             kept.insert(place, (now, ended.clone()));
             kept.truncate(KEPT);
@@ -194,15 +194,20 @@ impl Registry {
     pub fn list(&self) -> Vec<Listed> {
         let state = self.state.lock();
         let ended =
-            state.costly.iter().chain(&state.failed).filter(|own| own.0.elapsed() < KEPT_FOR);
-        let ended =
-            ended.map(|own| Listed { seconds_ago: own.0.elapsed().as_secs_f64(), ..own.1.clone() });
-        state.running.values().map(|own| own.now()).chain(ended).collect()
+            state.costly.iter().chain(&state.failed).filter(|kept| kept.0.elapsed() < KEPT_FOR);
+        let ended = ended
+            .map(|kept| Listed { seconds_ago: kept.0.elapsed().as_secs_f64(), ..kept.1.clone() });
+        state.running.values().map(|running| running.now()).chain(ended).collect()
     }
 
     /// Returns whether it was running here.
     pub fn cancel(&self, id: &str) -> bool {
-        self.state.lock().running.get(id).inspect(|own| own.cancelled.notify_one()).is_some()
+        self.state
+            .lock()
+            .running
+            .get(id)
+            .inspect(|running| running.cancelled.notify_one())
+            .is_some()
     }
 
     pub fn totals(&self) -> BTreeMap<Tenant, Totals> {
@@ -212,7 +217,7 @@ impl Registry {
 
 impl State {
     fn may_log(&mut self, now: Instant) -> bool {
-        self.logged.take_if(|own| now >= own.0 + Duration::from_secs(1));
+        self.logged.take_if(|window| now >= window.0 + Duration::from_secs(1));
         let (_, count) = self.logged.get_or_insert((now, 0));
         *count += 1;
         *count <= LOGGED_PER_SECOND

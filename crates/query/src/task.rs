@@ -54,13 +54,13 @@ pub struct Reply {
 /// read the map or any file, and copying their records for it costs the new owner more than the task.
 fn is_put_aside(node: &Node, worker: MemberId, keys: &KeySet) -> bool {
     let map = node.map();
-    let is_wanted = |own: &Placement| own.is_current(&map) && keys.overlaps(own.bounds.keys);
+    let is_wanted = |range: &Placement| range.is_current(&map) && keys.overlaps(range.bounds.keys);
     // The map may name the new owners only seconds after they serve, as when it must first get a new coordinator.
     map.members.get(&worker).is_some_and(|member| member.cordon.is_some())
         && map
             .awake()
             .filter(is_wanted)
-            .all(|own| node.owner(own.id).is_none_or(|lease| lease.member != worker))
+            .all(|range| node.owner(range.id).is_none_or(|lease| lease.member != worker))
 }
 
 impl Assignment {

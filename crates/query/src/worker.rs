@@ -95,8 +95,9 @@ impl Worker {
 
     /// Runs a task that another node sent, on the current account.
     pub async fn handle(self, request: Bytes) -> Bytes {
-        let assignment = wire::decode_tagged::<Assignment>(&request)
-            .and_then(|own| self.node.check_addressee(own.addressee).map(|()| own));
+        let assignment = wire::decode_tagged::<Assignment>(&request).and_then(|assignment| {
+            self.node.check_addressee(assignment.addressee).map(|()| assignment)
+        });
         let reply = match assignment {
             Ok(assignment) => {
                 let tenant = assignment.tenant.clone();

@@ -139,7 +139,7 @@ impl Regex {
         self.search(|engine, cache| engine.search_half_with(cache, &input).is_some())
     }
 
-    /// The same, but a search that may take long calls `check` as it goes, which can stop it.
+    /// Whether `text` matches. A search that may take long calls `check` as it goes, which can stop it.
     #[inline]
     pub fn is_match_checked(&self, text: &str, check: impl Fn() -> Result<()>) -> Result<bool> {
         let is_long = text.len().saturating_mul(self.width()) > 8 * COMPARISONS_PER_CHECK;
@@ -231,7 +231,7 @@ thread_local! {
     static SCRATCH: RefCell<Scratch> = RefCell::default();
 }
 
-/// Its parser bounds the depth.
+/// Recurses, which is safe since the pattern's parser bounds the depth.
 fn width(hir: &Hir) -> usize {
     let parts = hir.kind().subs().iter().map(width).fold(0, usize::saturating_add).max(1);
     match hir.kind() {

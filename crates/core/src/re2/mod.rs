@@ -57,7 +57,7 @@ pub fn compile_anchored(pattern: &str) -> Result<Regex> {
     Regex::of(Form::Whole, pattern)
 }
 
-/// The same for a caller that reads no groups.
+/// Compiles a pattern that must match a whole text, for a caller that reads no groups.
 pub(crate) fn compile_test(pattern: &str) -> Result<Regex> {
     Regex::of(Form::WholeWithoutGroups, pattern)
 }
@@ -234,7 +234,9 @@ fn starts_repeat(text: &str) -> bool {
 /// The pattern that matches just this text.
 pub fn quote(text: &str) -> String {
     text.chars()
-        .flat_map(|own| own.is_ascii_punctuation().then_some('\\').into_iter().chain([own]))
+        .flat_map(|character| {
+            character.is_ascii_punctuation().then_some('\\').into_iter().chain([character])
+        })
         .collect()
 }
 

@@ -48,7 +48,7 @@ impl From<Stored> for Relabelling {
 /// Rules that change labels, and that later ones have replaced.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 struct Former {
-    /// They hold for the samples before this time that no earlier rules hold for.
+    /// The rules hold for the samples before this time that no earlier rules hold for.
     until: Timestamp,
     rules: Vec<Relabel>,
 }

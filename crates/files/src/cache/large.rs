@@ -16,7 +16,7 @@ pub(super) struct Large(Vec<(Slot, Entry, Instant)>);
 
 impl Large {
     pub fn bytes(&self) -> u64 {
-        self.0.iter().map(|own| own.1.bytes as u64).sum()
+        self.0.iter().map(|kept| kept.1.bytes as u64).sum()
     }
 
     pub fn get(&mut self, slot: Slot) -> Option<Entry> {
@@ -29,14 +29,14 @@ impl Large {
     }
 
     pub fn remove(&mut self, slot: Slot) -> Option<Entry> {
-        self.0.iter().position(|own| own.0 == slot).map(|at| self.0.remove(at).1)
+        self.0.iter().position(|kept| kept.0 == slot).map(|at| self.0.remove(at).1)
     }
 
     /// Returns what is unused or does not fit, to be freed once the lock is released.
     pub fn shrink_to(&mut self, bytes: u64) -> Vec<Entry> {
         let mut evicted = Vec::new();
         while self.bytes() > bytes
-            || self.0.first().is_some_and(|own| own.2.elapsed() > UNUSED_STAY)
+            || self.0.first().is_some_and(|kept| kept.2.elapsed() > UNUSED_STAY)
         {
             evicted.push(self.0.remove(0).1);
         }
@@ -67,7 +67,7 @@ mod tests {
         const CAPACITY: u64 = 100 << 20;
         let cache = Cache::new(CAPACITY);
         let put = |key, bytes| cache.insert(key, Extent::default(), Arc::new(Ballast(bytes)));
-        let size = |key| cache.get::<Ballast>(key, Extent::default()).map(|own| own.0);
+        let size = |key| cache.get::<Ballast>(key, Extent::default()).map(|ballast| ballast.0);
         put(1, 100);
         (0..3).for_each(|key| put(key, CAPACITY / 4));
         for key in 10..1000 {

@@ -6,9 +6,9 @@ use treering_core::Extent;
 
 /// A GET costs about as much as this many bytes, so no wider gap between blocks is read...
 const MAX_GAP_BYTES: u64 = 256 << 10;
-/// ...and of the narrower ones no more than this, and as much again as is wanted...
+/// The bytes of narrower gaps that a read may fetch, besides as many as it wants.
 const FREE_GAP_BYTES: u64 = 64 << 10;
-/// ...unless there would be more requests than this.
+/// A read fetches more of the gaps sooner than make more requests than this.
 const FEW_REQUESTS: usize = 24;
 const MAX_REQUEST_BYTES: u64 = 16 << 20;
 

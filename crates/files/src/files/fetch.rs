@@ -20,10 +20,10 @@ pub(super) struct Flight {
 impl Flight {
     /// Another reader's GET may have spent its patience in an outage that is over. So one who
     /// joined it makes a request of its `own`, from the same start, before giving up.
-    pub(super) fn or(self, own: impl Future<Output = Result<Bytes>> + Send + 'static) -> Self {
+    pub(super) fn or(self, fallback: impl Future<Output = Result<Bytes>> + Send + 'static) -> Self {
         let bytes = async move {
             match self.bytes.wait().await {
-                Err(Error::Unavailable(_)) => own.await,
+                Err(Error::Unavailable(_)) => fallback.await,
                 joined => joined,
             }
         };

@@ -22,7 +22,7 @@ const WAIT_FOR_CONNECTION: Duration = Duration::from_secs(15);
 const RETRY_AFTER: Duration = Duration::from_secs(1);
 /// How S3 and GCS, and Azure, say that there is no such bucket.
 const NO_SUCH_BUCKET: [&str; 2] = ["NoSuchBucket", "ContainerNotFound"];
-/// These come with status 400, but say that a request was slow, throttled or damaged on its way.
+/// Codes that come with status 400, but say that a request was slow, throttled or damaged on its way.
 const PASSING_FAULTS: [&str; 5] =
     ["RequestTimeout", "Throttling", "IncompleteBody", "BadDigest", "XAmzContentSHA256Mismatch"];
 

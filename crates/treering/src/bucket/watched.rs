@@ -50,7 +50,7 @@ impl HttpService for Watched {
                 None.into()
             });
             HttpResponseBody::new(StreamBody::new(
-                chunks.chain(end).map(|own| own.map(Frame::data)),
+                chunks.chain(end).map(|chunk| chunk.map(Frame::data)),
             ))
         }))
     }

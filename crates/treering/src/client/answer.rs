@@ -127,8 +127,8 @@ fn spans(trace: &Value) -> Vec<Row> {
     for resource in items(&trace["resourceSpans"]) {
         let service =
             attributes(&resource["resource"]["attributes"]).find(|(key, _)| *key == "service.name");
-        let own = items(&resource["scopeSpans"]).flat_map(|scope| items(&scope["spans"]));
-        spans.extend(own.map(|span| (integer(&span["startTimeUnixNano"]), service, span)));
+        let of_resource = items(&resource["scopeSpans"]).flat_map(|scope| items(&scope["spans"]));
+        spans.extend(of_resource.map(|span| (integer(&span["startTimeUnixNano"]), service, span)));
     }
     spans.sort_by_key(|&(start, ..)| start);
     let mut depths = HashMap::<String, usize>::new();

@@ -39,16 +39,16 @@ pub async fn run(Args { cancel, limit, json, target }: Args) -> Result<()> {
     let shown = |text: &str| {
         String::from_iter(text.replace(char::is_control, " ").chars().take(SHOWN_CHARACTERS))
     };
-    let rows = queries.into_iter().take(limit).map(|own| {
+    let rows = queries.into_iter().take(limit).map(|query| {
         vec![
-            own.id,
-            own.status.map_or("running".into(), |status| status.to_string()),
-            own.tenant.to_string(),
-            format!("{:.2}", own.seconds),
-            format!("{:.2}", own.cpu_seconds),
-            ByteSize(own.bytes_fetched).to_string(),
-            shown(&own.sender),
-            shown(if own.text.is_empty() { &own.path } else { &own.text }),
+            query.id,
+            query.status.map_or("running".into(), |status| status.to_string()),
+            query.tenant.to_string(),
+            format!("{:.2}", query.seconds),
+            format!("{:.2}", query.cpu_seconds),
+            ByteSize(query.bytes_fetched).to_string(),
+            shown(&query.sender),
+            shown(if query.text.is_empty() { &query.path } else { &query.text }),
         ]
     });
     print(table(

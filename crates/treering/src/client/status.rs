@@ -69,10 +69,10 @@ pub async fn run(Args { json, target }: Args) -> Result<()> {
 fn describe_epoch(epoch: &EpochStatus, is_ahead: bool) -> String {
     let start = epoch.start.map_or("the beginning".into(), show_time);
     let usages = epoch.databases.iter().filter_map(|database| database.usage.as_ref());
-    let usages = usages.chain(epoch.archived.as_ref().map(|own| &own.usage));
+    let usages = usages.chain(epoch.archived.as_ref().map(|archive| &archive.usage));
     let stored = ByteSize(usages.flat_map(|usage| usage.bytes).sum());
     let id = epoch.id;
-    let ranges = epoch.archived.as_ref().map_or(epoch.databases.len(), |own| own.ranges);
+    let ranges = epoch.archived.as_ref().map_or(epoch.databases.len(), |archive| archive.ranges);
     let title = format!("\nepoch {id}, from {start}: {ranges} ranges, {stored} in files");
     if epoch.archived.is_some() {
         return title + ", archived";

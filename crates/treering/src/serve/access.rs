@@ -137,7 +137,7 @@ impl Access {
         self.guard(rights, Reach::OneTenant, routes)
     }
 
-    /// The same for queries, which may name several tenants, and then need the right for each.
+    /// Guards queries, which may name several tenants, and then need the right for each.
     pub fn require_reading_each(&self, routes: Router) -> Router {
         self.guard(&[Right::Read], Reach::NamedTenants, routes)
     }
@@ -189,13 +189,16 @@ impl Access {
             author.is_none_or(|name| name == grants[0].author)
                 || presented.as_deref() == Some(&secret[..])
         };
-        let secrets = Vec::from_iter(known.read().iter().filter(is_authors).map(|own| *own.0));
+        let secrets =
+            Vec::from_iter(known.read().iter().filter(is_authors).map(|credential| *credential.0));
         let verdicts = secrets.into_iter().map(|secret| {
             self.check(&[Right::Read, Right::Write], Some(secret), Some(tenant.clone()))?;
             self.check(&[Right::Read], Some(secret), Some(sources.clone())).map(drop)
         });
         let gone = || Err("the credentials that stored the group are gone: store it again".into());
-        verdicts.reduce(Result::or).map_or_else(gone, |own| own.map_err(|own| own.1))
+        verdicts
+            .reduce(Result::or)
+            .map_or_else(gone, |verdict| verdict.map_err(|refusal| refusal.1))
     }
 
     fn check(
@@ -225,7 +228,7 @@ impl Access {
                 }
             }
         };
-        let lacking = tenant.as_str().split('|').find_map(|own| Some((own, lacks(own)?)));
+        let lacking = tenant.as_str().split('|').find_map(|member| Some((member, lacks(member)?)));
         let Some((tenant, right)) = lacking else { return Ok(tenant) };
         Err(lack(*right, tenant))
     }
@@ -353,7 +356,7 @@ fn parse_tenant(name: &str) -> Result<Tenant, Denial> {
 fn named_tenant(headers: &HeaderMap, may_span: bool) -> Result<Option<Tenant>, Denial> {
     let named = headers.get(TENANT_HEADER).filter(|name| !name.is_empty());
     match named.map(|name| parse_tenant(&String::from_utf8_lossy(name.as_bytes()))).transpose()? {
-        Some(own) if own.is_federation() && !may_span => Err((
+        Some(tenant) if tenant.is_federation() && !may_span => Err((
             StatusCode::BAD_REQUEST,
             "X-Scope-OrgID: only a query may name several tenants".into(),
         )),

@@ -28,14 +28,19 @@ const PASSED_OVER_FOR: Duration = Duration::from_secs(3);
 
 pub struct Members {
     cx: Weak<Context>,
-    own: MemberId,
+    this_member: MemberId,
     client: Arc<Client>,
     passed_over_until: Mutex<HashMap<MemberId, Instant>>,
 }
 
 impl Members {
     pub fn new(cx: &Arc<Context>, client: Arc<Client>) -> Self {
-        Self { cx: Arc::downgrade(cx), own: cx.id, client, passed_over_until: Mutex::default() }
+        Self {
+            cx: Arc::downgrade(cx),
+            this_member: cx.id,
+            client,
+            passed_over_until: Mutex::default(),
+        }
     }
 
     /// Across zones, 20 kB cost as much as a GET.
@@ -44,8 +49,8 @@ impl Members {
         let map = cx.view.map();
         let (&id, member) = map.members.range(MemberId(u64::from(author) << 32)..).next()?;
         let is_near = mark_of(id) == author
-            && id != self.own
-            && member.zone == map.members.get(&self.own)?.zone
+            && id != self.this_member
+            && member.zone == map.members.get(&self.this_member)?.zone
             && cx.links.is_direct(&member.address);
         is_near.then(|| (id, member.address.clone()))
     }
@@ -69,7 +74,7 @@ fn mark_of(member: MemberId) -> u32 {
 #[async_trait]
 impl Authors for Members {
     fn own_mark(&self) -> u32 {
-        mark_of(self.own)
+        mark_of(self.this_member)
     }
 
     async fn read(&self, author: u32, file: u128, range: Range<u64>) -> Option<Bytes> {
@@ -86,7 +91,7 @@ impl Authors for Members {
                 .call(&address, Channel::Reads, "ReadFile", vec![request], &Query::guest())
                 .await?;
             let (checksum, bytes) = message::split::<Result<Option<u64>>>(reply)?;
-            Result::Ok(checksum?.filter(|&own| own == xxh3_64(&bytes)).map(|_| bytes))
+            Result::Ok(checksum?.filter(|&expected| expected == xxh3_64(&bytes)).map(|_| bytes))
         };
         let limit = TIMEOUT + Duration::from_micros(length / BYTES_PER_MICROSECOND);
         let (outcome, found) = match timeout(limit, ask).await {

@@ -103,8 +103,11 @@ async fn keep_scrubbing(files: Cache, disk: Option<Arc<DiskCache>>, node: Node) 
             let policy = node.policy().await?;
             let map = node.map();
             let deletions = policy.all_terms().flat_map(|terms| &terms.deletions);
-            let done = deletions.map(|own| own.version).filter(|&own| map.policy.is_done(own));
-            let (count, last) = done.fold((0, 0), |(count, last), own| (count + 1, own.max(last)));
+            let done = deletions
+                .map(|deletion| deletion.version)
+                .filter(|&version| map.policy.is_done(version));
+            let (count, last) =
+                done.fold((0, 0), |(count, last), version| (count + 1, version.max(last)));
             if std::mem::replace(&mut seen, (count, last)) != (count, last) {
                 files.clear_shelf();
             }

@@ -55,7 +55,7 @@ impl Connections {
         Arc::new(Self { room, began: Instant::now(), open: Mutex::default() })
     }
 
-    /// It counts until [`Connection::forget`].
+    /// Adds a connection, which counts until [`Connection::forget`].
     pub fn add(self: &Arc<Self>) -> Arc<Connection> {
         let mut open = self.open.lock();
         open.last_id += 1;
@@ -83,9 +83,10 @@ impl Connections {
     /// Whether no client is waiting for the node, and none has been sending or reading.
     pub fn are_idle_for(&self, length: Duration) -> bool {
         let since_ms = self.began.elapsed().saturating_sub(length).as_millis() as u64;
-        let is_idle =
-            |own: &Connection| !own.awaits_reply() && own.active_ms.load(Relaxed) <= since_ms;
-        self.open.lock().by_id.values().all(|(own, _)| is_idle(own))
+        let is_idle = |connection: &Connection| {
+            !connection.awaits_reply() && connection.active_ms.load(Relaxed) <= since_ms
+        };
+        self.open.lock().by_id.values().all(|(connection, _)| is_idle(connection))
     }
 }
 
@@ -160,7 +161,7 @@ impl Connection {
         Arc::strong_count(&self.requests) > Arc::strong_count(&self.bodies)
     }
 
-    /// It has ended, or now belongs to a peer or a tail.
+    /// Stops counting a connection that has ended, or now belongs to a peer or a tail.
     pub fn forget(&self) {
         self.all.open.lock().remove(self.id);
     }
@@ -189,9 +190,9 @@ mod tests {
             let flood = (0..1000).map(|_| add(is_answered)).inspect(|new| new.1.has_read(1 << 20));
             let flood = Vec::from_iter(flood);
             assert!(others.iter().all(|other| is_open(&other.1)));
-            let left = flood.iter().filter(|own| is_open(&own.1)).count();
+            let left = flood.iter().filter(|connection| is_open(&connection.1)).count();
             assert!(spared.contains(&left), "{left}");
-            assert!(flood[1000 - left..].iter().all(|own| is_open(&own.1)));
+            assert!(flood[1000 - left..].iter().all(|connection| is_open(&connection.1)));
         }
     }
 
@@ -201,7 +202,7 @@ mod tests {
         let flood = Vec::from_iter((0..90).map(|_| all.add()));
         let newcomer = all.add();
         std::thread::sleep(std::time::Duration::from_millis(2));
-        flood.iter().for_each(|own| own.has_read(BUFFER_BYTES - 1));
+        flood.iter().for_each(|connection| connection.has_read(BUFFER_BYTES - 1));
         assert!(is_open(&newcomer) && !is_open(&flood[0]));
     }
 

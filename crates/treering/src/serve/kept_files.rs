@@ -61,7 +61,7 @@ struct Kept {
 fn scratch_dir() -> Option<PathBuf> {
     const TMPFS: i128 = 0x0102_1994;
     let is_disk =
-        |dir: &Path| rustix::fs::statfs(dir).is_ok_and(|own| i128::from(own.f_type) != TMPFS);
+        |dir: &Path| rustix::fs::statfs(dir).is_ok_and(|stats| i128::from(stats.f_type) != TMPFS);
     let dirs = std::env::var_os("TMPDIR").map(PathBuf::from).into_iter().chain(["/var/tmp".into()]);
     dirs.into_iter().find(|dir| is_disk(dir) && tempfile::tempfile_in(dir).is_ok())
 }
@@ -102,16 +102,16 @@ impl Inner {
     fn make_room(&self, bytes: u64) -> io::Result<bool> {
         let disk = rustix::fs::statvfs(&self.dir)?;
         let mut all =
-            Vec::from_iter(self.files.lock().values().map(|own| (own.written_at, own.size)));
+            Vec::from_iter(self.files.lock().values().map(|file| (file.written_at, file.size)));
         all.sort_unstable();
-        let space = disk.f_bavail * disk.f_frsize + all.iter().map(|own| own.1).sum::<u64>();
+        let space = disk.f_bavail * disk.f_frsize + all.iter().map(|file| file.1).sum::<u64>();
         let Some(mut room) =
             self.most_bytes.min(space / (self.free_per_used + 1)).checked_sub(bytes)
         else {
             return Ok(false);
         };
         let fits =
-            |own: &&(Instant, u64)| room.checked_sub(own.1).map(|left| room = left).is_some();
+            |file: &&(Instant, u64)| room.checked_sub(file.1).map(|left| room = left).is_some();
         let staying = all.iter().rev().take(MAX_FILES - 1).take_while(fits).count();
         if let Some(&(until, _)) = all.iter().rev().nth(staying) {
             self.drop_if(|_, kept| kept.written_at <= until);

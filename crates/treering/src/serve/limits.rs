@@ -154,28 +154,32 @@ impl TryFrom<serde_json::Value> for Period {
 
 impl Limits {
     /// What a tenant does not set is as in `defaults`.
-    fn read(defaults: &Mapping, own: Mapping) -> Result<Terms> {
-        let merged = Mapping::from_iter(defaults.clone().into_iter().chain(own));
-        let own: Self = serde_norway::from_value(merged.into()).map_err(invalid)?;
-        let limits = own.numbers()?;
+    fn read(defaults: &Mapping, settings: Mapping) -> Result<Terms> {
+        let merged = Mapping::from_iter(defaults.clone().into_iter().chain(settings));
+        let parsed: Self = serde_norway::from_value(merged.into()).map_err(invalid)?;
+        let limits = parsed.numbers()?;
         let expiries = [
-            expiries(Signal::Metrics, own.compactor_blocks_retention_period, own.retention_series)?,
-            expiries(Signal::Logs, own.retention_period, own.retention_stream)?,
-            expiries(Signal::Traces, own.block_retention, Vec::new())?,
+            expiries(
+                Signal::Metrics,
+                parsed.compactor_blocks_retention_period,
+                parsed.retention_series,
+            )?,
+            expiries(Signal::Logs, parsed.retention_period, parsed.retention_stream)?,
+            expiries(Signal::Traces, parsed.block_retention, Vec::new())?,
         ];
-        own.metric_relabel_configs.iter().try_for_each(Relabel::check)?;
-        let dropping = own.drop_labels.iter().map(|name| Relabel::dropping_label(name));
-        let relabel = own
+        parsed.metric_relabel_configs.iter().try_for_each(Relabel::check)?;
+        let dropping = parsed.drop_labels.iter().map(|name| Relabel::dropping_label(name));
+        let relabel = parsed
             .metric_relabel_configs
             .into_iter()
             .map(Ok)
             .chain(dropping)
             .collect::<Result<_>>()?;
         let mut dropped_lines = Erased::default();
-        for text in &own.drop_lines {
+        for text in &parsed.drop_lines {
             let subject = treering_logql::subject(text, &Default::default())?;
-            let is_open = |own: &Matcher| {
-                matches!(own.op(), MatchOp::Equal | MatchOp::Regex) && own.matches("")
+            let is_open = |matcher: &Matcher| {
+                matches!(matcher.op(), MatchOp::Equal | MatchOp::Regex) && matcher.matches("")
             };
             if subject.all_matchers().all(is_open) {
                 return Err(invalid(format!(
@@ -186,7 +190,7 @@ impl Limits {
             dropped_lines.add(&subject.into(), TimeRange::ALL);
         }
         let blocked_queries =
-            own.blocked_queries.into_iter().map(Blocked::compile).collect::<Result<_>>()?;
+            parsed.blocked_queries.into_iter().map(Blocked::compile).collect::<Result<_>>()?;
         Ok(Terms {
             expiries: expiries.concat(),
             limits,
@@ -231,19 +235,23 @@ fn expiries(signal: Signal, others: Period, mut selections: Vec<Selection>) -> R
         return Err(Error::Invalid(format!("a retention may have {MAX_SELECTORS} selectors")));
     }
     let length = |period: Period| period.0.unwrap_or(Duration::MAX);
-    selections.sort_by_key(|own| (Reverse(own.priority), length(own.period)));
+    selections.sort_by_key(|selection| (Reverse(selection.priority), length(selection.period)));
     let parse = if signal == Signal::Logs {
         treering_logql::parse_matchers
     } else {
         treering_promql::selector
     };
-    let parsed =
-        selections.iter().map(|own| Ok((parse(&own.selector, &Default::default())?, own.period)));
+    let parsed = selections
+        .iter()
+        .map(|selection| Ok((parse(&selection.selector, &Default::default())?, selection.period)));
     let all = parsed.chain([Ok((Vec::new(), others))]).collect::<Result<Vec<_>>>()?;
     let expiry = |at: usize| {
         let matchers = all[at].0.clone();
         let period = all[at].1.0?;
-        let unless = all[..at].iter().filter(|own| length(own.1) > period).map(|own| own.0.clone());
+        let unless = all[..at]
+            .iter()
+            .filter(|earlier| length(earlier.1) > period)
+            .map(|earlier| earlier.0.clone());
         let subject =
             Arc::new(Subject { matchers, unless: unless.collect(), ..Subject::default() });
         Some(Expiry { signal, subject, period, until: Timestamp::MAX })
@@ -265,13 +273,13 @@ struct Parsed {
 impl Parsed {
     fn new(text: String) -> Result<Self> {
         let File { limits, overrides } = serde_norway::from_str(&text).map_err(invalid)?;
-        let read = |place: &str, own| {
-            Limits::read(&limits, own).map_err(|error| invalid(format!("{place}: {error}")))
+        let read = |place: &str, settings| {
+            Limits::read(&limits, settings).map_err(|error| invalid(format!("{place}: {error}")))
         };
         let defaults = read("limits", Mapping::new())?;
         let mut tenants = BTreeMap::new();
-        for (name, own) in overrides.0 {
-            if tenants.insert(Tenant::new(&name)?, read(&name, own)?).is_some() {
+        for (name, settings) in overrides.0 {
+            if tenants.insert(Tenant::new(&name)?, read(&name, settings)?).is_some() {
                 return Err(invalid(format!("overrides: tenant {name} is there twice")));
             }
         }
@@ -314,8 +322,8 @@ impl Parsed {
         policy.text.clone_from(&self.text);
         let named = policy.tenants.iter_mut().map(|(tenant, terms)| (Some(tenant), terms));
         for (tenant, terms) in [(None, &mut policy.defaults)].into_iter().chain(named) {
-            let next = tenant.and_then(|own| self.tenants.get(own)).unwrap_or(&self.defaults);
-            let whose = tenant.map_or("all tenants".into(), |own| format!("tenant {own}"));
+            let next = tenant.and_then(|tenant| self.tenants.get(tenant)).unwrap_or(&self.defaults);
+            let whose = tenant.map_or("all tenants".into(), |tenant| format!("tenant {tenant}"));
             for Expiry { signal, period, .. } in terms.shortened_by(&next.expiries) {
                 if *period < map.retention && !consent.delete_older {
                     let signal = signal.as_str();
@@ -325,7 +333,7 @@ impl Parsed {
                     )));
                 }
             }
-            if let Some(long) = next.expiries.iter().find(|own| own.period > map.retention) {
+            if let Some(long) = next.expiries.iter().find(|expiry| expiry.period > map.retention) {
                 let [period, most] = [long.period, map.retention].map(show_duration);
                 return Err(invalid(format!(
                     "{period} for {whose} is past the cluster's retention of {most}: raise that with `treering settings`"
@@ -387,8 +395,8 @@ async fn show_own(
             *last = (policy.text.clone(), serde_norway::from_str(&policy.text).map_err(invalid)?);
         }
         let File { limits, overrides } = &last.1;
-        let own = overrides.0.iter().rfind(|own| own.0 == tenant.as_str());
-        let all = [limits].into_iter().chain(own.map(|own| &own.1));
+        let of_tenant = overrides.0.iter().rfind(|entry| entry.0 == tenant.as_str());
+        let all = [limits].into_iter().chain(of_tenant.map(|entry| &entry.1));
         Ok(Json(all.flat_map(Mapping::clone).collect()))
     };
     tokio::task::spawn_blocking(look_up).await.map_err(Error::from)?
@@ -430,13 +438,13 @@ pub async fn keep_following(node: Node, overrides: Overrides, samples: MetricsEn
     loop {
         let map = node.map();
         overrides.throttle().gateways =
-            map.members.values().filter(|own| own.roles.gateway).count();
+            map.members.values().filter(|member| member.roles.gateway).count();
         samples.limit().set_copies(map.copies_in_memory());
         if let Ok(policy) = node.policy().await {
-            let has_quotas = policy.all_terms().any(|own| own.limits.global_series.is_some());
-            let has_rates = policy
-                .all_terms()
-                .any(|own| Signal::ALL.into_iter().any(|of| own.limits.global_rates(of).is_some()));
+            let has_quotas = policy.all_terms().any(|terms| terms.limits.global_series.is_some());
+            let has_rates = policy.all_terms().any(|terms| {
+                Signal::ALL.into_iter().any(|of| terms.limits.global_rates(of).is_some())
+            });
             if !Arc::ptr_eq(&policy, &overrides.policy()) {
                 overrides.set_policy(policy);
             }

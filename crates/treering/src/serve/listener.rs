@@ -146,19 +146,19 @@ impl Listener {
                     overdue: self.overdue.child_token(),
                 };
                 let tls = self.tls.as_ref().map(|tls| tls.acceptor.lock().clone());
-                let own = open.add();
+                let connection = open.add();
                 connections.spawn(async move {
-                    let socket = Socket::new(stream, own.clone());
+                    let socket = Socket::new(stream, connection.clone());
                     let talk = async {
                         let Some(tls) = tls else {
-                            return converse(socket, &own, peer, routes, limits, end).await;
+                            return converse(socket, &connection, peer, routes, limits, end).await;
                         };
                         if let Ok(Ok(stream)) = timeout(HANDSHAKE_TIME, tls.accept(socket)).await {
-                            converse(stream, &own, peer, routes, limits, end).await;
+                            converse(stream, &connection, peer, routes, limits, end).await;
                         }
                     };
-                    own.closed.run_until_cancelled(talk).await;
-                    own.forget();
+                    connection.closed.run_until_cancelled(talk).await;
+                    connection.forget();
                 });
             }
         };
@@ -224,7 +224,7 @@ struct Limits {
 /// that is not read for `max_stall` cancels `own.closed`.
 async fn converse(
     stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
-    own: &Arc<Connection>,
+    connection: &Arc<Connection>,
     peer: SocketAddr,
     routes: Router,
     Limits { until, max_stall, overdue }: Limits,
@@ -238,9 +238,9 @@ async fn converse(
         }
         // HTTP/1.1 has no GOAWAY, and closing it when idle could cross a request on its way.
         let closes = is_old && request.version() < Version::HTTP_2;
-        let stalled = (request.version() == Version::HTTP_2).then(|| own.closed.clone());
-        let [answering, reading] = own.begin_request();
-        let own = own.clone();
+        let stalled = (request.version() == Version::HTTP_2).then(|| connection.closed.clone());
+        let [answering, reading] = connection.begin_request();
+        let connection = connection.clone();
         let request = request.map(|body| {
             body.map_err(move |error| {
                 let _held_as_long_as_the_body = &reading;
@@ -250,14 +250,14 @@ async fn converse(
         let reply = overdue.clone().run_until_cancelled_owned(routes.clone().call(request));
         let reply = reply.map(|reply| reply.unwrap_or_else(|| Ok(unavailable(STOPPED))));
         reply.map_ok(move |mut response| {
-            own.touch();
+            connection.touch();
             drop(answering);
             if closes && response.status() != StatusCode::SWITCHING_PROTOCOLS {
                 response
                     .headers_mut()
                     .insert(header::CONNECTION, HeaderValue::from_static("close"));
             }
-            stall::yield_memory(&mut response, max_stall, own.closed.clone());
+            stall::yield_memory(&mut response, max_stall, connection.closed.clone());
             match stalled {
                 Some(stalled) => stall::watch(response, max_stall, stalled),
                 None => response,

@@ -83,8 +83,9 @@ impl Members {
             let request = self.client.request(method.clone(), format!("{address}{path}"));
             request.headers(passed.clone()).send().await?.error_for_status()?.json::<T>().await
         };
-        let addresses =
-            BTreeSet::from_iter(self.node.map().members.values().map(|own| own.address.clone()));
+        let addresses = BTreeSet::from_iter(
+            self.node.map().members.values().map(|member| member.address.clone()),
+        );
         let replies = join_all(addresses.iter().map(ask)).await;
         let silent = addresses.iter().zip(&replies).filter(|(_, reply)| reply.is_err());
         let unanswered = silent.map(|(address, _)| address.clone()).collect();

@@ -65,7 +65,8 @@ pub fn watch(shares: &Shares, cache: Cache, threads: &Threads) -> io::Result<()>
     let runtimes = [&threads.writes, &threads.transfers].map(|runtime| runtime.handle().clone());
     let cores = threads.writes.metrics().num_workers() as u64;
     let workers = threads.budget.clone();
-    let resident_bytes = || memory_stats::memory_stats().map_or(0, |own| own.physical_mem as u64);
+    let resident_bytes =
+        || memory_stats::memory_stats().map_or(0, |stats| stats.physical_mem as u64);
     allocator::keep_free_pages();
     let watch = move || {
         let started = Instant::now();
@@ -135,7 +136,7 @@ mod tests {
         let version_1 = "5:cpu,cpuacct:/x\n4:memory:/docker/abc\n0::/\n";
         let top = ("memory/memory.limit_in_bytes", "900");
         assert_eq!(limit(version_1, &[top]), Some(900));
-        let own = ("memory/docker/abc/memory.limit_in_bytes", "300");
-        assert_eq!(limit(version_1, &[top, own]), Some(300));
+        let of_container = ("memory/docker/abc/memory.limit_in_bytes", "300");
+        assert_eq!(limit(version_1, &[top, of_container]), Some(300));
     }
 }

@@ -170,9 +170,9 @@ async fn run_node(args: &Args, shares: &Shares, threads: &Threads, port: Port) -
         samples,
         queries: registry.clone(),
     };
-    let own = usage.tenant_routes().merge(limits::tenant_routes(node.clone()));
-    let own = own.merge(imports::reading_routes(node.clone()));
-    routes = routes.merge(access.require(&[Right::Read], own));
+    let tenant_routes = usage.tenant_routes().merge(limits::tenant_routes(node.clone()));
+    let tenant_routes = tenant_routes.merge(imports::reading_routes(node.clone()));
+    routes = routes.merge(access.require(&[Right::Read], tenant_routes));
     let tenants = usage.admin_routes().merge(queries::routes(members, registry.clone()));
     let tenants = tenants.merge(imports::admin_routes(node.clone()));
     routes = routes.merge(access.require_admin_of_any(tenants)).merge(page::files());

@@ -95,7 +95,11 @@ pub fn usage(node: Node, authority: Option<&Path>) -> Result<Router> {
         let map = node.map();
         let scrapes = map.members.iter().map(async |(id, member)| {
             let reply = client.get(format!("{}/metrics", member.address)).send().await.ok()?;
-            if reply.headers().get(MEMBER_HEADER).is_some_and(|own| *own != id.to_string()) {
+            if reply
+                .headers()
+                .get(MEMBER_HEADER)
+                .is_some_and(|member_header| *member_header != id.to_string())
+            {
                 return None;
             }
             Some((id.to_string(), figures(&reply.error_for_status().ok()?.text().await.ok()?)))

@@ -65,7 +65,8 @@ async fn list(State((members, _)): Shared, headers: HeaderMap) -> Json<Report> {
     let mut texts = TextLoad::merged(nodes.iter().flat_map(|node| node.texts.clone()));
     texts.truncate(LISTED_TEXTS);
     let mut queries = Vec::from_iter(nodes.into_iter().flat_map(|node| node.queries));
-    let weight = |own: &Listed| if own.status.is_none() { own.seconds } else { own.cpu_seconds };
+    let weight =
+        |query: &Listed| if query.status.is_none() { query.seconds } else { query.cpu_seconds };
     queries.sort_by(|a, b| {
         a.status.is_some().cmp(&b.status.is_some()).then(weight(b).total_cmp(&weight(a)))
     });

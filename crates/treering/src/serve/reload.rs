@@ -50,7 +50,9 @@ pub fn on_change(
 async fn stamps(paths: &[PathBuf]) -> Stamps {
     let all = futures::future::join_all(paths.iter().map(tokio::fs::metadata)).await;
     all.into_iter()
-        .map(|file| file.ok().map(|own| (own.ino(), own.len(), own.modified().ok())))
+        .map(|file| {
+            file.ok().map(|metadata| (metadata.ino(), metadata.len(), metadata.modified().ok()))
+        })
         .collect()
 }
 

@@ -51,13 +51,15 @@ impl SpanMetrics {
     ) -> Result<Vec<Bytes>> {
         let (selectors, _) = treering_promql::asked_by(&task)?;
         let selectors =
-            Vec::from_iter(selectors.iter().filter_map(|own| query.stored_matchers(own)));
+            Vec::from_iter(selectors.iter().filter_map(|selector| query.stored_matchers(selector)));
         let samples = treering_promql::edges_of(&task)?;
         let (times, edges): (Vec<_>, Vec<_>) = match samples {
-            Some(all) => all.into_iter().map(|own| (own.0, Timestamp::from_millis(own.1))).unzip(),
+            Some(all) => {
+                all.into_iter().map(|sample| (sample.0, Timestamp::from_millis(sample.1))).unzip()
+            }
             None if time.is_empty() => return Ok(Vec::new()),
             None => {
-                let [before, last] = [time.start, time.end].map(|own| own.plus_nanos(-1));
+                let [before, last] = [time.start, time.end].map(|edge| edge.plus_nanos(-1));
                 let now_ms = jiff::Timestamp::now().as_millisecond();
                 (vec![now_ms.max(time.start.millis()).min(last.millis())], vec![before, last])
             }

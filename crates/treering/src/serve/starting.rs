@@ -26,8 +26,8 @@ impl Routes {
     /// The routes for a new connection, which may outlast the start.
     pub fn for_connection(&self) -> Router {
         self.0.get().cloned().unwrap_or_else(|| {
-            let own = self.clone();
-            Router::new().fallback(move |request| own.clone().answer(request))
+            let starting = self.clone();
+            Router::new().fallback(move |request| starting.clone().answer(request))
         })
     }
 
@@ -49,8 +49,8 @@ pub fn unavailable(cause: &'static str) -> Response {
 #[cfg(test)]
 impl From<Router> for Routes {
     fn from(routes: Router) -> Self {
-        let own = Self::default();
-        own.open(routes);
-        own
+        let starting = Self::default();
+        starting.open(routes);
+        starting
     }
 }

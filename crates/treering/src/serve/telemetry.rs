@@ -131,15 +131,15 @@ fn write_ack_times(text: &mut String, acks: &AckTimes) {
     let help = "The time of writes that took over 500 ms, by stage.";
     family("treering_late_ack_stage_seconds_total", help, "stage", late_stages.collect());
     let mut by_writer = |name, help, value: fn(&Awaited) -> f64| {
-        let values = acks.writers.iter().map(|(writer, own)| (writer.as_str(), value(own)));
+        let values = acks.writers.iter().map(|(writer, awaited)| (writer.as_str(), value(awaited)));
         family(name, help, "writer", values.collect());
     };
     let help = "Acknowledged writes, by the writer that they waited for last.";
-    by_writer("treering_acks_total", help, |own| own.requests as f64);
+    by_writer("treering_acks_total", help, |awaited| awaited.requests as f64);
     let help = "Writes that took over 500 ms, by the writer that they waited for last.";
-    by_writer("treering_late_acks_total", help, |own| own.late_requests as f64);
+    by_writer("treering_late_acks_total", help, |awaited| awaited.late_requests as f64);
     let help = "The time of acknowledged writes, by the writer that they waited for last.";
-    by_writer("treering_ack_seconds_total", help, |own| own.time.as_secs_f64());
+    by_writer("treering_ack_seconds_total", help, |awaited| awaited.time.as_secs_f64());
 }
 
 /// `increase` misses the event that creates a series, and for an alert that is the one that counts.

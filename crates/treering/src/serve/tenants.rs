@@ -216,7 +216,7 @@ impl Usage {
         Report::of(replies, counted, unanswered)
     }
 
-    /// This node's, in Prometheus's text format. No tenant's name needs an escape.
+    /// This node's figures by tenant, in Prometheus's text format. No tenant's name needs an escape.
     fn metrics(&self, caller: &Caller) -> String {
         let mut lines = Vec::new();
         let mut add = |name: &str, tenant: &Tenant, labels: &str, value: f64| {

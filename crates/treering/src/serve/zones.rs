@@ -6,10 +6,10 @@ use treering_map::Member;
 use treering_node::Node;
 use treering_rpc::Client;
 
-pub async fn keep_naming_other_zones(node: Node, peers: Arc<Client>, own: String) {
+pub async fn keep_naming_other_zones(node: Node, peers: Arc<Client>, this_zone: String) {
     let cx = node.context();
     let mut map = node.map();
-    let is_afar = |member: &&Member| member.zone.as_ref().is_some_and(|zone| *zone != own);
+    let is_afar = |member: &&Member| member.zone.as_ref().is_some_and(|zone| *zone != this_zone);
     loop {
         peers.set_in_other_zones(
             map.members.values().filter(is_afar).map(|far| far.address.clone()),

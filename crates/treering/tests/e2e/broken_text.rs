@@ -86,7 +86,8 @@ fn lines_that_differ_only_in_bytes_that_are_not_utf_8_all_count_and_their_resend
     let start = (now_millis() as u64 - 1000) * 1_000_000 + 1;
     let cases = [["caf???", "a", "b"], ["a", "caf???", "b"], ["a", "b", "caf???"]];
     std::thread::scope(|scope| {
-        for (case, protocol) in (0..3).flat_map(|case| (0..5).map(move |own| (case, own))) {
+        for (case, protocol) in (0..3).flat_map(|case| (0..5).map(move |protocol| (case, protocol)))
+        {
             scope.spawn(move || {
                 let nanos = start + (5 * case + protocol) as u64;
                 let all = requests(nanos, cases[case]);

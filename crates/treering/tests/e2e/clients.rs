@@ -57,8 +57,10 @@ fn prometheus_scrapes_and_remote_writes_and_promtool_reads_it_back() {
             answer.lines().map(String::from).collect::<std::collections::BTreeSet<_>>()
         };
         eventually(query, || {
-            let own = ask(&format!("http://{address}"));
-            (own.iter().any(|line| line.contains("=>")) && ask(cluster.url(2)) == own).then_some(())
+            let from_prometheus = ask(&format!("http://{address}"));
+            (from_prometheus.iter().any(|line| line.contains("=>"))
+                && ask(cluster.url(2)) == from_prometheus)
+                .then_some(())
         });
     }
     let metadata = || get_json(cluster.url(1), "/api/v1/metadata", &[("metric", "go_goroutines")]);

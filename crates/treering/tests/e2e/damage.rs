@@ -102,7 +102,7 @@ fn labels_that_are_given_up_are_said_to_take_a_gaps_samples_too() {
     let dir = std::mem::replace(&mut cluster.dir, tempfile::tempdir().unwrap());
     drop(cluster);
     // A seal has 12 bytes.
-    let is_new = |own: &PathBuf| !before.contains(own) && fs::metadata(own).unwrap().len() > 12;
+    let is_new = |path: &PathBuf| !before.contains(path) && fs::metadata(path).unwrap().len() > 12;
     let slot = slots(dir.path()).into_iter().filter(is_new).nth_back(1);
     for file in [dir.path().join("cluster.json"), labels.clone(), slot.unwrap()] {
         fs::remove_file(file).unwrap();
@@ -124,7 +124,8 @@ fn fsck_names_labels_that_are_cut_short_in_full_when_it_checks_the_log() {
         write(url, now_millis(), 3.0);
         let report: serde_json::Value =
             HTTP.post(format!("{url}/admin/fsck")).send().unwrap().json().unwrap();
-        let mut problems = report["problems"].as_array()?.iter().filter_map(|own| own.as_str());
+        let mut problems =
+            report["problems"].as_array()?.iter().filter_map(|problem| problem.as_str());
         problems.find(|problem| problem.contains("in the log")).map(String::from)
     });
     assert!(of_log.contains(&object(&labels)), "{of_log}");
@@ -202,7 +203,7 @@ fn fsck_names_a_damaged_object_of_rules_or_of_spellings() {
     );
     assert!(treering(&["fsck", "--url", url]).contains("no problems"));
 
-    let first_in = |folder| fs::read_dir(folder).unwrap().map(|own| own.unwrap().path()).max();
+    let first_in = |folder| fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path()).max();
     for file in [first_in(prefix.join("rules/groups")).unwrap(), spellings] {
         restore(&cluster, &file, b"junk".into());
         let report = HTTP.post(format!("{url}/admin/fsck")).send().unwrap().text().unwrap();
@@ -224,8 +225,9 @@ fn after_a_trace_index_is_given_up_fsck_is_clean_and_every_trace_is_found() {
     // The flush and its spare, and then the compaction's segment and index.
     let folder = cluster.dir.path().join("store/treering/dev/db/0-0/segments");
     let index = eventually("a compaction", || {
-        let mut files = Vec::from_iter(fs::read_dir(&folder).ok()?.map(|own| own.unwrap().path()));
-        files.retain(|file| file.extension().is_some_and(|own| own == "obj"));
+        let mut files =
+            Vec::from_iter(fs::read_dir(&folder).ok()?.map(|entry| entry.unwrap().path()));
+        files.retain(|file| file.extension().is_some_and(|extension| extension == "obj"));
         files.sort();
         (files.len() == 4).then(|| files.remove(3))
     });
@@ -243,7 +245,7 @@ fn after_a_trace_index_is_given_up_fsck_is_clean_and_every_trace_is_found() {
     let count = [("q", "{}|count_over_time()"), ("start", &start), ("end", &end), ("step", "60s")];
     let found = get_json(url, "/api/metrics/query_range", &count);
     let samples = found["series"][0]["samples"].as_array().unwrap();
-    assert_eq!(samples.iter().filter_map(|own| own["value"].as_f64()).sum::<f64>(), 20.0);
+    assert_eq!(samples.iter().filter_map(|sample| sample["value"].as_f64()).sum::<f64>(), 20.0);
     for id in 1..=20 {
         let trace = get_json(url, &format!("/jaeger/api/traces/{id:x}"), &[]);
         assert_eq!(trace["data"][0]["spans"].as_array().unwrap().len(), 1);

@@ -68,7 +68,8 @@ fn a_request_that_is_in_doubt_deletes_nothing() {
     let shop = shop(&cluster);
     shop.write(2);
     let [seconds, millis, earlier_millis] =
-        [shop.now / 1000 - 60, shop.now - 60_000, shop.now - 86_400_000].map(|own| own.to_string());
+        [shop.now / 1000 - 60, shop.now - 60_000, shop.now - 86_400_000]
+            .map(|time| time.to_string());
     let mut accepted = Vec::new();
     for (path, selector) in [
         (LINES, ("query", "{app=`a`}")),
@@ -120,7 +121,7 @@ fn the_selectors_of_one_request_share_the_limit_on_patterns() {
         HTTP.get(format!("{}/loki/api/v1/series", shop.url)),
     ];
     let replies = requests.map(|request| shop.send(request.query(&selectors)));
-    assert_eq!(replies.map(|own| (own.0, own.1.contains("more than 64"))), [(400, true); 3]);
+    assert_eq!(replies.map(|reply| (reply.0, reply.1.contains("more than 64"))), [(400, true); 3]);
 }
 
 #[test]
@@ -273,7 +274,7 @@ fn deleted_samples_stay_hidden_from_a_selector_that_is_asked_for_all_the_time() 
         assert_eq!(highest(name, "5m"), "1");
     };
     std::thread::scope(|scope| {
-        (0..).zip(&names).for_each(|own| _ = scope.spawn(move || watch(own)));
+        (0..).zip(&names).for_each(|watched| _ = scope.spawn(move || watch(watched)));
         asked.wait();
         let spike = [("match[]", "{__name__=~'load.+'}"), ("start", &start), ("end", &end)];
         assert_eq!(shop.post(SERIES, &spike).0, 204);

@@ -63,12 +63,12 @@ impl Team<'_> {
         let by_app = |path, query| {
             let reply = self.get(path, &[("query", query)]);
             APPS.map(|app| {
-                let own = reply["data"]["result"]
+                let of_app = reply["data"]["result"]
                     .as_array()
                     .unwrap()
                     .iter()
-                    .find(|own| own["metric"]["app"] == app);
-                own.map_or(0, |own| own["value"][1].as_str().unwrap().parse().unwrap())
+                    .find(|series| series["metric"]["app"] == app);
+                of_app.map_or(0, |series| series["value"][1].as_str().unwrap().parse().unwrap())
             })
         };
         let traces = self.get("/api/search", &[("q", "{}"), ("limit", "100")]);
@@ -77,7 +77,7 @@ impl Team<'_> {
                 .as_array()
                 .into_iter()
                 .flatten()
-                .filter(|own| own["rootServiceName"] == app)
+                .filter(|trace| trace["rootServiceName"] == app)
                 .count()
         };
         [
@@ -92,9 +92,13 @@ impl Team<'_> {
             (APPS.map(of_app), "/jaeger/api/services"),
         ]
         .map(|(counts, look_up): ([usize; 3], _)| {
-            let present = APPS.into_iter().zip(counts).filter(|own| own.1 > 0);
+            let present = APPS.into_iter().zip(counts).filter(|counted| counted.1 > 0);
             let listed = self.get(look_up, &[])["data"].as_array().cloned().unwrap_or_default();
-            assert_eq!(listed, Vec::from_iter(present.clone().map(|own| own.0)), "{look_up}");
+            assert_eq!(
+                listed,
+                Vec::from_iter(present.clone().map(|counted| counted.0)),
+                "{look_up}"
+            );
             Vec::from_iter(present.map(|(app, count)| format!("{app}{count}"))).join(" ")
         })
     }
@@ -188,7 +192,7 @@ fn a_deletion_with_a_filter_does_not_multiply_the_cost_of_queries_over_many_stre
     await_flushed(shop.url);
     let cpu_ticks = || {
         let stat = std::fs::read_to_string(format!("/proc/{}/stat", cluster.nodes[0].pid)).unwrap();
-        stat.split(' ').skip(13).take(2).map(|own| own.parse::<u64>().unwrap()).sum::<u64>()
+        stat.split(' ').skip(13).take(2).map(|ticks| ticks.parse::<u64>().unwrap()).sum::<u64>()
     };
     let cost = |minutes: std::ops::Range<u32>| {
         let before = cpu_ticks();

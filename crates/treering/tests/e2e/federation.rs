@@ -47,7 +47,7 @@ fn queries_and_rules_span_the_tenants_that_their_credentials_may_read() {
         }
     }
     let get = |tenant, path: &str, query: &str| {
-        let [start, end] = [-60, 200].map(|own| (now / 1000 + own).to_string());
+        let [start, end] = [-60, 200].map(|seconds| (now / 1000 + seconds).to_string());
         let parameters =
             [("query", query), ("q", query), ("start", &start), ("end", &end), ("time", &end)];
         let (status, body) =
@@ -57,11 +57,11 @@ fn queries_and_rules_span_the_tenants_that_their_credentials_may_read() {
     };
     let values = |tenant, path, query| {
         let reply = get(tenant, path, query);
-        let show = |own: &Value| {
+        let show = |series: &Value| {
             format!(
                 "{}={}",
-                own["metric"]["__tenant_id__"].as_str().unwrap_or(""),
-                own["value"][1].as_str().unwrap()
+                series["metric"]["__tenant_id__"].as_str().unwrap_or(""),
+                series["value"][1].as_str().unwrap()
             )
         };
         let mut all = Vec::from_iter(reply["data"]["result"].as_array().unwrap().iter().map(show));
@@ -128,7 +128,7 @@ fn queries_and_rules_span_the_tenants_that_their_credentials_may_read() {
     check();
 
     std::fs::write(&file, CREDENTIALS.replace(r#""b", "#, "")).unwrap();
-    cluster.nodes.iter().for_each(|own| signal(own.pid, Signal::HUP));
+    cluster.nodes.iter().for_each(|node| signal(node.pid, Signal::HUP));
     let rules = || send("all", "sre", HTTP.get(format!("{url}/api/v1/rules"))).1;
     eventually("the rule's refusal", || rules().contains("read right for tenant b").then_some(()));
     assert_eq!(least("=13"), Some(()));
@@ -162,7 +162,7 @@ fn tenants_that_share_names_and_trace_ids_are_neither_mixed_nor_repeated() {
         }
     }
     let get = |path: &str, query: &str| {
-        let [start, end] = [-60, 60].map(|own| (now / 1000 + own).to_string());
+        let [start, end] = [-60, 60].map(|seconds| (now / 1000 + seconds).to_string());
         let parameters =
             [("query", query), ("q", query), ("start", &start), ("end", &end), ("time", &end)];
         let request = HTTP.get(format!("{url}{path}")).query(&parameters);
@@ -194,10 +194,11 @@ fn a_search_sees_each_tenants_part_of_a_trace_by_itself_and_a_fetch_sees_all() {
     let cluster = Cluster::start(1, &[]);
     let url = cluster.url(0);
     let mut child = span("back", 1, now_millis() - 1000);
-    let own = &mut child["scopeSpans"][0]["spans"][0];
-    own["parentSpanId"] = std::mem::replace(&mut own["spanId"], json!("00000000000000bb"));
-    for (tenant, own) in [("a", span("front", 1, now_millis() - 2000)), ("b", child)] {
-        assert_eq!(deliver(otlp_spans(url, vec![own]).header("X-Scope-OrgID", tenant)).0, 200);
+    let child_span = &mut child["scopeSpans"][0]["spans"][0];
+    child_span["parentSpanId"] =
+        std::mem::replace(&mut child_span["spanId"], json!("00000000000000bb"));
+    for (tenant, spans) in [("a", span("front", 1, now_millis() - 2000)), ("b", child)] {
+        assert_eq!(deliver(otlp_spans(url, vec![spans]).header("X-Scope-OrgID", tenant)).0, 200);
     }
     let get = |path: &str, query: &str| {
         let request = HTTP.get(format!("{url}{path}")).query(&[("q", query)]);

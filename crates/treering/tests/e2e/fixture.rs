@@ -190,7 +190,7 @@ fn bytes_null_and_nan_are_found_although_the_release_before_did_not_index_them()
     for (id, shown) in (1..).zip(["YWJj", "", "NaN", "other"]) {
         let query = format!(r#"{{ span.key = "{shown}" }}"#);
         let found = get_json(cluster.url(0), "/api/search", &[("q", &query)]);
-        let ids = found["traces"].as_array().into_iter().flatten().map(|own| &own["traceID"]);
+        let ids = found["traces"].as_array().into_iter().flatten().map(|trace| &trace["traceID"]);
         assert_eq!(Vec::from_iter(ids), [&format!("{id:032x}")], "{query}");
     }
 }

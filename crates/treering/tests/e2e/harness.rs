@@ -22,7 +22,7 @@ use tempfile::TempDir;
 
 pub const TREERING: &str = env!("CARGO_BIN_EXE_treering");
 const TIMEOUT: Duration = Duration::from_secs(90);
-/// These lie below the ports that the kernel hands out, and above those of the project's scripts.
+/// The tests' ports lie below the ports that the kernel hands out, and above those of the project's scripts.
 const TEST_PORTS: Range<u16> = 28_000..32_768;
 
 pub static HTTP: LazyLock<Client> =

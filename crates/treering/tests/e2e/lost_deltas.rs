@@ -67,7 +67,8 @@ fn restart_without(
 /// Lists the files of every database, or of its folder `within`.
 fn files(dir: &std::path::Path, within: &str) -> Vec<PathBuf> {
     let databases = fs::read_dir(dir.join("store/treering/dev/db")).unwrap();
-    let folders = databases.filter_map(|own| fs::read_dir(own.unwrap().path().join(within)).ok());
+    let folders =
+        databases.filter_map(|entry| fs::read_dir(entry.unwrap().path().join(within)).ok());
     folders.flatten().map(|file| file.unwrap().path()).collect()
 }
 
@@ -114,7 +115,7 @@ fn without_a_slot() -> (Cluster, i64) {
     check_accepted(cluster.url(0), at);
     signal(cluster.nodes[0].pid, Signal::KILL);
     // The first slot with records has the first claim. A seal has 12 bytes.
-    let has_records = |own: &PathBuf| fs::metadata(own).unwrap().len() > 12;
+    let has_records = |path: &PathBuf| fs::metadata(path).unwrap().len() > 12;
     let first = |dir: &_| Vec::from_iter(slots(dir).into_iter().find(has_records));
     let (cluster, lost) = restart_without(cluster, first);
     treering(&["accept-loss", &object(&lost[0]), "--url", cluster.url(0)]);

@@ -118,7 +118,7 @@ struct Span {
     length: u32,
 }
 
-/// It gains buckets, is reset, and changes its resolution and zero threshold.
+/// A histogram that gains buckets, is reset, and changes its resolution and zero threshold.
 fn histogram(step: i64, millis: i64) -> Histogram {
     let level = (step % 170).pow(3) + 1;
     let length = 1 + step % 170 / 40;
@@ -300,7 +300,7 @@ fn a_change_or_sighup_reloads_credentials_and_the_certificate_and_survives_bad_o
     assert_eq!(status(&new, "new"), Some(200));
     let unsignalled = renew("third");
     eventually("files that only changed", || {
-        status(&unsignalled, "third").filter(|&own| own == 200)
+        status(&unsignalled, "third").filter(|&code| code == 200)
     });
     // Without either file, the signal does no harm.
     signal(cluster.nodes[0].pid, Signal::HUP);

@@ -41,11 +41,11 @@ fn write_history(url: &str, traces: u64) -> i64 {
 
     let mut spans = Vec::from_iter((1..=traces).map(|id| span("shop", id, start + id as i64)));
     let mut late = span("mail", 1, start + 2 * HOUR_MS);
-    let own = &mut late["scopeSpans"][0]["spans"][0];
-    own["spanId"] = json!("00000000000000bb");
-    own["parentSpanId"] = json!("00000000000000aa");
-    own["attributes"] = json!([{"key": "tries", "value": {"intValue": "3"}}]);
-    own["events"] = json!([{"timeUnixNano": nanos(start), "name": "retried"}]);
+    let late_span = &mut late["scopeSpans"][0]["spans"][0];
+    late_span["spanId"] = json!("00000000000000bb");
+    late_span["parentSpanId"] = json!("00000000000000aa");
+    late_span["attributes"] = json!([{"key": "tries", "value": {"intValue": "3"}}]);
+    late_span["events"] = json!([{"timeUnixNano": nanos(start), "name": "retried"}]);
     spans.push(late);
     for request in [
         remote_write(url, all),
@@ -89,7 +89,10 @@ fn another_cluster_imports_every_signal_exactly_and_a_second_run_changes_nothing
         ]
     };
     let expected = answers(old.url(0));
-    assert_eq!(expected.each_ref().map(|own| own.as_array().unwrap().len()), [3, 1, 2, 1, 1, 2]);
+    assert_eq!(
+        expected.each_ref().map(|answer| answer.as_array().unwrap().len()),
+        [3, 1, 2, 1, 1, 2]
+    );
     // Traces take a request each, so only the last is copied again.
     for traces_start in [start, start + HOUR_MS] {
         for (signal, start) in [("metrics", start), ("logs", start), ("traces", traces_start)] {
@@ -181,11 +184,12 @@ fn a_prometheus_reads_history_remotely_and_scrapes_the_present() {
     await_ready(&format!("{reader}/-/ready"));
     // Prometheus 2.42 takes no native histogram from such a reply, so only the import checks those.
     for (query, minutes, count) in [("load[3h]", 175, 2), ("load{pod!~'p.*'}", 171, 0)] {
-        let [theirs, ours] = [&reader, url].map(|own| promql(own, query, start + minutes * 60_000));
+        let [theirs, ours] =
+            [&reader, url].map(|server| promql(server, query, start + minutes * 60_000));
         assert_eq!((theirs.as_array().unwrap().len(), &theirs), (count, &ours), "{query}");
     }
     let scraped = eventually("a scrape", || {
-        Some(promql(&reader, "live_now", now)).filter(|own| own[0].is_object())
+        Some(promql(&reader, "live_now", now)).filter(|result| result[0].is_object())
     });
     let labels = json!({"__name__": "live_now", "job": "up", "pod": ODD_TEXT});
     assert_eq!(
@@ -215,7 +219,7 @@ fn federation_keeps_series_apart_whose_names_it_would_spell_alike() {
     let (_, text) = deliver(HTTP.get(format!("{url}/federate?match[]={{instance='i'}}")));
     let end = format!(" 1 {now}");
     assert_eq!(
-        Vec::from_iter(text.lines().filter_map(|own| own.strip_suffix(&end))),
+        Vec::from_iter(text.lines().filter_map(|line| line.strip_suffix(&end))),
         [
             r#"U___6e29_{instance="i"}"#,
             r#"U___6e7f_{instance="i"}"#,
@@ -239,7 +243,7 @@ fn an_export_takes_more_long_lines_than_a_query_can_and_keeps_an_earlier_runs_pa
     }
     let folder = cluster.dir.path().join("out");
     for (minutes, rows) in [([0, 1], 40), ([1, 2], 80), ([0, 1], 80), ([2, 20], 800)] {
-        let times = minutes.map(|own| start + own * 60_000);
+        let times = minutes.map(|minute| start + minute * 60_000);
         let said = transfer(&["export", folder.to_str().unwrap()], "logs", times, url);
         assert!(said.contains(&format!(": {rows} rows")), "{said}");
         assert_eq!(std::fs::read_dir(folder.join("logs")).unwrap().count(), 1);

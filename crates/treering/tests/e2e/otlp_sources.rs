@@ -111,7 +111,9 @@ fn lookalikes() -> Vec<[(String, &'static str, Value); 2]> {
         [attributes(&[("job", "x")]), attributes(&[("exported_job", "x")])],
         [attributes(&[("a.b", "x;y"), ("a_b", "z")]), attributes(&[("a.b", "x"), ("a_b", "y;z")])],
     ];
-    let mut all = Vec::from_iter(of_attributes.map(|pair| pair.map(|own| ("m_n".into(), "", own))));
+    let mut all = Vec::from_iter(
+        of_attributes.map(|pair| pair.map(|attributes| ("m_n".into(), "", attributes))),
+    );
     all.push(["m.n", "m_n"].map(|name| (name.into(), "", json!([]))));
     all.push(["{a}", "{b}"].map(|unit| ("m_n".into(), unit, json!([]))));
     all
@@ -137,8 +139,8 @@ fn streams_that_translate_alike_are_one_series_and_are_refused_in_one_export() {
             let cluster = &cluster;
             scope.spawn(move || {
                 let value = |query: &str| {
-                    let own = format!(r#"sum_over_time(m_n{{job="job{number}"}}[1m])"#);
-                    only_value(&promql(cluster.url(0), &query.replace('X', &own), now + 2))
+                    let summed = format!(r#"sum_over_time(m_n{{job="job{number}"}}[1m])"#);
+                    only_value(&promql(cluster.url(0), &query.replace('X', &summed), now + 2))
                 };
                 let refusal = send(number, &pair, &[1, 0])["partialSuccess"].take();
                 assert_eq!(refusal["rejectedDataPoints"], "2", "{pair:?}");

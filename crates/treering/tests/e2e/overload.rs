@@ -274,7 +274,8 @@ fn on_an_idle_node_a_hot_name_is_summed_and_an_answer_that_cannot_fit_names_its_
     let padding = "p".repeat(100);
     for first in (0..SERIES).step_by(10_000) {
         let one = |id: u64| {
-            let (id, part) = (id.to_string(), (id % 10).to_string());
+            let part = (id % 10).to_string();
+            let id = id.to_string();
             let labels = [("__name__", "hot"), ("id", &id), ("padding", &padding), ("part", &part)];
             series(&labels, &[(millis, 1.0)])
         };

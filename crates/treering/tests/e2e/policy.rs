@@ -81,7 +81,7 @@ fn standing_deletions_keep_no_compiled_patterns_and_one_tenants_are_limited() {
     shop(&cluster).get("/api/v1/deletions", &[]);
     let growth = (cluster.nodes[0].peak_kib() - before) >> 10;
     assert!(growth < 120, "{growth} MiB");
-    let (status, cause) = (0..9).map(|_| delete(1, 2000)).find(|own| own.0 != 204).unwrap();
+    let (status, cause) = (0..9).map(|_| delete(1, 2000)).find(|reply| reply.0 != 204).unwrap();
     assert!(status == 422 && cause.contains("may compile to"), "{status} {cause}");
 }
 
@@ -102,7 +102,7 @@ fn metadata_is_stored_again_after_its_tenant_was_deleted_or_its_file_given_up() 
     await_flushed(shop.url);
     let folder = cluster.dir.path().join(SEGMENTS);
     let files = std::fs::read_dir(folder).unwrap().map(Result::unwrap);
-    let file = files.max_by_key(|own| own.metadata().unwrap().len()).unwrap();
+    let file = files.max_by_key(|entry| entry.metadata().unwrap().len()).unwrap();
     let object = format!("db/0-0/segments/{}", file.path().file_stem().unwrap().display());
     std::fs::remove_file(file.path()).unwrap();
     treering(&["accept-loss", &object, "--url", shop.url]);
@@ -134,7 +134,7 @@ fn a_tail_sends_late_lines_of_the_seconds_that_a_deletion_has_emptied() {
     while !sent.contains("of last") {
         sent += socket.read().unwrap().to_text().unwrap();
     }
-    assert_eq!(["of first", "of second"].map(|own| sent.matches(own).count()), [3, 3]);
+    assert_eq!(["of first", "of second"].map(|text| sent.matches(text).count()), [3, 3]);
 }
 
 #[test]
@@ -148,7 +148,7 @@ fn and_names_those_that_are_too_old_to_send() {
         assert_eq!(team.send(loki_push(team.url, streams)).0, 204);
     };
     let seconds = Vec::from_iter((0..40).map(|minute| old + 60_000 * minute));
-    push("first", &Vec::from_iter(seconds.iter().flat_map(|&own| [own + 1, own + 2])));
+    push("first", &Vec::from_iter(seconds.iter().flat_map(|&second| [second + 1, second + 2])));
     push("recent", &[team.now - 1000]);
     let path = "/loki/api/v1/tail?limit=1&query=%7Bapp%3D%22a%22%7D";
     let (mut socket, _) = tungstenite::connect(team.url.replace("http", "ws") + path).unwrap();
@@ -162,8 +162,8 @@ fn and_names_those_that_are_too_old_to_send() {
     push("late", &seconds);
     let mut told = String::new();
     eventually("word of each late line", || {
-        told.extend(socket.read().ok().map(|own| own.to_string()));
-        seconds.iter().all(|&own| told.contains(&nanos(own))).then_some(())
+        told.extend(socket.read().ok().map(|frame| frame.to_string()));
+        seconds.iter().all(|&second| told.contains(&nanos(second))).then_some(())
     });
 }
 
@@ -202,9 +202,9 @@ fn a_gateway_that_cannot_confirm_its_rules_acknowledges_no_drop() {
             ),
         ]
     };
-    assert_eq!(requests().map(|own| shop.send(own).0), [204; 2]);
+    assert_eq!(requests().map(|request| shop.send(request).0), [204; 2]);
     fail_reads_of_the_map(&cluster, true);
-    assert_eq!(requests().map(|own| own.send().unwrap().status()), [503; 2]);
+    assert_eq!(requests().map(|request| request.send().unwrap().status()), [503; 2]);
 }
 
 #[test]
@@ -221,9 +221,9 @@ fn known_issue_the_labels_of_a_deleted_series_leave_the_bucket() {
         (shop.get("/api/v1/deletions", &[])[0]["status"] == "processed").then_some(())
     });
     let files = std::fs::read_dir(cluster.dir.path().join(SEGMENTS)).unwrap();
-    let mut contents = files.filter_map(|own| std::fs::read(own.unwrap().path()).ok());
+    let mut contents = files.filter_map(|entry| std::fs::read(entry.unwrap().path()).ok());
     assert!(
-        !contents.any(|own| String::from_utf8_lossy(&own).contains(secret)),
+        !contents.any(|bytes| String::from_utf8_lossy(&bytes).contains(secret)),
         "the bucket still has the labels"
     );
 }
@@ -292,9 +292,9 @@ fn a_tail_that_has_sent_more_than_its_memory_outlasts_deletions() {
             let frame = socket.read().unwrap();
             assert!(!frame.is_close(), "{frame}");
             let text = frame.to_text().unwrap();
-            let own = text.matches(&format!("round {round} ")).count();
-            assert_eq!(text.matches("round ").count(), own);
-            sent += own;
+            let of_round = text.matches(&format!("round {round} ")).count();
+            assert_eq!(text.matches("round ").count(), of_round);
+            sent += of_round;
         }
     };
     (0..8).for_each(&mut pass_on);

@@ -61,7 +61,7 @@ fn late_samples_and_lines_revise_chained_rules_across_a_cutover_and_a_takeover()
     for (metric, value) in [("total", "11"), ("lines", "1"), ("both", "12")] {
         eventually(metric, || {
             values(url, metric)
-                .filter(|all| all.len() > count && all.iter().all(|own| own == value))
+                .filter(|all| all.len() > count && all.iter().all(|found| found == value))
         });
     }
     eventually("withdrawals", || values(url, "few").filter(Vec::is_empty));

@@ -308,8 +308,11 @@ fn a_message_that_cannot_be_read_refuses_only_its_own_records() {
         assert!(text.contains(part), "{text}");
     }
     let result = promql(url, "count_over_time(m[1m])", now + 1000);
-    let stored =
-        result.as_array().unwrap().iter().map(|own| (&own["metric"]["id"], &own["value"][1]));
+    let stored = result
+        .as_array()
+        .unwrap()
+        .iter()
+        .map(|series| (&series["metric"]["id"], &series["value"][1]));
     let mut stored: Vec<_> =
         stored.map(|(id, count)| format!("{id}{count}").replace('"', "")).collect();
     stored.sort();
@@ -328,11 +331,11 @@ fn requests_that_travel_together_each_get_their_own_outcome() {
         let mut samples = vec![(now + round, 1.0)];
         samples.extend((sender % 4 == 0 && round > 0).then_some((now + round - 1, 2.0)));
         let name = sender.to_string();
-        let own = |id: String| {
+        let series_of = |id: String| {
             let count = if id == "7" { samples.len() } else { 1 };
             series(&[("__name__", "m"), ("id", &id), ("sender", &name)], &samples[..count])
         };
-        let (status, text) = deliver(remote_write(url, ids.map(own).collect()));
+        let (status, text) = deliver(remote_write(url, ids.map(series_of).collect()));
         match samples.len() {
             1 => assert_eq!(status, 204, "{text}"),
             _ => assert!(text.starts_with("1 refused") && text.contains("1 conflict"), "{text}"),

@@ -33,7 +33,7 @@ fn lines_count_once_however_imports_overlap_each_other_and_the_time_of_sending_t
         push(&new, 5001..6000, json!({"user.id": "7"}));
     }
     for seconds in [[100, 333], [0, 700], [1, 600]] {
-        import(&old, &new, "logs", seconds.map(|own| start + own * 1000));
+        import(&old, &new, "logs", seconds.map(|second| start + second * 1000));
     }
     for app in ["coarse", "fine"] {
         assert_eq!(count_lines(&new, app), 6000.0, "{app}");
@@ -49,10 +49,10 @@ fn a_span_that_was_sent_to_both_counts_once_although_the_source_has_changed_it()
     let mut earlier = span("shop", 1, start - 1000);
     earlier["scopeSpans"][0]["spans"][0]["spanId"] = json!("00000000000000bb");
     let with = |query: &str| {
-        let mut own = sent.clone();
-        own["scopeSpans"][0]["spans"][0]["attributes"] =
+        let mut changed = sent.clone();
+        changed["scopeSpans"][0]["spans"][0]["attributes"] =
             json!([{"key": "query", "value": {"stringValue": query}}]);
-        own
+        changed
     };
     assert_eq!(deliver(otlp_spans(old.url(0), vec![earlier, with("select")])).0, 200);
     assert_eq!(deliver(otlp_spans(new.url(0), vec![with("select 1")])).0, 200);
@@ -97,7 +97,8 @@ fn import_twins(in_source: &[Value], in_target: &[Value]) -> [[Value; 2]; 2] {
     let new = Cluster::start(1, &[]);
     let start = past_second();
     for (cluster, all) in [(&old, in_source), (&new, in_target)] {
-        let values = Vec::from_iter(all.iter().map(|own| json!([nanos(start + 7), "x", own])));
+        let values =
+            Vec::from_iter(all.iter().map(|metadata| json!([nanos(start + 7), "x", metadata])));
         let streams = json!([{"stream": {"app": "a"}, "values": values}]);
         assert_eq!(deliver(loki_push(cluster.url(0), streams)).0, 204);
     }
@@ -159,7 +160,7 @@ fn a_second_with_more_lines_than_a_reply_may_have_is_copied_stream_by_stream() {
 fn with_low_limit(cluster: &Cluster) -> (tokio::runtime::Runtime, String) {
     let url = cluster.url(0).to_owned();
     let pass = async move |Query(params): Query<HashMap<String, String>>, head: Parts| {
-        if params.get("limit").is_some_and(|own| own.parse::<u32>().unwrap() > 5000) {
+        if params.get("limit").is_some_and(|limit| limit.parse::<u32>().unwrap() > 5000) {
             return (StatusCode::BAD_REQUEST, "the limit is too high".into());
         }
         tokio::task::spawn_blocking(move || {
@@ -224,7 +225,7 @@ fn send_after_import(nanos_past_second: i64, late_by_otlp: bool) -> [Value; 2] {
         json!({"app": "a", "service_name": "shop", "level": "WARN"}),
         json!({"detected_level": "debug"}),
     ];
-    let streams = json!(streams.map(|own| json!({"stream": own, "values": values})));
+    let streams = json!(streams.map(|stream| json!({"stream": stream, "values": values})));
     let pair = |key| json!([{"key": key, "value": {"intValue": 4}}]);
     let record =
         json!({"timeUnixNano": first, "body": {"intValue": 1}, "attributes": pair("log.offset")});

@@ -109,12 +109,14 @@ fn lines_that_differ_in_an_empty_attribute_its_origin_or_an_added_service_name_a
     let cluster = Cluster::start(1, &[]);
     let url = cluster.url(0);
     let time = (now_millis() * 1_000_000 - 1).to_string();
-    let push =
-        |stream, own| loki_push(url, json!([{"stream": stream, "values": [[time, "x", own]]}]));
+    let push = |stream, metadata| {
+        loki_push(url, json!([{"stream": stream, "values": [[time, "x", metadata]]}]))
+    };
     let export = |place: usize| {
         let mut lists = [json!([]), json!([]), json!([])];
         lists[place] = json!([{"key": "zone", "value": {"stringValue": "b"}}]);
-        let [resource, scope, mut record] = lists.map(|own| json!({"attributes": own}));
+        let [resource, scope, mut record] =
+            lists.map(|attributes| json!({"attributes": attributes}));
         record["timeUnixNano"] = json!(time);
         let logs =
             json!({"resource": resource, "scopeLogs": [{"scope": scope, "logRecords": [record]}]});

@@ -14,15 +14,16 @@ fn trace(number: u64, millis: i64, has_failed: bool) -> Vec<Value> {
     let spans = [("shop", 2, 900), ("shop", 3, 350), ("cart", 2, 300), ("cart", 3, 50)];
     let each = spans.into_iter().zip(1..).map(|((service, kind, length), id): (_, u64)| {
         let mut all = span(service, number, millis);
-        let own = &mut all["scopeSpans"][0]["spans"][0];
-        own["spanId"] = format!("{id:016x}").into();
-        own["parentSpanId"] = format!("{:016x}", id - 1).into();
-        own["kind"] = kind.into();
-        own["name"] = format!("GET /{service}").into();
-        own["endTimeUnixNano"] = nanos(millis + length).into();
-        own["status"] = json!({"code": if has_failed && id == 3 { 2 } else { 0 }});
+        let first_span = &mut all["scopeSpans"][0]["spans"][0];
+        first_span["spanId"] = format!("{id:016x}").into();
+        first_span["parentSpanId"] = format!("{:016x}", id - 1).into();
+        first_span["kind"] = kind.into();
+        first_span["name"] = format!("GET /{service}").into();
+        first_span["endTimeUnixNano"] = nanos(millis + length).into();
+        first_span["status"] = json!({"code": if has_failed && id == 3 { 2 } else { 0 }});
         if id == 4 {
-            own["attributes"] = json!([{"key": "db.system", "value": {"stringValue": "redis"}}]);
+            first_span["attributes"] =
+                json!([{"key": "db.system", "value": {"stringValue": "redis"}}]);
         }
         all
     });
@@ -39,7 +40,7 @@ fn the_service_graph_counts_a_resent_span_once_and_a_late_one_at_once() {
         let result = promql(&url, query, end);
         let each = result.as_array().unwrap().iter().map(|series| {
             let labels =
-                series["metric"].as_object().unwrap().values().map(|own| own.as_str().unwrap());
+                series["metric"].as_object().unwrap().values().map(|label| label.as_str().unwrap());
             let value: f64 = series["value"][1].as_str().unwrap().parse().unwrap();
             (Vec::from_iter(labels).join(" "), (value * 1000.0).round() / 1000.0)
         });
@@ -134,7 +135,7 @@ fn a_latency_panel_holds_only_a_few_of_its_series_at_a_time() {
     let spans = |end| (1..=400).map(|id| span(&format!("s{id}"), id, end - 1000)).collect();
     let (_cluster, url, end) = with_spans(&[("TREERING_MEMORY", "1GiB")], spans);
     let query = "sum by (le) (increase(traces_spanmetrics_latency_bucket[1m]))";
-    let [first, last] = [end / 1000 - 3600, end / 1000].map(|own| own.to_string());
+    let [first, last] = [end / 1000 - 3600, end / 1000].map(|seconds| seconds.to_string());
     let query = format!("round(max({query}))");
     let params = [("query", &*query), ("start", &first), ("end", &last), ("step", "15")];
     let reply = get_json(&url, "/api/v1/query_range", &params);

@@ -266,7 +266,7 @@ overrides:
     assert!(
         ["3 records of metrics", "1 records of logs"]
             .iter()
-            .all(|own| text.contains(&format!("{own} refused as dropped"))),
+            .all(|count| text.contains(&format!("{count} refused as dropped"))),
         "{text}"
     );
 }

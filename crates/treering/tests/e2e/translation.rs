@@ -98,7 +98,7 @@ fn a_line_keeps_every_attribute_whose_name_collides() {
     let cluster = Cluster::start(1, &[]);
     let url = cluster.url(0);
     let time = nanos(now_millis() - 1000);
-    let mut own = [
+    let mut pairs = [
         ("cart.item_id", "1"),
         ("cart.item.id", "2"),
         ("cart_item_id_2", "3"),
@@ -110,12 +110,12 @@ fn a_line_keeps_every_attribute_whose_name_collides() {
     let trace = format!("{:032x}", 7);
     for _ in 0..2 {
         let record =
-            json!({"timeUnixNano": time, "traceId": trace, "attributes": attributes(&own)});
+            json!({"timeUnixNano": time, "traceId": trace, "attributes": attributes(&pairs)});
         let scope = json!({"attributes": attributes(&[("host.name", "library")])});
         let resource = attributes(&[("service.name", "otlp"), ("host.name", "self")]);
         let logs = json!({"resource": {"attributes": resource}, "scopeLogs": [{"scope": scope, "logRecords": [record]}]});
         assert_eq!(post(url, "logs", &json!({"resourceLogs": [logs]})), json!({}));
-        own.reverse();
+        pairs.reverse();
     }
     let expected = json!({
         "cart_item_id": "2", "cart_item_id_2": "3", "cart_item_id_3": "1", "名前": "4", "住所": "5",

@@ -65,7 +65,8 @@ fn spans_whose_resources_would_fill_the_memory_once_copied_to_each_range_get_413
 fn a_native_histogram_is_described_under_its_whole_name() {
     let cluster = Cluster::start(1, &[]);
     let url = cluster.url(0);
-    let symbols = ["", "__name__", "header_count", "size_count", "Help"].map(|own| field(4, own));
+    let symbols =
+        ["", "__name__", "header_count", "size_count", "Help"].map(|symbol| field(4, symbol));
     let point = |mut key: Vec<u8>| {
         encode_varint(now_millis() as u64, &mut key);
         key

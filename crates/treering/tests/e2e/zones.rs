@@ -11,12 +11,16 @@ use crate::{
 fn layout(url: &str) -> Option<BTreeSet<[String; 2]>> {
     let status = get_json(url, "/admin/status", &[]);
     let zone_of = |address| {
-        let member = status["members"].as_array()?.iter().find(|own| &own["address"] == address);
+        let member =
+            status["members"].as_array()?.iter().find(|member| &member["address"] == address);
         member?["zone"].as_str().map(String::from)
     };
     let databases = status["epochs"].as_array()?.last()?["databases"].as_array()?.iter();
-    let serving = databases.map(|own| Some(own).filter(|_| own["state"] == "serving"));
-    serving.map(|own| Some([zone_of(&own?["owner"])?, zone_of(&own?["standby"])?])).collect()
+    let serving =
+        databases.map(|database| Some(database).filter(|_| database["state"] == "serving"));
+    serving
+        .map(|database| Some([zone_of(&database?["owner"])?, zone_of(&database?["standby"])?]))
+        .collect()
 }
 
 #[test]

@@ -35,7 +35,7 @@ use self::params::StrictParams;
 use super::admin::Failure;
 
 const MAX_TRACES: usize = 10_000;
-/// So many fit in a query's text.
+/// How many trace ids fit in a query's text.
 const IDS_PER_SEARCH: usize = 2000;
 /// Names the recording rules whose past a deletion freezes. Clients expect a 204, which has no body.
 const FROZEN_RULES_HEADER: &str = "x-treering-frozen-rules";
@@ -132,7 +132,7 @@ async fn lines(
     let count = format!("sum(count_over_time({text}\n[{}ns]))", time.end.0 - time.start.0.max(0));
     let found =
         treering_logql::steps(&*api.backend, &query, &count, Grid::instant(time.end.0 - 1)).await?;
-    let lines: f64 = found.iter().flatten().map(|own| own.1).sum();
+    let lines: f64 = found.iter().flatten().map(|point| point.1).sum();
     Ok(Json(json!({"lines": lines as u64})).into_response())
 }
 
@@ -253,20 +253,24 @@ async fn tenant(
 }
 
 async fn tenant_status(State(api): State<Api>, Extension(query): Extension<Query>) -> Reply {
-    let is_done =
-        api.list(&query, Some("all")).await?.last().is_some_and(|own| own["status"] == "processed");
+    let is_done = api
+        .list(&query, Some("all"))
+        .await?
+        .last()
+        .is_some_and(|request| request["status"] == "processed");
     Ok(Json(json!({"tenant_id": query.tenant(), "blocks_deleted": is_done})).into_response())
 }
 
 /// The PromQL window that has the samples of `time`, and the millisecond at which it ends.
 fn window_of(time: TimeRange) -> (String, i64) {
-    let [before_ms, last_ms] = [time.start, time.end].map(|own| own.plus_nanos(-1).millis().max(0));
+    let [before_ms, last_ms] =
+        [time.start, time.end].map(|edge| edge.plus_nanos(-1).millis().max(0));
     (format!("[{}ms]", (last_ms - before_ms).max(1)), last_ms)
 }
 
 /// Refuses a selector that takes everything, as one does whose variable was not set.
 fn narrow(subject: Subject) -> Result<Subject> {
-    if subject.matchers.iter().all(|own| own.matches("")) {
+    if subject.matchers.iter().all(|matcher| matcher.matches("")) {
         return Err(Error::Invalid(
             "a selector that deletes needs a matcher that an empty label does not pass".into(),
         ));
@@ -308,7 +312,7 @@ impl Api {
         let add = move |Draft { policy, erases, reach, .. }: Draft<'_>| {
             let version = policy.version;
             let terms = policy.terms_mut(&owner);
-            if terms.deletions.iter().all(|own| own.id != deletion.id) {
+            if terms.deletions.iter().all(|stored| stored.id != deletion.id) {
                 *erases = deletion.time.intersect(reach);
                 terms.deletions.push(Deletion { version, time: *erases, ..deletion.clone() });
                 terms.erased_by = version;
@@ -325,18 +329,20 @@ impl Api {
     async fn list(&self, query: &Query, signal: Option<&str>) -> Result<Vec<Value>> {
         let (policy, map) = self.node.current_policy().await?;
         let seconds = |time: Timestamp| time.millis().max(0) as f64 / 1e3;
-        let describe = |own: &Deletion| {
+        let describe = |deletion: &Deletion| {
             json!({
-                "request_id": own.id,
-                "signal": own.signal.map_or("all", Signal::as_str),
-                "query": own.query,
-                "start_time": seconds(own.time.start),
-                "end_time": seconds(own.time.end),
-                "created_at": seconds(own.requested),
-                "status": if map.policy.is_done(own.version) { "processed" } else { "received" },
+                "request_id": deletion.id,
+                "signal": deletion.signal.map_or("all", Signal::as_str),
+                "query": deletion.query,
+                "start_time": seconds(deletion.time.start),
+                "end_time": seconds(deletion.time.end),
+                "created_at": seconds(deletion.requested),
+                "status": if map.policy.is_done(deletion.version) { "processed" } else { "received" },
             })
         };
         let all = policy.terms(query.tenant()).deletions.iter().map(describe);
-        Ok(all.filter(|own| signal.is_none_or(|signal| own["signal"] == signal)).collect())
+        Ok(all
+            .filter(|described| signal.is_none_or(|signal| described["signal"] == signal))
+            .collect())
     }
 }

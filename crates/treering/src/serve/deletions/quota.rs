@@ -14,11 +14,13 @@ const MAX_CLUSTER_MIB: usize = 16;
 
 /// Checks a policy to which a deletion of `tenant` has just been added.
 pub fn check(policy: &Policy, tenant: &Tenant) -> Result<()> {
-    let own = &policy.terms(tenant).deletions;
+    let of_tenant = &policy.terms(tenant).deletions;
     let all = policy.all_terms().flat_map(|terms| &terms.deletions);
-    let limit = if own.len() > MAX_COUNT || wire::encode(own).len() > MAX_MIB << 20 {
+    let limit = if of_tenant.len() > MAX_COUNT || wire::encode(of_tenant).len() > MAX_MIB << 20 {
         format!("a tenant may have {MAX_COUNT} deletions, of {MAX_MIB} MiB in all")
-    } else if own.iter().map(|own| own.compiled_bytes).sum::<usize>() > MAX_COMPILED_MIB << 20 {
+    } else if of_tenant.iter().map(|deletion| deletion.compiled_bytes).sum::<usize>()
+        > MAX_COMPILED_MIB << 20
+    {
         format!("the patterns of a tenant's deletions may compile to {MAX_COMPILED_MIB} MiB in all")
     } else if all.map(asked_bytes).sum::<usize>() > MAX_CLUSTER_MIB << 20 {
         format!("all tenants' deletions may have {MAX_CLUSTER_MIB} MiB of queries and trace ids")
@@ -29,7 +31,7 @@ pub fn check(policy: &Policy, tenant: &Tenant) -> Result<()> {
 }
 
 fn asked_bytes(deletion: &Deletion) -> usize {
-    let traces: usize = deletion.subjects.iter().map(|own| own.traces.ranges().len()).sum();
+    let traces: usize = deletion.subjects.iter().map(|subject| subject.traces.ranges().len()).sum();
     deletion.query.len() + traces * size_of::<KeyRange>()
 }
 
