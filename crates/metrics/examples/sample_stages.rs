@@ -80,9 +80,9 @@ async fn report_read(local: &Local, title: &str, matchers: &[Matcher]) -> Result
         let mut samples = 0;
         while let Some(part) = parts.try_next().await? {
             let mut reader = part.read();
-            while let Some(own) = reader.next().await? {
+            while let Some(found) = reader.next().await? {
                 series += 1;
-                samples += own.times.len();
+                samples += found.times.len();
             }
         }
         if warm {

@@ -20,7 +20,7 @@ pub struct SampleBatch {
     hasher: Hasher,
     labels: String,
     series: Vec<Series>,
-    /// That of the last series.
+    /// The key of the last series.
     key: Key,
     rows: Vec<Row>,
     places: Vec<(Key, Timestamp)>,

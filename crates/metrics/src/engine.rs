@@ -25,7 +25,7 @@ use crate::{
     verify::verify,
 };
 
-/// Those of format 1, and then of format 2.
+/// The kinds of file that metrics have: those of format 1, and then of format 2.
 pub(crate) const KINDS: &[u8] = &[1, 2, 3, 4, Labels::KIND, f64::KIND, Flat::KIND, Mark::KIND];
 
 /// Narrow, because a panel reads each flush with requests of its own.
@@ -235,8 +235,9 @@ impl Engine for MetricsEngine {
         bounds: Bounds,
         floor: Timestamp,
     ) -> Result<u64> {
-        let explains_samples = |own: &FileMeta| self.is_dictionary(own) || own.size == 0;
-        let needed = list.iter().filter(|own| !self.is_dictionary(file) && explains_samples(own));
+        let explains_samples = |listed: &FileMeta| self.is_dictionary(listed) || listed.size == 0;
+        let needed =
+            list.iter().filter(|listed| !self.is_dictionary(file) && explains_samples(listed));
         self.verify_at(files, &Vec::from_iter(needed.chain([file]).cloned()), bounds, floor).await
     }
 }
@@ -256,9 +257,9 @@ fn plan_samples<V: Value>(list: &[FileMeta], phase: Phase) -> Vec<Vec<FileMeta>>
     runs.retain(|file| file.sequence < first_fresh);
     // No merge spans a run that it leaves out, or a newer value could come to win over that run's.
     let stretches = runs.chunk_by(|a, b| (a.level == 0) == (b.level == 0)).rev();
-    let plan = |own: &[&FileMeta]| {
-        let tiers = if own[0].level == 0 { FLUSH_TIERS } else { SAMPLE_TIERS };
-        tiers.plan(own.iter().copied(), phase)
+    let plan = |stretch: &[&FileMeta]| {
+        let tiers = if stretch[0].level == 0 { FLUSH_TIERS } else { SAMPLE_TIERS };
+        tiers.plan(stretch.iter().copied(), phase)
     };
     stretches.flat_map(plan).collect()
 }

@@ -25,7 +25,7 @@ use crate::{
 pub struct ErasedSeries(Vec<(TimeRange, Vec<(u64, u32)>)>);
 
 impl ErasedSeries {
-    /// Those of a database's series that have lost any of `time`.
+    /// Finds the series of a database that have lost any of `time`.
     pub async fn find(
         files: &Files,
         list: &[FileMeta],
@@ -34,7 +34,7 @@ impl ErasedSeries {
     ) -> Result<Self> {
         let mut by_tenant = HashMap::default();
         let mut found = BTreeMap::<_, Vec<_>>::new();
-        let sound = list.iter().filter(|own| Labels::holds(own) && own.size > 0).cloned();
+        let sound = list.iter().filter(|file| Labels::holds(file) && file.size > 0).cloned();
         let (cut_off, others): (Vec<_>, Vec<_>) = sound.partition(is_cut_off);
         // Readers join orphans to the series whose labels were once lost.
         for (labels, has_orphans) in [(others, false), (cut_off, true)] {
@@ -46,7 +46,7 @@ impl ErasedSeries {
                 }
                 let holes =
                     crate::recorded::holes(&by_tenant[tenant], &LabelsRef::from_packed(labels));
-                for hole in holes.into_iter().filter(|own| own.overlaps(time)) {
+                for hole in holes.into_iter().filter(|hole| hole.overlaps(time)) {
                     let ids = [id].into_iter().chain(has_orphans.then(|| id.orphaned()));
                     let ids = ids.map(|id| (id.prefix(), id.ordinal));
                     found.entry((hole.start, hole.end)).or_default().extend(ids);
@@ -67,8 +67,8 @@ impl ErasedSeries {
 
     fn within(&self, time: TimeRange) -> Vec<(TimeRange, Vec<Id>)> {
         let id = |&(prefix, ordinal): &(u64, u32)| Id::with_prefix(prefix, ordinal);
-        let own = self.0.iter().filter(|own| own.0.overlaps(time));
-        own.map(|(time, ids)| (*time, ids.iter().map(id).collect())).collect()
+        let overlapping = self.0.iter().filter(|hole| hole.0.overlaps(time));
+        overlapping.map(|(time, ids)| (*time, ids.iter().map(id).collect())).collect()
     }
 
     pub async fn have_samples_in<V: Value>(&self, files: &Files, file: &FileMeta) -> Result<bool> {
@@ -97,9 +97,9 @@ impl ErasedSeries {
         let erased = self.within(inputs[0].time);
         while let Some((Run { id, times, values }, is_piece)) = merge.next_piece().await? {
             let holes =
-                Vec::from_iter(erased.iter().filter(|own| own.1.binary_search(&id).is_ok()));
+                Vec::from_iter(erased.iter().filter(|hole| hole.1.binary_search(&id).is_ok()));
             let is_kept = |&(ms, _): &(i64, V)| {
-                !holes.iter().any(|own| own.0.contains(Timestamp::from_millis(ms)))
+                !holes.iter().any(|hole| hole.0.contains(Timestamp::from_millis(ms)))
             };
             let (times, values): (Vec<_>, Vec<_>) =
                 times.iter().copied().zip(values.iter().cloned()).filter(is_kept).unzip();

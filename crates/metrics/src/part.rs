@@ -151,8 +151,13 @@ pub fn join(parts: &mut dyn Iterator<Item = &Bytes>) -> Option<Bytes> {
     let mut pieces = Vec::new();
     for part in parts {
         let mut cursor = Cursor(part);
-        let own = cursor.bytes().ok()?;
-        pieces.push(cursor.0.strip_suffix(&PADDING).filter(|_| *tenant.get_or_insert(own) == own)?);
+        let part_tenant = cursor.bytes().ok()?;
+        pieces.push(
+            cursor
+                .0
+                .strip_suffix(&PADDING)
+                .filter(|_| *tenant.get_or_insert(part_tenant) == part_tenant)?,
+        );
     }
     Some(assemble(tenant?, &pieces))
 }
@@ -192,7 +197,7 @@ pub struct Labelled<'a> {
 #[derive(Clone, Copy)]
 pub struct Seed {
     pub newest: Tick,
-    /// It had a sample in the epoch just before.
+    /// The series had a sample in the epoch just before.
     pub is_expected: bool,
 }
 
@@ -303,8 +308,8 @@ impl<'a> ParsedPart<'a> {
             time_ms = checked_time(time_ms + code.step_ms)?;
             self.time = self.time.include(time_ms);
             let sample = code.sample(value, cursor)?;
-            if let Sample::Float(own) = sample {
-                value = own;
+            if let Sample::Float(float) = sample {
+                value = float;
             }
             self.rows.push(Row { series: started as u32 - 1, time_ms, sample });
         }
@@ -313,8 +318,9 @@ impl<'a> ParsedPart<'a> {
 
     /// The join of those of its parts that have none of these rows, which rise.
     pub fn without(&self, rows: &[u32]) -> Option<Bytes> {
-        let has_none = |own: &Range<u32>| {
-            rows.get(rows.partition_point(|&row| row < own.start)).is_none_or(|&row| row >= own.end)
+        let has_none = |series_rows: &Range<u32>| {
+            rows.get(rows.partition_point(|&row| row < series_rows.start))
+                .is_none_or(|&row| row >= series_rows.end)
         };
         let pieces = self.pieces.iter().filter(|piece| has_none(&piece.0)).map(|piece| piece.1);
         let pieces: Vec<_> = pieces.collect();

@@ -215,7 +215,7 @@ pub struct Decoder {
 impl Decoder {
     /// Appends the floats in `window` of a chain's next codes, and says whether any was a histogram.
     ///
-    /// This is the inner loop of every query about the present, so it keeps the value as an integer,
+    /// As the inner loop of every query about the present, this keeps the value as an integer,
     /// and has no branch that varies within a series.
     #[inline(always)]
     pub fn append(
@@ -225,7 +225,8 @@ impl Decoder {
         window: Millis,
         (times, values): (&mut Vec<i64>, &mut Vec<f64>),
     ) -> bool {
-        let word = |at: usize| codes[at..].first_chunk().map_or(0, |own| u64::from_le_bytes(*own));
+        let word =
+            |at: usize| codes[at..].first_chunk().map_or(0, |bytes| u64::from_le_bytes(*bytes));
         let end = codes.len().saturating_sub(PADDING.len());
         let start = times.len();
         times.reserve(end);

@@ -33,5 +33,5 @@ pub(crate) async fn stored(files: &Files, list: &[FileMeta]) -> Result<Option<Ve
 
 pub(crate) fn wanted(selection: &Selection) -> Vec<Vec<u64>> {
     let request = wire::decode::<Request>(&selection.filter);
-    request.map_or(Vec::new(), |own| Wanted::new(&selection.tenant, &own.matchers).0)
+    request.map_or(Vec::new(), |request| Wanted::new(&selection.tenant, &request.matchers).0)
 }

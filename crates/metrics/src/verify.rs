@@ -32,7 +32,7 @@ pub async fn verify(
         let (tenant, labels) = unpack_stored(values[0].packed());
         let identity = Hasher::new(tenant).identify(labels);
         let last = times.get(1).or(marks.ended_ms.get(&id)).map_or(i64::MAX, |&ms| ms);
-        let known = lives.get(&id).map_or(Millis::EMPTY, |own| own.1);
+        let known = lives.get(&id).map_or(Millis::EMPTY, |entry| entry.1);
         let life = known.include(marks.first_ms(id, times[0])).include(last);
         bounds.keys.contains(identity.key)
             && family_of(identity.key.0) == id.family

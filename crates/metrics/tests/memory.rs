@@ -167,7 +167,7 @@ async fn seed_long_labels_within(most_mib: usize) {
     let local = with_long_labels().await;
     local.reopen().await.unwrap();
     let seeds = local.tables()[0].seeds(0).0;
-    let keys = seeds.map_ok(|own| Vec::from_iter(own.places().iter().map(|place| place.0)));
+    let keys = seeds.map_ok(|batch| Vec::from_iter(batch.places().iter().map(|place| place.0)));
     let keys = within(most_mib, "seeding", keys.try_concat()).await.unwrap();
     assert_eq!([keys.len(), BTreeSet::from_iter(keys).len()], [LONG_SERIES; 2]);
 }

@@ -43,8 +43,16 @@ pub fn index(cursor: &mut Cursor<'_>) -> Result<Index> {
         let extent = Extent { offset, length: cursor.varint()? as u32 };
         offset = offset.checked_add(extent.length).ok_or_else(bad)?;
         let [first_id, last_id] = [first_id, last_id].map(Id::from_format1);
-        let (summary, hourly) = Default::default();
-        blocks.push(Block { first_id, last_id, time, series, weight, extent, summary, hourly });
+        blocks.push(Block {
+            first_id,
+            last_id,
+            time,
+            series,
+            weight,
+            extent,
+            summary: Default::default(),
+            hourly: Default::default(),
+        });
     }
     Ok(Index(blocks))
 }

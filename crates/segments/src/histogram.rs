@@ -49,7 +49,7 @@ impl Histogram {
         crate::is_stale(self.sum)
     }
 
-    /// The same for a [flat form](Self::flatten).
+    /// Whether a [flat form](Self::flatten) is a stale marker.
     pub fn is_flat_stale(flat: &[f64]) -> bool {
         matches!(flat, [_, _, _, _, _, sum, ..] if crate::is_stale(*sum))
     }
@@ -57,11 +57,12 @@ impl Histogram {
     /// Whether both are one observation. Prometheus reads a sample back with a hint of resets that it
     /// did not send, and with the empty buckets of its neighbours.
     pub fn is_repeat_of(&self, other: &Self) -> bool {
-        fn numbers(own: &Histogram) -> impl Iterator<Item = u64> {
-            let is_gauge = f64::from(own.counter_reset_hint == CounterResetHint::Gauge);
-            let scalars = [is_gauge, own.schema.into(), own.zero_threshold, own.zero_count];
-            let all = scalars.into_iter().chain([own.count, own.sum]);
-            all.chain(own.custom_values.iter().copied()).map(f64::to_bits)
+        fn numbers(histogram: &Histogram) -> impl Iterator<Item = u64> {
+            let is_gauge = f64::from(histogram.counter_reset_hint == CounterResetHint::Gauge);
+            let scalars =
+                [is_gauge, histogram.schema.into(), histogram.zero_threshold, histogram.zero_count];
+            let all = scalars.into_iter().chain([histogram.count, histogram.sum]);
+            all.chain(histogram.custom_values.iter().copied()).map(f64::to_bits)
         }
         numbers(self).eq(numbers(other))
             && filled(&self.positive_spans, &self.positive_buckets)
@@ -121,5 +122,8 @@ fn filled(spans: &[Span], buckets: &[f64]) -> impl Iterator<Item = (Option<i64>,
         Some(start..*end)
     });
     let indexes = indexes.flatten().map(Some).chain(std::iter::repeat(None));
-    indexes.zip(buckets).filter(|own| *own.1 != 0.0).map(|(index, count)| (index, count.to_bits()))
+    indexes
+        .zip(buckets)
+        .filter(|bucket| *bucket.1 != 0.0)
+        .map(|(index, count)| (index, count.to_bits()))
 }

@@ -89,7 +89,7 @@ const BITS: [u32; 4] = [7, 13, 7, 5];
 /// What a label's name says of it, by its last word: `k8s_namespace_name`, `exported_job` and
 /// `app.kubernetes.io/name` all count.
 fn level_of(name: &str) -> Option<usize> {
-    /// These name a request's other end, and would scatter a service's own series.
+    /// Words that name a request's other end, and would scatter a service's own series.
     const OTHER_ENDS: [&str; 15] = [
         "backend",
         "callee",
@@ -112,7 +112,8 @@ fn level_of(name: &str) -> Option<usize> {
         [stem @ .., b'n' | b'N', b'a', b'm', b'e'] | [stem @ .., b'i', b'd'] => stem,
         stem => stem,
     };
-    let stem = stem.split_last().filter(|(last, _)| is_separator(last)).map_or(stem, |own| own.1);
+    let stem =
+        stem.split_last().filter(|(last, _)| is_separator(last)).map_or(stem, |split| split.1);
     let level = match stem.rsplit(is_separator).next()? {
         b"namespace" | b"ns" => NAMESPACE,
         b"job" | b"service" | b"microservice" | b"svc" | b"app" | b"application" | b"component"
@@ -157,11 +158,12 @@ fn group_by<'a>(packed: &'a str, mut level_of: impl FnMut(&'a str) -> Option<usi
     let mut hashes = [0u64; 4];
     let mut underscored =
         labels.clone().take_while(|(name, _)| name.bytes().le(REPLICA_LIST_LABEL.bytes()));
-    let replicas =
-        underscored.find(|own| own.0 == REPLICA_LIST_LABEL).map(|own| ReplicaLabels::of(own.1));
+    let replicas = underscored
+        .find(|label| label.0 == REPLICA_LIST_LABEL)
+        .map(|label| ReplicaLabels::of(label.1));
     for (name, value) in labels {
         if let Some(level) =
-            level_of(name).filter(|_| !replicas.is_some_and(|own| own.contains(name)))
+            level_of(name).filter(|_| !replicas.is_some_and(|replicas| replicas.contains(name)))
         {
             hashes[level] = xxh3_64_with_seed(value.as_bytes(), hashes[level]);
         }
@@ -171,9 +173,9 @@ fn group_by<'a>(packed: &'a str, mut level_of: impl FnMut(&'a str) -> Option<usi
     let levels = hashes.into_iter().zip(BITS).enumerate();
     let group = levels.fold(0, |group, (level, (hash, bits))| {
         let is_spare = level == TARGET || (hash == 0 && level != NAMESPACE);
-        let own = if is_spare { spare } else { hash };
+        let level_hash = if is_spare { spare } else { hash };
         spare >>= if is_spare { bits } else { 0 };
-        group << bits | own as u32 & ((1 << bits) - 1)
+        group << bits | level_hash as u32 & ((1 << bits) - 1)
     });
     group.max(1)
 }

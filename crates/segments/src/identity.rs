@@ -44,7 +44,7 @@ pub struct Variant {
 }
 
 impl Variant {
-    /// That of a series that was neither translated nor relabelled.
+    /// The variant of a series that was neither translated nor relabelled.
     pub const NONE: Self = Self { form: 0, source: Source::AS_SENT };
 
     #[inline]
@@ -62,7 +62,7 @@ impl Variant {
         u64::from(self.source.0) << 32 | u64::from(self.form)
     }
 
-    /// That of a series in stored form.
+    /// The variant of a series in stored form.
     #[inline]
     pub fn of_stored(stored: &str) -> Self {
         let name = LabelsRef::from_packed(stored).next().unwrap_or_default().0;
@@ -95,7 +95,7 @@ impl ShortHash {
         Self { prefix: (hash >> 96) as u32, check: (hash >> 32) as u64 & !1 ^ u64::from(variant) }
     }
 
-    /// That of the series which a query shows for these labels, if a rule has recorded them.
+    /// The hash of the series which a query shows for these labels, if a rule has recorded them.
     #[inline]
     pub fn shown_for(tenant: &str, packed: &str) -> Option<Self> {
         Recorder::label_of(&LabelsRef::from_packed(packed))?;

@@ -113,9 +113,9 @@ impl Value for Mark {
 
 /// Gathers marks that are in order of id and time.
 pub fn by_series(rows: &[(Id, i64, Mark)]) -> impl Iterator<Item = (Id, Vec<i64>, Vec<Mark>)> {
-    rows.chunk_by(|a, b| a.0 == b.0).map(|own| {
-        let (times, marks) = own.iter().map(|row| (row.1, row.2)).unzip();
-        (own[0].0, times, marks)
+    rows.chunk_by(|a, b| a.0 == b.0).map(|of_series| {
+        let (times, marks) = of_series.iter().map(|row| (row.1, row.2)).unzip();
+        (of_series[0].0, times, marks)
     })
 }
 
@@ -130,7 +130,7 @@ pub fn is_cut_off(file: &FileMeta) -> bool {
 pub fn lives_for(list: &[FileMeta], window: Millis) -> Millis {
     let given_up = list.iter().filter(|file| file.size == 0 && Labels::holds(file));
     let times = given_up.map(|file| file.time).filter(|time| time.overlaps(window.range()));
-    times.map(Millis::within).fold(window, |all, own| all.include(own.first).include(own.last))
+    times.map(Millis::within).fold(window, |all, time| all.include(time.first).include(time.last))
 }
 
 /// Whether a file has the labels of series that have ended. Only those have an end in time.

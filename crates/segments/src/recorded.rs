@@ -9,7 +9,7 @@ use std::{fmt, str::FromStr};
 
 use treering_core::{Erased, Erasure, LabelsRef, MatchOp, Matcher, Subject, TimeRange, Timestamp};
 
-/// Its value is a [`Recorder`]. Senders may not use it.
+/// The label whose value is a [`Recorder`]. Senders may not use it.
 pub const RECORDED_BY: &str = "__recorded_by__";
 /// A rule's times are at least a second apart, which leaves room for this many revisions of each.
 pub const MAX_REVISIONS: i64 = 1000;
@@ -24,18 +24,18 @@ pub const WITHDRAWN_NAN: f64 = f64::from_bits(0x7ff8_0000_7265_0002);
 pub struct Recorder {
     pub id: u64,
     pub interval_ms: i64,
-    /// Its first time, or an earlier one that is whole intervals away.
+    /// The rule's first time, or an earlier one that is whole intervals away.
     pub first_ms: i64,
 }
 
 impl Recorder {
-    /// Its last time that is not after `millis`. A sample at `millis` is a revision of that time.
+    /// The rule's last time that is not after `millis`. A sample at `millis` is a revision of that time.
     #[inline]
     pub fn time_at(self, millis: i64) -> i64 {
         millis - (millis - self.first_ms).rem_euclid(self.interval_ms)
     }
 
-    /// Its first time that is not before `millis`.
+    /// The rule's first time that is not before `millis`.
     pub fn time_from(self, millis: i64) -> i64 {
         self.time_at(millis + self.interval_ms - 1)
     }
@@ -65,8 +65,8 @@ pub fn unseen_from(millis: i64, name: &str, value: &str) -> Matcher {
 
 /// The samples that a selector is not to see: see [`unseen_from`].
 pub fn unseen_by(matchers: &[Matcher]) -> impl Iterator<Item = Erasure> {
-    matchers.iter().filter(|own| own.name() == UNSEEN).filter_map(|own| {
-        let (millis, label) = own.value().split_once(' ')?;
+    matchers.iter().filter(|matcher| matcher.name() == UNSEEN).filter_map(|matcher| {
+        let (millis, label) = matcher.value().split_once(' ')?;
         let (name, value) = label.split_once(' ')?;
         let subject = Subject { matchers: vec![Matcher::equal(name, value)], ..Subject::default() };
         let time = TimeRange::new(Timestamp::from_millis(millis.parse().ok()?), Timestamp::MAX);
@@ -78,13 +78,13 @@ pub fn unseen_by(matchers: &[Matcher]) -> impl Iterator<Item = Erasure> {
 pub fn holes(erased: &Erased, labels: &LabelsRef<'_>) -> Vec<TimeRange> {
     let mut holes = erased.holes(labels).whole;
     if let Some(Ok(recorder)) = Recorder::label_of(labels).map(str::parse::<Recorder>) {
-        let edges = holes.iter_mut().flat_map(|own| [&mut own.start, &mut own.end]);
-        for edge in edges.filter(|own| **own > Timestamp::MIN) {
+        let edges = holes.iter_mut().flat_map(|hole| [&mut hole.start, &mut hole.end]);
+        for edge in edges.filter(|edge| **edge > Timestamp::MIN) {
             let revised_ms = recorder.time_at(edge.plus_nanos(-1).millis());
             *edge = Timestamp::from_millis(revised_ms + MAX_REVISIONS).max(*edge);
         }
     }
-    holes.retain(|own| !own.is_empty());
+    holes.retain(|hole| !hole.is_empty());
     holes
 }
 
@@ -103,8 +103,8 @@ impl FromStr for Recorder {
             let (interval, first) = times.split_once('/')?;
             let interval_ms = interval.parse().ok()?;
             let first_ms = first.parse().ok()?;
-            let own = Self { id: u64::from_str_radix(id, 16).ok()?, interval_ms, first_ms };
-            (interval_ms >= MAX_REVISIONS && first_ms >= 0).then_some(own)
+            let recorder = Self { id: u64::from_str_radix(id, 16).ok()?, interval_ms, first_ms };
+            (interval_ms >= MAX_REVISIONS && first_ms >= 0).then_some(recorder)
         };
         parse().ok_or(())
     }

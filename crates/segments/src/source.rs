@@ -11,7 +11,7 @@ use crate::identity::label_hash;
 pub struct Source(pub u32);
 
 impl Source {
-    /// That of a series which no rule has changed, of a delta, and of all before cluster version 5.
+    /// The source of a series which no rule has changed, of a delta, and of all before cluster version 5.
     pub const AS_SENT: Self = Self(0);
     const IMPORTED: u32 = 1;
 
@@ -25,7 +25,7 @@ impl Source {
         Self(((sum(sent).wrapping_sub(sum(stored)) >> 33) as u32 & !Self::IMPORTED).max(2))
     }
 
-    /// The same for a copy from another cluster. That may have relabelled it already, so its labels
+    /// This source, marked as a copy from another cluster. That may have relabelled it already, so its labels
     /// do not show which of this cluster's senders it came from.
     #[must_use]
     pub fn imported(self) -> Self {

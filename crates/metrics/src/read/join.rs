@@ -25,7 +25,7 @@ pub const BYTES_PER_HIT: usize = 80;
 const BYTES_PER_REPLICA: usize = 64;
 /// The hits of a pass and their labels take one of this many shares of the query's memory.
 pub const SHARES: u64 = 24;
-/// The same for the labels that are decoded at once.
+/// The labels that are decoded at once take one of this many shares of the query's memory.
 const WAVE_SHARES: u64 = 16;
 /// About a millisecond of matching.
 const TURN_ROWS: usize = 16 << 10;
@@ -43,7 +43,7 @@ pub struct Hit {
     pub recorder: u32,
     /// The number of its labels' text, which series may share if they show only some labels.
     pub labels: u32,
-    /// That of its series' first hit.
+    /// The group in the id of its series' first hit.
     group: u32,
 }
 
@@ -138,7 +138,7 @@ impl Joined {
                     match page {
                         Page::Stored(block) => {
                             let copied = plan.sources[place.source as usize].copied.as_ref();
-                            let narrow = copied.map(|own| prefixes.intersect(own));
+                            let narrow = copied.map(|copied| prefixes.intersect(copied));
                             let prefixes = narrow.as_ref().unwrap_or(prefixes);
                             let rows =
                                 plan.matching(place.source, &block, prefixes, &mut pacer).await;
@@ -212,13 +212,12 @@ impl Joined {
 
 impl<'a> Joiner<'a> {
     fn new(plan: &'a Plan, pass: Pass) -> Self {
-        let (hits, hashes, labels, label_ends) = Default::default();
         let charge = Charge::new(&plan.query);
         let joined = Joined {
-            hits,
-            hashes,
-            labels,
-            label_ends,
+            hits: Default::default(),
+            hashes: Default::default(),
+            labels: Default::default(),
+            label_ends: Default::default(),
             pass,
             next_pass: None,
             recorders: Vec::new(),
@@ -228,7 +227,6 @@ impl<'a> Joiner<'a> {
         };
         let (hashes, texts, numbers, replicas, replica_bytes, scratch, orphaned) =
             Default::default();
-        let (recorders, recorded) = Default::default();
         Self {
             plan,
             joined,
@@ -237,8 +235,8 @@ impl<'a> Joiner<'a> {
             numbers,
             replicas,
             replica_bytes,
-            recorders,
-            recorded,
+            recorders: Default::default(),
+            recorded: Default::default(),
             scratch,
             orphaned,
         }
@@ -280,8 +278,8 @@ impl<'a> Joiner<'a> {
         texts.clear();
         for row in rows {
             let pairs = block.labels(row).iter().copied();
-            let shown =
-                pairs.filter(|&pair| is_shown.as_ref().is_none_or(|own| own[pair as usize]));
+            let shown = pairs
+                .filter(|&pair| is_shown.as_ref().is_none_or(|is_shown| is_shown[pair as usize]));
             self.add(source, block.ids[row as usize], hashes[row as usize], 0, |joined| {
                 let mut spell = || {
                     shown.clone().for_each(|pair| joined.labels.push_str(block.packed(pair)));
@@ -377,7 +375,7 @@ impl<'a> Joiner<'a> {
             match &plan.needs.labels {
                 None => joined.labels.push_str(packed),
                 Some(names) => LabelsRef::from_packed(packed)
-                    .filter(|(name, _)| names.iter().any(|own| own == name))
+                    .filter(|(name, _)| names.iter().any(|wanted| wanted == name))
                     .for_each(|(name, value)| Labels::pack(&mut joined.labels, name, value)),
             }
             joined.close_text()
@@ -388,7 +386,7 @@ impl<'a> Joiner<'a> {
     /// Makes room for so many more series at once, which saves moving them again and again.
     fn reserve(&mut self, series: usize) {
         let Self { joined, hashes, numbers, .. } = self;
-        numbers.reserve(series, |&own| spread(hashes[own as usize].0));
+        numbers.reserve(series, |&number| spread(hashes[number as usize].0));
         hashes.reserve(series);
         joined.hits.reserve(series);
     }
@@ -408,9 +406,12 @@ impl<'a> Joiner<'a> {
             return;
         }
         let hash = [hash as u64, (hash >> 64) as u64];
-        let hash_of = |&own: &u32| hashes[own as usize].0;
-        let entry =
-            numbers.entry(spread(hash), |own| hash_of(own) == hash, |own| spread(hash_of(own)));
+        let hash_of = |&number: &u32| hashes[number as usize].0;
+        let entry = numbers.entry(
+            spread(hash),
+            |number| hash_of(number) == hash,
+            |number| spread(hash_of(number)),
+        );
         let hit = match entry {
             Entry::Occupied(known) => {
                 let first = joined.hits[hashes[*known.get() as usize].1 as usize];

@@ -53,7 +53,7 @@ impl Hit {
         (self.source, self.id)
     }
 
-    /// Its packed labels, less the hidden ones. The first buffer is left with its stored form.
+    /// The series' packed labels, less the hidden ones. The first buffer is left with its stored form.
     fn shown<'a>(
         self,
         plan: &Plan,
@@ -82,7 +82,7 @@ async fn take_shown(
         let pairs = &recorders[hit.block as usize];
         !plan.is_raw
             && !pairs.is_empty()
-            && block.labels(hit.row).iter().any(|own| pairs.contains(own))
+            && block.labels(hit.row).iter().any(|pair| pairs.contains(pair))
     };
     let mut doubted = HashMap::default();
     let mut charge = Charge::new(&plan.query);
@@ -104,8 +104,9 @@ async fn take_shown(
     }
     // Most have a value in their last minutes, which spares reading the rest.
     let newest_ms = plan.sources.iter().filter_map(Source::newest_stored_ms).max();
-    let cut_ms =
-        newest_ms.map_or(i64::MIN, |own| own.saturating_sub(RECENT_MS)).max(plan.shown.first);
+    let cut_ms = newest_ms
+        .map_or(i64::MIN, |newest_ms| newest_ms.saturating_sub(RECENT_MS))
+        .max(plan.shown.first);
     for time in [Millis { first: cut_ms, ..plan.shown }, Millis { last: cut_ms - 1, ..plan.shown }]
     {
         if doubted.is_empty() || time.first > time.last {
@@ -116,12 +117,16 @@ async fn take_shown(
         while let Some(part) = parts.try_next().await? {
             let mut reader = part.read();
             while let Some(series) = reader.next().await? {
-                let has_value = |own: Series| {
-                    !own.histograms.is_empty() || own.values.iter().any(|&own| !is_stale(own))
+                let has_value = |replica: Series| {
+                    !replica.histograms.is_empty()
+                        || replica.values.iter().any(|&value| !is_stale(value))
                 };
                 if series.replicas().any(has_value) {
                     shown.extend(
-                        doubted.remove(series.labels.packed()).into_iter().flat_map(|own| own.1),
+                        doubted
+                            .remove(series.labels.packed())
+                            .into_iter()
+                            .flat_map(|doubt| doubt.1),
                     );
                 }
             }
@@ -157,7 +162,7 @@ impl Wave {
                 Page::New(page) => {
                     let Source { unflushed, new_series, .. } = &plan.sources[source as usize];
                     let some = narrow(unflushed, &new_series[page]);
-                    if some.as_ref().is_some_and(|own| own.count == 0) {
+                    if some.as_ref().is_some_and(|narrowed| narrowed.count == 0) {
                         treering_core::budget::give_way().await;
                         continue;
                     }
@@ -178,7 +183,7 @@ impl Wave {
                     row,
                 };
                 let orphans = rows.iter().filter(|_| has_orphans).map(|&row| hit(row));
-                hits.extend(orphans.map(|own| Hit { id: own.id.orphaned(), ..own }));
+                hits.extend(orphans.map(|hit| Hit { id: hit.id.orphaned(), ..hit }));
                 hits.extend(rows.into_iter().map(hit));
                 blocks.push(block);
             }
@@ -213,7 +218,7 @@ pub async fn series(shard: &Shard, matchers: &[Matcher], time: TimeRange) -> Res
     }
     let mut found = Vec::from_iter(found);
     if shard.query.is_member() {
-        found.iter_mut().for_each(|own| *own = shard.query.member_labels(own));
+        found.iter_mut().for_each(|labels| *labels = shard.query.member_labels(labels));
     }
     found.sort_unstable();
     Ok(found)
@@ -231,7 +236,7 @@ pub async fn label_names(
     }
     let all =
         shard.query.member_labels(&Labels::from_sorted(names.iter().map(|name| (name, name))));
-    Ok(all.iter().map(|own| own.0.into()).collect())
+    Ok(all.iter().map(|label| label.0.into()).collect())
 }
 
 /// The values that those series have for one label, sorted.
@@ -259,14 +264,15 @@ async fn texts(
     let mut shard = shard.clone();
     // One series settles a text. So a wide look-up tries without a remote owner's samples first,
     // rather than have it send some of every series.
-    let is_wide = matchers.iter().all(|own| own.literals().is_none_or(|values| values == [""]));
+    let is_wide =
+        matchers.iter().all(|matcher| matcher.literals().is_none_or(|values| values == [""]));
     for &detail in &[Detail::None, Detail::OneEach][usize::from(!is_wide)..] {
         let plan = Plan::new(&shard, matchers, time, detail, Needs::default()).await?;
         let mut places = plan.places(&plan.prefixes());
         let mut unsettled = KeySet::default();
         places.reverse();
         if texts.try_new_series(&plan, &places).await? {
-            places.retain(|own| !own.is_new());
+            places.retain(|place| !place.is_new());
         }
         for places in waves(&places, plan.share_bytes(SHARES)) {
             let is_useful = |block: &Dictionary| texts.has_unconfirmed(block, &plan);
@@ -307,7 +313,7 @@ impl Texts<'_> {
     }
 
     fn is_confirmed(&self, text: &str) -> bool {
-        self.numbers.get(text).is_some_and(|&own| self.confirmed[own])
+        self.numbers.get(text).is_some_and(|&number| self.confirmed[number])
     }
 
     fn has_unconfirmed(&self, block: &Dictionary, plan: &Plan) -> bool {
@@ -318,7 +324,7 @@ impl Texts<'_> {
     /// Returns whether the others can add nothing.
     async fn try_new_series(&mut self, plan: &Plan, places: &[Place]) -> Result<bool> {
         let Some(label) = self.label else { return Ok(false) };
-        let places = Vec::from_iter(places.iter().filter(|own| own.is_new()).cloned());
+        let places = Vec::from_iter(places.iter().filter(|place| place.is_new()).cloned());
         let mut met = HashSet::<String>::default();
         let mut are_settled = true;
         for places in waves(&places, plan.share_bytes(SHARES)) {

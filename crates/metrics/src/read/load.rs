@@ -50,7 +50,7 @@ pub struct Load {
     pub sources: Vec<Blocks>,
     /// About how many samples will be decoded.
     weight: f64,
-    /// The same for the largest block of each file.
+    /// About how many samples the largest block of each file has, summed over the files.
     opened_weight: f64,
     charge: Charge,
 }
@@ -95,7 +95,7 @@ impl Load {
             ids.sort();
             let mut choose = |all: &[Segment], windows| {
                 all.iter()
-                    .filter_map(|own| this.choose(own, &ids, source.window, windows))
+                    .filter_map(|segment| this.choose(segment, &ids, source.window, windows))
                     .collect()
             };
             let floats = choose(&segments.floats, windows);
@@ -114,21 +114,22 @@ impl Load {
     ) -> Option<Fetched> {
         let mut blocks = Vec::new();
         let mut largest = 0;
-        segment.visit_blocks(ids, |&block, own| {
+        segment.visit_blocks(ids, |&block, block_ids| {
             let Block { time, summary, hourly, series, .. } = block;
             if !time.overlaps(window) || windows.is_some_and(|windows| !windows.touch(time)) {
                 return;
             }
-            let block = match windows.filter(|own| own.fidelity.is_some() && window.covers(time)) {
-                Some(windows) if summary.length > 0 && !windows.cut(time) => {
-                    Block { extent: summary, weight: 16 * series, ..block }
-                }
-                Some(windows) if hourly.length > 0 && windows.are_hourly() => {
-                    Block { extent: hourly, weight: block.weight / 8, ..block }
-                }
-                _ => block,
-            };
-            let share = own.len().min(series as usize) as f64 / f64::from(series.max(1));
+            let block =
+                match windows.filter(|windows| windows.fidelity.is_some() && window.covers(time)) {
+                    Some(windows) if summary.length > 0 && !windows.cut(time) => {
+                        Block { extent: summary, weight: 16 * series, ..block }
+                    }
+                    Some(windows) if hourly.length > 0 && windows.are_hourly() => {
+                        Block { extent: hourly, weight: block.weight / 8, ..block }
+                    }
+                    _ => block,
+                };
+            let share = block_ids.len().min(series as usize) as f64 / f64::from(series.max(1));
             self.weight += share * f64::from(block.weight);
             largest = largest.max(block.weight);
             blocks.push(block);
@@ -142,7 +143,8 @@ impl Load {
     }
 
     fn stored_bytes(&self) -> usize {
-        let all = self.sources.iter().flat_map(|own| own.floats.iter().chain(&own.histograms));
+        let all =
+            self.sources.iter().flat_map(|source| source.floats.iter().chain(&source.histograms));
         all.map(Fetched::stored_bytes).sum()
     }
 
@@ -151,7 +153,7 @@ impl Load {
         let all = self
             .sources
             .iter_mut()
-            .flat_map(|own| own.floats.iter_mut().chain(&mut own.histograms));
+            .flat_map(|source| source.floats.iter_mut().chain(&mut source.histograms));
         try_join_all(all.map(Fetched::fetch).collect::<Vec<_>>()).await?;
         Ok(Arc::new(self))
     }

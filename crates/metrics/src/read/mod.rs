@@ -52,7 +52,7 @@ pub struct Needs {
     pub windows: Option<Windows>,
     /// How far before the start it looks to choose between replicas. Other series may reach as far.
     pub history_ms: i64,
-    /// And how far past the end.
+    /// How far past the end the query looks to choose between replicas.
     pub lookahead_ms: i64,
 }
 
@@ -113,7 +113,7 @@ impl Part {
 }
 
 impl SeriesReader<'_> {
-    /// It yields now and then, so that its caller need not.
+    /// Gives the next series. Yields now and then, so that the caller need not.
     #[inline]
     pub async fn next(&mut self) -> Result<Option<Series<'_>>> {
         match self {
@@ -135,7 +135,8 @@ fn parts(plan: Arc<Plan>) -> BoxStream<'static, Result<StoredPart>> {
     let slices = plan.slices();
     let is_alone = slices.len() == 1;
     let slice = move |prefixes| Slice { plan: plan.clone(), prefixes, pass: Pass::ALL };
-    let first_passes = stream::iter(slices).map(move |own| run(slice(own).join(), is_alone));
+    let first_passes =
+        stream::iter(slices).map(move |prefixes| run(slice(prefixes).join(), is_alone));
     let passes = first_passes.buffered(SLICES_AHEAD).map_ok(|(loads, rest)| {
         let later = stream::try_unfold(rest, async |rest: Option<Slice>| match rest {
             Some(rest) => {
@@ -179,8 +180,8 @@ impl Slice {
             let places = self.plan.places(&self.prefixes);
             // The indexes of the samples are fetched beside the labels, to save a round trip.
             let opens = (0..).zip(&plan.sources).map(|(number, source)| {
-                let own = places.iter().filter(|place| place.source == number);
-                let prefixes: KeySet = own.map(|place| place.prefixes).collect();
+                let of_source = places.iter().filter(|place| place.source == number);
+                let prefixes: KeySet = of_source.map(|place| place.prefixes).collect();
                 source.open_samples(prefixes.intersect(&self.prefixes), ..)
             });
             let (segments, joined) = futures::try_join!(

@@ -160,7 +160,7 @@ impl StoredPart {
         reader
             .readers
             .iter_mut()
-            .flat_map(|own| &mut own.unflushed)
+            .flat_map(|reader| &mut reader.unflushed)
             .for_each(table::Reader::keep_to_copies);
         let Selected { plan, joined, .. } = reader.selected;
         let is_plain = reader.hits.iter().all(|hit| hit.replica == 0);
@@ -300,7 +300,11 @@ impl<'a> StoredReader<'a> {
                     times: mem::take(&mut floats.times),
                     values: mem::take(&mut floats.values),
                     histogram_times: mem::take(&mut histograms.times),
-                    histograms: histograms.values.iter().map(|own| unflatten(own)).try_collect()?,
+                    histograms: histograms
+                        .values
+                        .iter()
+                        .map(|flat| unflatten(flat))
+                        .try_collect()?,
                 });
             }
             if self.others.len() >= MAX_REPLICAS {
@@ -324,7 +328,7 @@ impl<'a> StoredReader<'a> {
         if !floats.skipped.is_empty() {
             // A sample from elsewhere may lie among those that a summary skips.
             let needed = plan.needs.windows.and_then(|windows| windows.fidelity);
-            let falls_short = floats.skipped.iter().any(|own| Some(own.fidelity) < needed);
+            let falls_short = floats.skipped.iter().any(|skipped| Some(skipped.fidelity) < needed);
             let has_holes = self.selected.joined.holes_of(hits).next().is_some();
             if falls_short || has_holes || floats.overlap || !histograms.times.is_empty() {
                 self.deferred.push(hits);
@@ -351,11 +355,11 @@ impl<'a> StoredReader<'a> {
         let recorders = &self.selected.joined.recorders;
         let recorder = |hit: &Hit| recorders.get((hit.recorder as usize).wrapping_sub(1)).copied();
         let mut writers = Vec::from_iter(hits.chunk_by(|a, b| a.recorder == b.recorder));
-        writers.sort_unstable_by_key(|own| recorder(&own[0]));
-        for own in writers {
-            self.read_stored(own)?;
+        writers.sort_unstable_by_key(|of_writer| recorder(&of_writer[0]));
+        for of_writer in writers {
+            self.read_stored(of_writer)?;
             let Buffers { floats, histograms } = &mut self.series;
-            if let Some(only) = recorder(&own[0]).filter(|_| own.len() == hits.len())
+            if let Some(only) = recorder(&of_writer[0]).filter(|_| of_writer.len() == hits.len())
                 && histograms.times.is_empty()
             {
                 revisions::keep_newest(only, floats);
@@ -363,7 +367,7 @@ impl<'a> StoredReader<'a> {
             }
             let samples = floats.times.len() + histograms.times.len();
             self.longest.grow(samples * revisions::SAMPLE_WEIGHT)?;
-            self.revised.add(recorder(&own[0]), floats, histograms);
+            self.revised.add(recorder(&of_writer[0]), floats, histograms);
         }
         self.revised.finish(&mut self.series.floats, &mut self.series.histograms);
         Ok(())
@@ -379,8 +383,8 @@ impl<'a> StoredReader<'a> {
             out: &mut Pieces<V>,
             longest: &mut Longest,
         ) -> Result<()> {
-            readers.iter_mut().zip(all).try_for_each(|(own, blocks)| {
-                own.append(blocks, hit.id, out, |added| longest.grow(added))
+            readers.iter_mut().zip(all).try_for_each(|(reader, blocks)| {
+                reader.append(blocks, hit.id, out, |added| longest.grow(added))
             })
         }
         self.series.floats.clear();

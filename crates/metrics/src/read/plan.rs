@@ -45,7 +45,7 @@ pub struct Selector {
 impl Selector {
     pub fn new(shard: &Shard, matchers: &[Matcher], time: TimeRange) -> Self {
         let matchers = shard.query.stored_matchers(matchers);
-        let keys = matchers.as_ref().map(|own| selector_keys(shard.query.tenant(), own));
+        let keys = matchers.as_ref().map(|matchers| selector_keys(shard.query.tenant(), matchers));
         let matchers = matchers.unwrap_or_default().to_vec();
         Self { shard: shard.within(&keys.unwrap_or_default()), matchers, time }
     }
@@ -94,7 +94,7 @@ pub struct Place {
     pub series: usize,
     /// About what its labels take, spelt out.
     pub decoded_bytes: usize,
-    /// Its series may have orphans: its file was lost when the database was opened.
+    /// The block's series may have orphans: its file was lost when the database was opened.
     pub has_orphans: bool,
     at: At,
 }
@@ -165,14 +165,14 @@ impl Plan {
         })
     }
 
-    /// The same plan, for a time that takes in [`Needs::history_ms`] and [`Needs::lookahead_ms`].
+    /// This plan, widened to a time that takes in [`Needs::history_ms`] and [`Needs::lookahead_ms`].
     pub async fn with_margins(&self) -> Result<Arc<Self>> {
         let Needs { history_ms, lookahead_ms: ahead_ms, .. } = self.needs;
         let widen = async || {
-            let windows = self.needs.windows.map(|own| Windows {
-                first_end_ms: own.first_end_ms + ahead_ms,
-                width_ms: history_ms + own.width_ms + ahead_ms,
-                ..own.in_full()
+            let windows = self.needs.windows.map(|windows| Windows {
+                first_end_ms: windows.first_end_ms + ahead_ms,
+                width_ms: history_ms + windows.width_ms + ahead_ms,
+                ..windows.in_full()
             });
             let time =
                 Millis { first: self.shown.first - history_ms, last: self.shown.last + ahead_ms }
@@ -183,7 +183,7 @@ impl Plan {
         self.with_margins.get_or_try_init(widen).await.cloned()
     }
 
-    /// The same plan, with sources that have every revision of the samples that rules have recorded.
+    /// This plan, with sources that have every revision of the samples that rules have recorded.
     pub async fn with_revisions(&self) -> Result<Arc<Self>> {
         let widen = async || {
             let time = self.shown.range().widened(MAX_REVISIONS * NANOS_PER_MILLI);
@@ -277,11 +277,11 @@ impl Plan {
                     at: At::File(segment, block.extent),
                 }));
             }
-            places.extend(new_series.iter().enumerate().map(|(number, own)| Place {
+            places.extend(new_series.iter().enumerate().map(|(number, page)| Place {
                 source,
-                prefixes: own.prefixes,
-                series: own.count,
-                decoded_bytes: own.count * TYPICAL_LABELS_BYTES,
+                prefixes: page.prefixes,
+                series: page.count,
+                decoded_bytes: page.count * TYPICAL_LABELS_BYTES,
                 has_orphans: false,
                 at: At::New(number),
             }));
@@ -383,7 +383,8 @@ impl Plan {
                 _ => {}
             }
         }
-        let Some(hidden) = hidden.filter(|own| !self.is_raw && !own.are_named_in(&self.matchers))
+        let Some(hidden) = hidden
+            .filter(|replica_labels| !self.is_raw && !replica_labels.are_named_in(&self.matchers))
         else {
             return false;
         };

@@ -18,7 +18,7 @@ use crate::{
     segment::{Fetched, Segment, index::Block},
 };
 
-/// Their product bounds the bytes that one look-up holds.
+/// The bytes of one fetch. Times `PARALLEL_FETCHES`, that bounds what one look-up holds.
 const FETCH_BYTES: usize = 2 << 20;
 const PARALLEL_FETCHES: usize = 32;
 
@@ -41,9 +41,13 @@ pub async fn take_present<T>(
 ) -> Result<Vec<T>> {
     items.sort_by_key(series);
     let mut looks = Vec::new();
-    for own in items.chunk_by(|a, b| series(a).0 == series(b).0) {
-        let source = &plan.sources[series(&own[0]).0 as usize];
-        looks.push(look(source, own.iter().map(|item| series(item).1).collect(), round.clone()));
+    for of_source in items.chunk_by(|a, b| series(a).0 == series(b).0) {
+        let source = &plan.sources[series(&of_source[0]).0 as usize];
+        looks.push(look(
+            source,
+            of_source.iter().map(|item| series(item).1).collect(),
+            round.clone(),
+        ));
     }
     let mut present = try_join_all(looks).await?.into_iter().flatten();
     Ok(items.extract_if(.., |_| present.next() == Some(true)).collect())

@@ -52,7 +52,9 @@ pub fn keep_newest(recorder: Recorder, floats: &mut Pieces<f64>) {
         let following = times.get(at + 1).copied().unwrap_or(next_ms);
         if following >= next_ms {
             if let Some(value) = shown(values[at]) {
-                (times[kept], values[kept], kept) = (time_ms, value, kept + 1);
+                times[kept] = time_ms;
+                values[kept] = value;
+                kept += 1;
             }
             time_ms = if following == next_ms { next_ms } else { recorder.time_at(following) };
         }
@@ -77,7 +79,8 @@ impl Revised {
     ) {
         floats.sort();
         histograms.sort();
-        let of_floats = floats.times.iter().zip(floats.values.iter().map(|&own| Value::Float(own)));
+        let of_floats =
+            floats.times.iter().zip(floats.values.iter().map(|&value| Value::Float(value)));
         let of_histograms =
             histograms.times.iter().zip((self.histograms.len()..).map(Value::Histogram));
         let mut all = of_floats.merge_by(of_histograms, |a, b| a.0 <= b.0).peekable();
@@ -87,12 +90,15 @@ impl Revised {
         };
         while let Some((&stored_ms, mut value)) = all.next() {
             let time_ms = recorder.time_at(stored_ms);
-            while let Some(newer) = all.next_if(|own| own.0 - time_ms < recorder.interval_ms) {
+            while let Some(newer) = all.next_if(|sample| sample.0 - time_ms < recorder.interval_ms)
+            {
                 value = newer.1;
             }
             self.samples.push(match value {
-                Value::Float(own) => match shown(own) {
-                    Some(own) if is_stale(own) => (time_ms, Precedence::Ended, Value::Float(own)),
+                Value::Float(stored) => match shown(stored) {
+                    Some(float) if is_stale(float) => {
+                        (time_ms, Precedence::Ended, Value::Float(float))
+                    }
                     Some(_) => (time_ms, Precedence::Recorded, value),
                     None => continue,
                 },

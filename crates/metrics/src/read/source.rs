@@ -26,7 +26,7 @@ use crate::{
 /// Which of a database's series are looked for.
 #[derive(Clone)]
 pub struct Scope {
-    /// Those whose labels are in files.
+    /// Whether to look for the series whose labels are in files.
     pub has_stored: bool,
     /// Of the others, only those at these places of each generation.
     pub rows: Option<Vec<Range<u32>>>,
@@ -38,7 +38,7 @@ impl Scope {
     pub fn all_of(snapshots: Vec<Snapshot>) -> Vec<(Snapshot, Self)> {
         snapshots
             .into_iter()
-            .map(|own| (own, Self { has_stored: true, rows: None, read: None }))
+            .map(|snapshot| (snapshot, Self { has_stored: true, rows: None, read: None }))
             .collect()
     }
 }
@@ -85,7 +85,7 @@ impl Source {
         let wanted = terms::Wanted::new(shard.query.tenant(), matchers);
         let opens = snapshots
             .into_iter()
-            .map(|own| Self::open(own, shard, matchers, (*time, detail), &wanted));
+            .map(|snapshot| Self::open(snapshot, shard, matchers, (*time, detail), &wanted));
         Ok(try_join_all(opens.collect::<Vec<_>>()).await?.into_iter().flatten().collect())
     }
 
@@ -96,13 +96,13 @@ impl Source {
         }
         let holes =
             crate::recorded::holes(&self.erased, &LabelsRef::from_packed(unpack_stored(stored).1));
-        holes.into_iter().map(Millis::within).filter(|own| own.overlaps(self.window)).collect()
+        holes.into_iter().map(Millis::within).filter(|hole| hole.overlaps(self.window)).collect()
     }
 
     /// About the last time in the window of which its files have a sample.
     pub fn newest_stored_ms(&self) -> Option<i64> {
         let ends = self.sample_files.iter().map(|&position| self.list[position].time.end.millis());
-        ends.max().map(|own| own.min(self.window.last))
+        ends.max().map(|end_ms| end_ms.min(self.window.last))
     }
 
     async fn open(
@@ -118,10 +118,10 @@ impl Source {
         let Snapshot { database, bounds, files, list, mut erased, is_purged, .. } = snapshot;
         // Each erasure is tried on each series. Of listed samples, a purge can have left only orphans.
         if is_purged && !list.iter().any(holds_orphans) {
-            erased.erasures.retain(|own| own.subject.is_all());
+            erased.erasures.retain(|erasure| erasure.subject.is_all());
         }
-        erased.erasures.retain(|own| {
-            !selector_keys(query.tenant(), &own.subject.matchers).intersect(&keys).is_empty()
+        erased.erasures.retain(|erasure| {
+            !selector_keys(query.tenant(), &erasure.subject.matchers).intersect(&keys).is_empty()
         });
         files.check_kinds(&list, KINDS)?;
         let time = time.intersect(bounds.time);

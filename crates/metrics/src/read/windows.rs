@@ -18,7 +18,7 @@ pub struct Windows {
 }
 
 impl Windows {
-    /// The same windows, with no block read from its summary.
+    /// These windows, with no block read from its summary.
     pub(super) fn in_full(self) -> Self {
         Self { fidelity: None, ..self }
     }
@@ -68,7 +68,7 @@ mod tests {
                 let time = Millis { first, last };
                 let all = (last - first + 1) as usize;
                 assert_eq!(windows.touch(time), held != [0; 3]);
-                assert_eq!(windows.cut(time), held.iter().any(|&own| 0 < own && own < all));
+                assert_eq!(windows.cut(time), held.iter().any(|&count| 0 < count && count < all));
             }
         }
     }

@@ -69,7 +69,7 @@ impl Living {
     pub fn shown(&self, position: usize, scratch: &mut String) -> Option<ShortHash> {
         let block = &self.dictionary;
         let row = self.rows[position].0;
-        let mut names = block.row(row)[1..].iter().map(|&own| block.label(own).0);
+        let mut names = block.row(row)[1..].iter().map(|&pair| block.label(pair).0);
         names.find(|&name| name >= RECORDED_BY).filter(|&name| name == RECORDED_BY)?;
         block.stored(row, scratch);
         let (tenant, packed) = unpack_stored(scratch);

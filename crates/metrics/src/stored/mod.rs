@@ -90,7 +90,7 @@ pub async fn matching(
     for (segment, blocks) in &segments {
         let prefixes = &prefixes;
         matches.push(async move {
-            let extents = Vec::from_iter(blocks.iter().map(|own| own.extent));
+            let extents = Vec::from_iter(blocks.iter().map(|block| block.extent));
             let mut ids = Vec::new();
             let mut pacer = MatchPacer::default();
             for extents in extents.chunks(WAVE_BLOCKS) {
@@ -142,10 +142,12 @@ pub async fn ids_by_hash(
         for (segment, blocks) in
             Segment::open_labels(files, [file], (&prefixes, window), &all).await?
         {
-            for extents in Vec::from_iter(blocks.iter().map(|own| own.extent)).chunks(WAVE_BLOCKS) {
+            for extents in
+                Vec::from_iter(blocks.iter().map(|block| block.extent)).chunks(WAVE_BLOCKS)
+            {
                 for index in segment.decoded(extents, HashIndex::decode).await? {
-                    let start = series.partition_point(|own| own.0 < *index.families.start());
-                    let end = series.partition_point(|own| own.0 <= *index.families.end());
+                    let start = series.partition_point(|sought| sought.0 < *index.families.start());
+                    let end = series.partition_point(|sought| sought.0 <= *index.families.end());
                     for (at, &(_, hash)) in (start..).zip(&series[start..end]) {
                         found.extend(index.ids(hash).map(|id| (at, id)));
                     }

@@ -64,7 +64,8 @@ pub async fn visit_points<V: Value>(
             }
         };
         let mut groups = Vec::<Vec<Block>>::new();
-        for block in segment.blocks().filter(|own| within(own, points, reach).next().is_some()) {
+        for block in segment.blocks().filter(|block| within(block, points, reach).next().is_some())
+        {
             match groups.last_mut() {
                 Some(group) if block.extent.offset - group[0].extent.offset < FETCH_BYTES => {
                     group.push(*block);
@@ -136,7 +137,7 @@ async fn find<V: Value>(
                 opened.append(row, &mut pieces).map_err(blame)?;
                 times.retain(|&at| {
                     let place = pieces.times.binary_search(&points[at].1);
-                    found.extend(place.map(|own| (at, pieces.values[own].clone())));
+                    found.extend(place.map(|position| (at, pieces.values[position].clone())));
                     place.is_err()
                 });
             }

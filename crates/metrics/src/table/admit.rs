@@ -100,10 +100,10 @@ fn refuse_series(part: &ParsedPart<'_>, row: u32, room: Option<Room>, refusals: 
         None => "a series from an earlier time".into(),
     };
     match room {
-        Some(Room { own: 0, bound: Bound::Share, .. }) => refusals.defer_row(reason, row, || {
+        Some(Room { for_tenant: 0, bound: Bound::Share, .. }) => refusals.defer_row(reason, row, || {
             format!("new series of tenant {tenant} are waiting for this writer's share of its limit")
         }),
-        Some(Room { own: 0, bound: Bound::Cluster(limit), .. }) => refusals.add_row(reason, row, || {
+        Some(Room { for_tenant: 0, bound: Bound::Cluster(limit), .. }) => refusals.add_row(reason, row, || {
             format!("tenant {tenant} is at its limit of {limit} active series (max_global_series_per_user), so {} cannot be added", name())
         }),
         Some(Room { bound: Bound::Runaway(limit), .. }) => refusals.add_row(reason, row, || {
@@ -120,7 +120,7 @@ fn refuse_series(part: &ParsedPart<'_>, row: u32, room: Option<Room>, refusals: 
                 name()
             )
         }),
-        Some(Room { own: 0, series, .. }) => refusals.add_row(reason, row, || {
+        Some(Room { for_tenant: 0, series, .. }) => refusals.add_row(reason, row, || {
             format!(
                 "tenant {tenant} is at its limit of {series} active series on one writer \
                  (--tenant-series), so {} cannot be added",
@@ -149,7 +149,8 @@ impl State {
         generations: &Generations,
         sources_from: Timestamp,
     ) -> Admission {
-        let label_lengths = part.labelled.iter().map(|own| part.tenant.len() + own.packed.len());
+        let label_lengths =
+            part.labelled.iter().map(|labelled| part.tenant.len() + labelled.packed.len());
         let mut out = Admission {
             record: RecordWriter::new(part.rows.len(), label_lengths),
             staged: Vec::with_capacity(part.rows.len()),
@@ -204,7 +205,7 @@ impl State {
             if !findings.unsure.is_empty()
                 && let Some(loss) = findings.unsure.get(&row)
                 && out.slots[series as usize]
-                    .is_none_or(|own| time_ms > self.series.hot(own).newest_ms())
+                    .is_none_or(|slot| time_ms > self.series.hot(slot).newest_ms())
             {
                 defer_unsure(&mut out.refusals, row, time_ms, loss);
                 continue;
@@ -235,7 +236,7 @@ impl State {
         }
         // A later row may have given the series its first other variant.
         for sample in Vec::from_iter(
-            late.extract_if(.., |own| self.series.hot(own.slot).has(Hot::HAS_VARIANTS)),
+            late.extract_if(.., |candidate| self.series.hot(candidate.slot).has(Hot::HAS_VARIANTS)),
         ) {
             if !self.refuses_collision(part, sample.row, generations, &mut out) {
                 self.admit_variant(part, sample, findings, generations, &mut out);
@@ -473,7 +474,7 @@ impl State {
         let relatives = set.relatives(new.hash, ShortHash::shown_for(tenant, new.packed));
         let holder = set.holder(relatives.iter().copied());
         let claim = Claim::new(None, tick);
-        if holder.is_none_or(|own| !Life::continues(set.life(own).newest, tick)) {
+        if holder.is_none_or(|holder| !Life::continues(set.life(holder).newest, tick)) {
             let names = Id { family: new.family, group: new.group, ordinal: 0 }.names();
             return out.claims.make(&mut self.tenants, tenant, claim, names).map(|()| true);
         }

@@ -140,7 +140,7 @@ impl Chunks {
         self.copy_after(Tail::default(), tail, out);
     }
 
-    /// The same, without the codes that it had at `read`.
+    /// Copies a chain's codes up to `tail`, without those that it had at `read`.
     #[inline(always)]
     pub fn copy_after(&self, read: Tail, tail: Tail, out: &mut Vec<u8>) {
         out.clear();
@@ -212,13 +212,14 @@ impl ChunkReader<'_> {
         Some(self.chunks.published(line)).filter(|tail| tail.is_started())
     }
 
-    /// The same, if it is more than was `read`. It asks for the line where the rest begins.
+    /// A series' published tail, if that is past what was `read`. Prefetches the line where the rest begins.
     #[inline]
     pub fn grown(&self, id: Id, read: Tail) -> Option<Tail> {
         if !read.is_started() {
             return self.find(id);
         }
-        let grown = Some(self.chunks.published(read.first_line)).filter(|own| own.end != read.end);
+        let grown = Some(self.chunks.published(read.first_line))
+            .filter(|published| published.end != read.end);
         grown.inspect(|_| prefetch(self.chunks.line(read.end / LINE_BYTES)))
     }
 
@@ -242,10 +243,16 @@ pub struct ChunkWriter {
 
 impl ChunkWriter {
     pub fn new(expected_series: usize) -> Self {
-        let (segments, index, base_ms, has_histograms) = Default::default();
         let first_ms = Millis::EMPTY.first.into();
         let last_ms = Millis::EMPTY.last.into();
-        let chunks = Chunks { segments, index, base_ms, first_ms, last_ms, has_histograms };
+        let chunks = Chunks {
+            segments: Default::default(),
+            index: Default::default(),
+            base_ms: Default::default(),
+            first_ms,
+            last_ms,
+            has_histograms: Default::default(),
+        };
         Self { chunks: Arc::new(chunks), index: IndexWriter::new(expected_series), lines: 0 }
     }
 
@@ -279,8 +286,8 @@ impl ChunkWriter {
     pub fn start(&mut self, id: Id) -> Tail {
         let first_line = self.new_line();
         let chunks = &*self.chunks;
-        for (word, own) in chunks.line(first_line).iter().zip([id.family, id.group, id.ordinal]) {
-            word.store(own, Ordering::Relaxed);
+        for (word, value) in chunks.line(first_line).iter().zip([id.family, id.group, id.ordinal]) {
+            word.store(value, Ordering::Relaxed);
         }
         self.index.insert(&chunks.index, first_line, |line| probe(chunks.id_at(line)));
         Tail { first_line, end: first_line * LINE_BYTES + FIRST_OFFSET }

@@ -19,11 +19,11 @@ use crate::{
 
 /// A series is idle once the database has a sample this much later than the series' newest.
 pub const ACTIVE_MS: i64 = 3_600_000;
-/// A sweep is due once the database's newest sample is this much later than at the last one...
+/// A sweep is due once the database's newest sample is this much later than at the last one.
 const SWEEP_EVERY_MS: i64 = 900_000;
-/// ...or after this many flushes, since an import of history may not move that at all...
+/// A sweep is also due after this many flushes, since an import of history may not move the newest sample.
 const SWEEP_EVERY_FLUSHES: u32 = 64;
-/// ...or after this much time or any flush, if more series are held than a limit allows.
+/// While more series are held than a limit allows, a sweep is due after this much time, or any flush.
 const SWEEP_FOR_ROOM_EVERY_MS: i64 = 60_000;
 
 pub type Marked = (Id, i64, Mark);
@@ -50,10 +50,18 @@ pub struct Ended {
 
 impl Ending {
     pub fn new(now_ms: i64, forgotten_ms: i64) -> Self {
-        let (sweeps, flushes, marks, frozen) = Default::default();
         let swept_ms = i64::MIN;
         let swept_for_room_ms = i64::MIN;
-        Self { now_ms, forgotten_ms, sweeps, swept_ms, swept_for_room_ms, flushes, marks, frozen }
+        Self {
+            now_ms,
+            forgotten_ms,
+            sweeps: Default::default(),
+            swept_ms,
+            swept_for_room_ms,
+            flushes: Default::default(),
+            marks: Default::default(),
+            frozen: Default::default(),
+        }
     }
 
     pub fn ended(&self) -> Ended {

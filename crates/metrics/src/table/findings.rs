@@ -79,7 +79,8 @@ pub struct Findings {
 impl Findings {
     /// Starts over if a lost file has since been replaced or given up.
     pub fn follow(&mut self, list: &[FileMeta]) {
-        if !self.lost_labels.iter().chain(&self.lost_samples).all(|own| list.contains(&own.file)) {
+        if !self.lost_labels.iter().chain(&self.lost_samples).all(|loss| list.contains(&loss.file))
+        {
             *self = Self::default();
         }
     }
@@ -93,8 +94,8 @@ impl Findings {
     pub fn next(&self, list: &[FileMeta], survey: &Survey) -> Option<Lookup> {
         // Without labels, any series with the prefix may be the row's, as may one of format 1 or an orphan.
         let blind = survey.blind.iter().filter(|doubt| self.lost_labels_of(doubt).is_some());
-        let kin = |&own: &Doubt| {
-            [own.id, Id { group: 0, ..own.id }, Id::MIN].map(|id| Doubt { id, ..own })
+        let kin = |&doubt: &Doubt| {
+            [doubt.id, Id { group: 0, ..doubt.id }, Id::MIN].map(|id| Doubt { id, ..doubt })
         };
         let blind = Vec::from_iter(blind.flat_map(kin));
         let by_id = self.unread(list, &survey.doubts, Reach::Id);
@@ -106,8 +107,9 @@ impl Findings {
             return None;
         }
         let Search { read, asked } = &self.searches[reach as usize];
-        let all = doubts.iter().fold(Millis::EMPTY, |all, own| all.include(own.time_ms)).range();
-        let new = Vec::from_iter(doubts.iter().filter(|own| !asked.contains(own)).copied());
+        let all =
+            doubts.iter().fold(Millis::EMPTY, |all, doubt| all.include(doubt.time_ms)).range();
+        let new = Vec::from_iter(doubts.iter().filter(|doubt| !asked.contains(doubt)).copied());
         let is_unread = |file: &&FileMeta| {
             let open = if read.contains(&file.name) { &new } else { doubts };
             open.iter().any(|doubt| file.time.contains(Timestamp::from_millis(doubt.time_ms)))
@@ -165,7 +167,7 @@ impl Findings {
 
     /// Notes the rows that an unflushed orphan may contradict, given the last time that has any.
     pub fn note_orphans(&mut self, survey: &Survey, (until_ms, error): &(i64, Error)) {
-        let rows = survey.blind.iter().filter(|own| own.time_ms <= *until_ms);
-        self.unsure.extend(rows.map(|own| (own.row, error.clone())));
+        let rows = survey.blind.iter().filter(|doubt| doubt.time_ms <= *until_ms);
+        self.unsure.extend(rows.map(|doubt| (doubt.row, error.clone())));
     }
 }

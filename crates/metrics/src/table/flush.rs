@@ -38,10 +38,11 @@ pub async fn write(
     };
     marks.iter().for_each(|&(id, time_ms, mark)| flush.mark(id, time_ms, mark));
 
-    let (mut new, mut stored) = (Vec::from_iter(postings.all()), String::new());
+    let mut new = Vec::from_iter(postings.all());
+    let mut stored = String::new();
     sort(&mut new).await;
     for (at, &(id, place)) in new.iter().enumerate() {
-        Postings::look_ahead(&new[at..], |own| (postings, own.1));
+        Postings::look_ahead(&new[at..], |entry| (postings, entry.1));
         postings.stored(postings.row(place), &mut stored);
         postings.row(place).variant().mark(&mut stored);
         flush.labels(id, postings.row(place).first_ms(), &stored);
@@ -60,7 +61,7 @@ pub async fn write(
     let mut coded = Vec::new();
     for (at, &(id, line)) in series.iter().enumerate() {
         if at % WARM_AT_ONCE == 0 {
-            chunks.warm(series[at..].iter().take(WARM_AT_ONCE).map(|own| own.1).collect());
+            chunks.warm(series[at..].iter().take(WARM_AT_ONCE).map(|chain| chain.1).collect());
         }
         chunks.copy(chunks.published(line), &mut codes);
         if chunks.has_histograms() {

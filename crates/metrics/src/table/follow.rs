@@ -101,7 +101,8 @@ impl State {
         }
         // Its own replay has made most of them too. Any other is left for its own first flush.
         self.ending.marks.retain(|(id, time_ms, mark)| {
-            let is_stored = *mark == Mark::Began && began.get(id).is_some_and(|own| own <= time_ms);
+            let is_stored =
+                *mark == Mark::Began && began.get(id).is_some_and(|began_ms| began_ms <= time_ms);
             !is_stored && !ended.contains(id)
         });
         self.ending.frozen = marks.into();

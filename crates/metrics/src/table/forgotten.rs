@@ -28,8 +28,8 @@ impl Forgotten {
         if self.latest.len() > KEPT_TICKS
             && let Some((tick, count)) = self.latest.pop_first()
         {
-            let with_it = self.latest.iter().take_while(|own| Life::continues(tick, *own.0));
-            let count = count + with_it.map(|own| own.1).sum::<usize>();
+            let with_it = self.latest.iter().take_while(|later| Life::continues(tick, *later.0));
+            let count = count + with_it.map(|later| later.1).sum::<usize>();
             let (last, most) = self.older.unwrap_or((tick, 0));
             self.older = Some((last.max(tick), most.max(count)));
         }
@@ -37,13 +37,15 @@ impl Forgotten {
 
     /// How many series may begin at `first`.
     pub fn room(&self, first: Tick) -> usize {
-        let older = self.older.filter(|own| Life::continues(own.0, first)).map_or(0, |own| own.1);
-        older.max(self.latest.range(just_before(first)).map(|own| own.1).sum())
+        let older =
+            self.older.filter(|older| Life::continues(older.0, first)).map_or(0, |older| older.1);
+        older.max(self.latest.range(just_before(first)).map(|later| later.1).sum())
     }
 
     /// Takes a series that begins for one that was forgotten, if it can be.
     pub fn recall(&mut self, first: Tick) {
-        if let Some((_, most)) = self.older.as_mut().filter(|own| Life::continues(own.0, first)) {
+        if let Some((_, most)) = self.older.as_mut().filter(|older| Life::continues(older.0, first))
+        {
             *most = most.saturating_sub(1);
         }
         if let Some((&newest, count)) = self.latest.range_mut(just_before(first)).next() {

@@ -140,7 +140,9 @@ impl Table for GapTable {
     fn apply(&self, record: Bytes) -> Result<()> {
         let record = record::read(&record)?;
         let Replayed { series, samples, names, defined } = &mut *self.replayed.lock();
-        defined.extend(record.series.iter().map(|own| (own.id, Labels::from_packed(&own.stored))));
+        defined.extend(
+            record.series.iter().map(|series| (series.id, Labels::from_packed(&series.stored))),
+        );
         samples.cover(record.rows.iter().fold(Millis::EMPTY, |all, row| all.include(row.1)));
         for (name, time_ms, sample) in &record.rows {
             let new = || (series.push_orphan(placeholder(series.count())), Millis::EMPTY);

@@ -18,7 +18,7 @@ pub struct Grants {
 
 #[derive(Clone, Copy, Debug, Default)]
 struct Reported {
-    own: Use,
+    usage: Use,
     /// The series that have come with their tables since, less those that have gone.
     moved: isize,
 }
@@ -29,15 +29,15 @@ pub struct Allowance {
     /// For series that reach the present from over an hour behind. They were admitted at their own
     /// time, so they have a whole limit beside the series that began meanwhile, and need no share.
     pub left_to_catch_up: usize,
-    /// The tenant is known to have reached its limit...
+    /// The tenant is known to have reached its limit.
     pub is_at_limit: bool,
-    /// ...and to have used the room beside its runaways too.
+    /// The tenant is known to have used the room beside its runaways too.
     pub is_at_ceiling: bool,
 }
 
 impl Grants {
     pub fn note_move(&mut self, quota: Quota, series: isize) {
-        self.granted.entry(quota).and_modify(|own| own.1.moved += series);
+        self.granted.entry(quota).and_modify(|granted| granted.1.moved += series);
         self.reported.entry(quota).or_default().moved += series;
     }
 
@@ -53,7 +53,8 @@ impl Grants {
         for (&quota, (grant, then)) in &self.granted {
             uses.entry(quota).or_default().held = grant.share.saturating_add_signed(then.moved);
         }
-        self.reported = uses.iter().map(|(&of, &own)| (of, Reported { own, moved: 0 })).collect();
+        self.reported =
+            uses.iter().map(|(&of, &usage)| (of, Reported { usage, moved: 0 })).collect();
     }
 
     /// Takes the answer to the last report.
@@ -63,11 +64,11 @@ impl Grants {
     }
 
     pub fn allowance(&self, quota: Quota, limit: usize, used: usize) -> Allowance {
-        let (Grant { share, others }, Reported { own, moved }) =
+        let (Grant { share, others }, Reported { usage, moved }) =
             self.granted.get(&quota).copied().unwrap_or_default();
         let used = used.saturating_add_signed(-moved);
         // Series that are yet to be reported are left out, since they may raise the ceiling.
-        let all = others.map(|of| (own.used.min(used) + of.used, own.runaway + of.runaway));
+        let all = others.map(|of| (usage.used.min(used) + of.used, usage.runaway + of.runaway));
         let known = used + others.map_or(0, |of| of.used);
         Allowance {
             left_to_catch_up: ceiling(limit, limit).saturating_add(limit).saturating_sub(known),

@@ -166,13 +166,13 @@ mod tests {
             let mut writer = IndexWriter::new(expected);
             for number in 0..100_000 {
                 let probes = Cell::new(0);
-                writer.insert(&index, number, |own| {
+                writer.insert(&index, number, |entry| {
                     probes.set(probes.get() + 1);
-                    probe(own)
+                    probe(entry)
                 });
                 assert!(probes.get() <= COPIED_PER_INSERT + 1);
                 for known in [number, number / 2, number / 7] {
-                    assert!(index.entries().candidates(probe(known)).any(|own| own == known));
+                    assert!(index.entries().candidates(probe(known)).any(|entry| entry == known));
                 }
             }
             let mut all = Vec::from_iter(index.entries().numbers());

@@ -27,7 +27,7 @@ impl Kin {
     }
 
     pub fn slots(&self, shown: u64) -> impl Iterator<Item = u32> {
-        self.slots.range((shown, 0)..=(shown, u32::MAX)).map(|own| own.1)
+        self.slots.range((shown, 0)..=(shown, u32::MAX)).map(|entry| entry.1)
     }
 
     pub fn relatives(&self, slot: u32) -> impl Iterator<Item = u32> {
@@ -50,7 +50,9 @@ impl Kin {
 impl SeriesSet {
     /// The one of some relatives that has their place.
     pub fn holder(&self, slots: impl Iterator<Item = u32>) -> Option<u32> {
-        slots.filter(|&own| !self.hot(own).has(Hot::SUPERSEDED)).max_by_key(|&own| self.rank(own))
+        slots
+            .filter(|&slot| !self.hot(slot).has(Hot::SUPERSEDED))
+            .max_by_key(|&slot| self.rank(slot))
     }
 
     /// The series whose place this one uses, which is nearly always itself.
@@ -71,7 +73,7 @@ impl SeriesSet {
     pub fn choose_holders(&mut self) {
         let all = Vec::from_iter(self.kin.slots.iter().copied());
         for relatives in all.chunk_by(|a, b| a.0 == b.0) {
-            let holder = self.holder(relatives.iter().map(|own| own.1));
+            let holder = self.holder(relatives.iter().map(|relative| relative.1));
             for &(_, slot) in relatives {
                 self.hot_mut(slot).set(Hot::SUPERSEDED, Some(slot) != holder);
             }

@@ -41,7 +41,7 @@ fn runaway_from(limit: usize) -> usize {
     runaway_among(limit / WRITERS_PER_METRIC)
 }
 
-/// The same for a tenant that has so many series on a writer, and can have no more there.
+/// How many series make a metric or service a runaway, if its tenant has `series` on a writer and can have no more.
 fn runaway_among(series: usize) -> usize {
     (series / 10).max(LEAST_RUNAWAY)
 }
@@ -81,9 +81,9 @@ struct Pool {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Standing {
     Sampled,
-    /// It had a sample in the epoch before. With these, a tenant may have twice its limit.
+    /// The series had a sample in the epoch before. With these, a tenant may have twice its limit.
     Expected,
-    /// It is probably gone, and only takes memory.
+    /// The series is probably gone, and only takes memory.
     Silent,
     /// A relative has its place, so it only takes memory too.
     Superseded,
@@ -91,7 +91,7 @@ pub enum Standing {
 
 const STANDINGS: [Standing; 4] =
     [Standing::Sampled, Standing::Expected, Standing::Silent, Standing::Superseded];
-/// Those of the series that have places of their own.
+/// The standings of the series that have places of their own.
 const PLACED: [Standing; 3] = [Standing::Sampled, Standing::Expected, Standing::Silent];
 
 /// From the first sample of a series' latest spell to its newest.
@@ -135,12 +135,12 @@ impl Claim {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Room {
     /// Under the tenant's own limit, and beside the other tenants.
-    pub own: usize,
+    pub for_tenant: usize,
     pub shared: usize,
     /// How many it has.
     pub series: usize,
     pub bound: Bound,
-    /// Its limit for the whole cluster, if it has reached that.
+    /// The tenant's limit for the whole cluster, if it has reached that.
     pub reached: Option<usize>,
     /// One of its metrics or services may have run away.
     has_large_name: bool,
@@ -162,7 +162,7 @@ impl Room {
     pub const UNBOUNDED: usize = usize::MAX;
 
     pub fn left(self) -> usize {
-        self.own.min(self.shared)
+        self.for_tenant.min(self.shared)
     }
 }
 
@@ -217,20 +217,21 @@ impl Census {
 
     /// Whether a claim can raise the count above what it was just before.
     fn is_raised_by(&self, claim: Option<Claim>) -> bool {
-        let has_start = |own: Claim| self.by_first.range(own.first..=own.last).next().is_some();
-        claim.filter(|own| own.goes_on).is_none_or(has_start)
+        let has_start =
+            |claim: Claim| self.by_first.range(claim.first..=claim.last).next().is_some();
+        claim.filter(|claim| claim.goes_on).is_none_or(has_start)
     }
 
     /// The most that count at once in a claim's time, or else all that are held.
     fn peak(&self, claim: Option<Claim>) -> usize {
         let Some(Claim { first, last, .. }) = claim else { return self.series as usize };
         let later = self.by_first.range(Tick(first.0 + 1)..);
-        let mut active = self.series - later.map(|own| own.1).sum::<i64>();
-        let starts = self.by_first.range(Tick(first.0 + 1)..).take_while(|own| *own.0 <= last);
+        let mut active = self.series - later.map(|start| start.1).sum::<i64>();
+        let starts = self.by_first.range(Tick(first.0 + 1)..).take_while(|start| *start.0 <= last);
         let mut ends = self.by_newest.iter().peekable();
         let mut most = 0;
         for (now, began) in [(&first, &0)].into_iter().chain(starts) {
-            while let Some((_, ended)) = ends.next_if(|own| own.0.0 + IDLE_TICKS < now.0) {
+            while let Some((_, ended)) = ends.next_if(|end| end.0.0 + IDLE_TICKS < now.0) {
                 active -= ended;
             }
             active += began;
@@ -239,7 +240,7 @@ impl Census {
         most as usize
     }
 
-    /// Those that count at the newest sample of all.
+    /// How many series count at the newest sample of all.
     fn present(&self) -> usize {
         self.peak(self.newest().map(|newest| Claim::new(None, newest)))
     }
@@ -300,7 +301,7 @@ impl SeriesLimit {
         let counts = self.counts.lock();
         let pools = counts.iter().filter(|(pool, _)| pool.standing == Standing::Sampled);
         let tenants =
-            pools.flat_map(|(pool, all)| all.by_tenant.iter().map(|own| (pool.epoch, own)));
+            pools.flat_map(|(pool, all)| all.by_tenant.iter().map(|tenant| (pool.epoch, tenant)));
         tenants.map(|(epoch, (name, census))| (epoch, name.clone(), census.present())).collect()
     }
 
@@ -319,16 +320,16 @@ impl SeriesLimit {
         *self.present.lock() = Some(Tick::of(now.millis()));
         let epochs = counts.keys().map(|pool| pool.epoch).unique();
         let mut uses = BTreeMap::new();
-        for (quota, mut own, censuses) in epochs.flat_map(|epoch| self.uses_in(&counts, epoch)) {
-            let names = censuses.iter().flat_map(|own| &own.by_name);
+        for (quota, mut usage, censuses) in epochs.flat_map(|epoch| self.uses_in(&counts, epoch)) {
+            let names = censuses.iter().flat_map(|census| &census.by_name);
             let sizes = names.map(|(name, &series)| (name, series)).into_grouping_map().sum();
-            let largest = sizes.into_values().max().map_or(0, |own| own as usize).min(own.used);
-            own.runaway = if largest < runaway_from(own.limit) { 0 } else { largest };
-            uses.insert(quota, own);
+            let largest = sizes.into_values().max().map_or(0, |size| size as usize).min(usage.used);
+            usage.runaway = if largest < runaway_from(usage.limit) { 0 } else { largest };
+            uses.insert(quota, usage);
         }
         self.grants.lock().report(&mut uses);
-        uses.retain(|quota, own| {
-            self.overrides.of(quota.1).global_series.map(|limit| own.limit = limit).is_some()
+        uses.retain(|quota, usage| {
+            self.overrides.of(quota.1).global_series.map(|limit| usage.limit = limit).is_some()
         });
         Report { databases: self.counted.lock().clone(), uses }
     }
@@ -342,11 +343,11 @@ impl SeriesLimit {
         let pools = PLACED.map(|standing| counts.get(&Pool { epoch, standing }));
         let now = self.present_claim();
         let mut uses = Vec::new();
-        let all = pools.into_iter().flatten().flat_map(|own| &own.by_tenant);
+        let all = pools.into_iter().flatten().flat_map(|pool| &pool.by_tenant);
         for (tenant, censuses) in all.into_group_map() {
             let seed = seed_of(tenant);
             let Some(limit) = self.overrides.of(seed).global_series else { continue };
-            let used = censuses.iter().map(|own| own.peak(now)).sum();
+            let used = censuses.iter().map(|census| census.peak(now)).sum();
             uses.push(((epoch, seed), Use { limit, used, ..Use::default() }, censuses));
         }
         uses
@@ -373,8 +374,8 @@ impl SeriesLimit {
         let now = self.present_claim();
         if now.is_some_and(|now| claim.last < now.first) {
             // Of a past time, this writer knows only its own series.
-            if !claim.goes_on && limit.saturating_sub(room.series) < room.own {
-                room.own = limit.saturating_sub(room.series);
+            if !claim.goes_on && limit.saturating_sub(room.series) < room.for_tenant {
+                room.for_tenant = limit.saturating_sub(room.series);
                 room.bound = Bound::Cluster(limit);
             }
             return room;
@@ -382,7 +383,7 @@ impl SeriesLimit {
             return room;
         }
         let of = |&standing| counts.get(&Pool { epoch, standing })?.by_tenant.get(tenant);
-        let used = PLACED.iter().filter_map(of).map(|own| own.peak(now)).sum();
+        let used = PLACED.iter().filter_map(of).map(|census| census.peak(now)).sum();
         let allowed = self.grants.lock().allowance(quota, limit, used);
         room.reached = (allowed.is_at_limit && !claim.goes_on).then_some(limit);
         let (left, bound) = match allowed.is_at_ceiling {
@@ -390,8 +391,8 @@ impl SeriesLimit {
             true => (0, Bound::Cluster(limit)),
             false => (allowed.left, Bound::Share),
         };
-        if left < room.own {
-            room.own = left;
+        if left < room.for_tenant {
+            room.for_tenant = left;
             room.bound = bound;
         }
         room
@@ -403,7 +404,9 @@ impl SeriesLimit {
         let epoch = database.epoch;
         let used = |counts: &HashMap<Pool, Counts>, sign: isize| {
             Vec::from_iter(
-                self.uses_in(counts, epoch).iter().map(|own| (own.0, sign * own.1.used as isize)),
+                self.uses_in(counts, epoch)
+                    .iter()
+                    .map(|quota_use| (quota_use.0, sign * quota_use.1.used as isize)),
             )
         };
         let before = used(&counts, -1);
@@ -412,8 +415,9 @@ impl SeriesLimit {
                 add(&mut counts, Pool { epoch, standing }, name, told, sign);
             }
         }
-        let (mut counted, mut grants) = (self.counted.lock(), self.grants.lock());
-        match counted.iter().position(|&own| sign < 0 && own == database) {
+        let mut counted = self.counted.lock();
+        let mut grants = self.grants.lock();
+        match counted.iter().position(|&other| sign < 0 && other == database) {
             Some(at) => _ = counted.swap_remove(at),
             None => counted.push(database),
         }
@@ -426,8 +430,9 @@ impl SeriesLimit {
     fn note_runaway(&self, epoch: u32, tenant: &str, name: u32) -> bool {
         let mut counts = self.counts.lock();
         let pool = counts.get_mut(&Pool { epoch, standing: Standing::Sampled });
-        let known = pool.and_then(|own| own.by_tenant.get_mut(tenant)?.large_names.get_mut(&name));
-        known.is_some_and(|own| !std::mem::replace(own, true))
+        let known =
+            pool.and_then(|pool| pool.by_tenant.get_mut(tenant)?.large_names.get_mut(&name));
+        known.is_some_and(|is_runaway| !std::mem::replace(is_runaway, true))
     }
 
     fn series_of(&self, epoch: u32, tenant: &str, name: u32) -> usize {
@@ -443,7 +448,7 @@ impl SeriesLimit {
         let names = {
             let counts = self.counts.lock();
             let of = |&standing| counts.get(&Pool { epoch, standing })?.by_tenant.get(tenant);
-            let names = PLACED.iter().filter_map(of).flat_map(|own| own.large_names.keys());
+            let names = PLACED.iter().filter_map(of).flat_map(|census| census.large_names.keys());
             Vec::from_iter(names.copied().filter(|&name| Id::names_metric(name)))
         };
         names.into_iter().map(|name| self.series_of(epoch, tenant, name)).max().unwrap_or(0)
@@ -462,10 +467,10 @@ impl SeriesLimit {
         let no_series = Census::default();
         let pool = |standing| counts.get(&Pool { epoch, standing }).unwrap_or(&none);
         let Counts { total, by_tenant } = pool(Standing::Sampled);
-        let own = Room::UNBOUNDED;
+        let for_tenant = Room::UNBOUNDED;
         let shared = Room::UNBOUNDED;
         let mut room = Room {
-            own,
+            for_tenant,
             shared,
             series: 0,
             bound: Bound::Writer,
@@ -479,28 +484,28 @@ impl SeriesLimit {
         room.series = census.peak(claim);
         let stated = self.overrides.of(seed_of(tenant)).series;
         let limit = stated.unwrap_or(self.per_tenant()).min(self.affordable());
-        room.own = limit.saturating_sub(room.series);
-        if claim.is_some_and(|own| own.goes_on) {
+        room.for_tenant = limit.saturating_sub(room.series);
+        if claim.is_some_and(|claim| claim.goes_on) {
             // It is in memory already, and must not end for what another tenant began meanwhile.
             return room;
         }
         let expected =
-            pool(Standing::Expected).by_tenant.get(tenant).map_or(0, |own| own.peak(claim));
+            pool(Standing::Expected).by_tenant.get(tenant).map_or(0, |census| census.peak(claim));
         room.has_large_name = !census.large_names.is_empty();
-        let runaways = census.large_names.iter().filter(|own| *own.1);
-        let largest = runaways.map(|own| census.by_name[own.0] as usize).max().unwrap_or(0);
-        let halves = claim.map_or(0, |own| own.spare_halves);
+        let runaways = census.large_names.iter().filter(|name| *name.1);
+        let largest = runaways.map(|name| census.by_name[name.0] as usize).max().unwrap_or(0);
+        let halves = claim.map_or(0, |claim| claim.spare_halves);
         let spare = (ceiling(limit, largest.min(room.series)) - limit) * halves / 2;
-        room.own = limit
+        room.for_tenant = limit
             .saturating_add(spare)
             .saturating_sub(room.series + expected.saturating_sub(limit));
         let affordable = self.affordable().saturating_add(spare);
         let beside = |all: usize| affordable.saturating_sub((2 * all + room.series).div_ceil(3));
         let mut shared = beside(total.peak(claim));
-        if shared == 0 && room.own > 0 {
+        if shared == 0 && room.for_tenant > 0 {
             // What a tenant has gained by a takeover, or by going on, is not taken from the others.
-            let others = by_tenant.iter().filter(|own| &**own.0 != tenant);
-            shared = beside(self.due(others.map(|own| own.1.peak(claim))) + room.series);
+            let others = by_tenant.iter().filter(|other| &**other.0 != tenant);
+            shared = beside(self.due(others.map(|other| other.1.peak(claim))) + room.series);
         }
         Room { shared, ..room }
     }
@@ -536,12 +541,12 @@ fn add(
     sign: i64,
 ) {
     let Counts { total, by_tenant } = counts.entry(pool).or_default();
-    let own = by_tenant.entry(tenant.clone()).or_default();
+    let of_tenant = by_tenant.entry(tenant.clone()).or_default();
     total.add(change, sign);
-    own.add_with_names(change, sign);
+    of_tenant.add_with_names(change, sign);
     if total.series == 0 {
         counts.remove(&pool);
-    } else if own.series == 0 {
+    } else if of_tenant.series == 0 {
         by_tenant.remove(tenant);
     }
 }
@@ -550,7 +555,7 @@ fn seed_of(tenant: &str) -> u64 {
     treering_core::Tenant::from_stored(tenant).seed()
 }
 
-/// Its counts are by [`Standing`].
+/// One tenant's counts in a table, each by [`Standing`].
 struct Tenant {
     name: Arc<str>,
     told: [Census; 4],
@@ -573,12 +578,12 @@ impl Tenants {
     }
 
     fn epoch(&self) -> u32 {
-        self.database.map_or(0, |own| own.epoch)
+        self.database.map_or(0, |database| database.epoch)
     }
 
     /// Tells the limit of the series with which the table came to this writer.
     pub fn arrive(&mut self) {
-        self.all.iter_mut().for_each(|own| own.told = std::mem::take(&mut own.untold));
+        self.all.iter_mut().for_each(|tenant| tenant.told = std::mem::take(&mut tenant.untold));
         self.database.inspect(|&id| self.limit.move_table(id, &self.all, 1));
     }
 
@@ -587,8 +592,12 @@ impl Tenants {
             let name = Arc::<str>::from(name);
             let number = self.all.len() as u32;
             self.numbers.insert(name.clone(), number);
-            let (told, untold, forgotten) = Default::default();
-            self.all.push(Tenant { name, told, untold, forgotten });
+            self.all.push(Tenant {
+                name,
+                told: Default::default(),
+                untold: Default::default(),
+                forgotten: Default::default(),
+            });
             number
         })
     }
@@ -628,12 +637,12 @@ impl Tenants {
     }
 
     /// Seeds are bounded by memory alone: by a little more than all tenants together could have had.
-    /// They are established, so they come before standbys.
+    /// How many seeds fit in memory. Seeded series are established, so they come before standbys.
     pub fn room_for_seeds(&self) -> usize {
         let counts = self.limit.counts.lock();
         let epoch = self.epoch();
         let pools = STANDINGS.iter().filter_map(|&standing| counts.get(&Pool { epoch, standing }));
-        let held: usize = pools.map(|own| own.total.series as usize).sum();
+        let held: usize = pools.map(|pool| pool.total.series as usize).sum();
         self.limit.affordable_as(1).saturating_mul(2).saturating_sub(held)
     }
 
@@ -716,8 +725,8 @@ impl Claims {
                 let flood = if largest >= least { largest } else { 0 };
                 metric.max(service.saturating_sub(flood)) >= least
             };
-            if let Some(limit) = room.reached.filter(|&own| has_run_away(runaway_from(own))) {
-                return Err(Room { own: 0, bound: Bound::Runaway(limit), ..room });
+            if let Some(limit) = room.reached.filter(|&limit| has_run_away(runaway_from(limit))) {
+                return Err(Room { for_tenant: 0, bound: Bound::Runaway(limit), ..room });
             }
             let large = runaway_among(room.series);
             if is_crowded_out && metric < large {
@@ -726,8 +735,10 @@ impl Claims {
                 room = self.room(tenants, tenant, Claim { spare_halves, ..claim });
             }
             let is_refused = is_crowded_out && room.left() == 0;
-            let blamed =
-                names.into_iter().zip([metric, service]).find(|own| is_refused && own.1 >= large);
+            let blamed = names
+                .into_iter()
+                .zip([metric, service])
+                .find(|candidate| is_refused && candidate.1 >= large);
             if let Some((Some(name), _)) = blamed
                 && tenants.limit.note_runaway(tenants.epoch(), tenant, name)
             {
@@ -735,7 +746,7 @@ impl Claims {
             }
         }
         if room.left() == 0 {
-            self.waiting += usize::from(room.own == 0 && room.bound == Bound::Share);
+            self.waiting += usize::from(room.for_tenant == 0 && room.bound == Bound::Share);
             return Err(room);
         }
         if !claim.goes_on {
@@ -752,7 +763,7 @@ impl Claims {
             Room::UNBOUNDED => now.starts == then.starts,
             left => now.all - then.all < left,
         };
-        self.rooms.get(&claim).filter(holds).map(|own| own.0).unwrap_or_else(|| {
+        self.rooms.get(&claim).filter(holds).map(|known| known.0).unwrap_or_else(|| {
             let room = tenants.room(tenant, Some(claim));
             self.rooms.insert(claim, (room, now));
             room
@@ -771,7 +782,11 @@ impl Claims {
             self.supersedable = tenants.limit.room_to_supersede(tenants.epoch(), tenant, claim);
         }
         if self.supersedable == 0 {
-            return Err(Room { own: 0, bound: Bound::Forms, ..self.room(tenants, tenant, claim) });
+            return Err(Room {
+                for_tenant: 0,
+                bound: Bound::Forms,
+                ..self.room(tenants, tenant, claim)
+            });
         }
         self.supersedable -= 1;
         Ok(())
@@ -819,7 +834,7 @@ mod tests {
             (table, room)
         };
         let floods = ["a", "b", "c", "d"].map(|name| flood(name, 0));
-        assert_eq!(floods.each_ref().map(|own| own.1), [81_000, 27_000, 9000, 3000]);
+        assert_eq!(floods.each_ref().map(|flooded| flooded.1), [81_000, 27_000, 9000, 3000]);
         assert_eq!(flood("a", 1).1, 81_000);
         drop(floods);
         assert!(limit.counts.lock().is_empty());

@@ -57,7 +57,8 @@ impl Losses {
 
     /// Whether a file is known to be lost, now or earlier.
     pub fn has(&self, file: &FileMeta) -> bool {
-        is_cut_off(file) || self.files.iter().chain(&self.frozen.0).any(|own| own.name == file.name)
+        is_cut_off(file)
+            || self.files.iter().chain(&self.frozen.0).any(|lost| lost.name == file.name)
     }
 
     /// The time before which answers would lack orphans, and why.
@@ -114,7 +115,7 @@ pub fn free_ordinal(list: &[FileMeta], losses: &Losses, known: u32) -> u32 {
     let unknown = unknown.filter(|file| has_lost_marks || losses.has(file));
     let skipped =
         unknown.map(|file| notes(file).series).sum::<u64>().try_into().unwrap_or(u32::MAX);
-    highest.map_or(0, |own| own.saturating_add(1)).max(known.saturating_add(skipped))
+    highest.map_or(0, |highest| highest.saturating_add(1)).max(known.saturating_add(skipped))
 }
 
 /// What an orphan's chain is called until it is flushed.
@@ -128,8 +129,9 @@ impl State {
     #[cold]
     pub fn orphan(&mut self, name: Name, time_ms: i64) -> Option<u32> {
         let is_within = |file: &FileMeta| file.time.contains(Timestamp::from_millis(time_ms));
-        let losses = Some(&mut self.losses)
-            .filter(|own| !own.files.is_empty() || own.cut_off.as_ref().is_some_and(is_within))?;
+        let losses = Some(&mut self.losses).filter(|losses| {
+            !losses.files.is_empty() || losses.cut_off.as_ref().is_some_and(is_within)
+        })?;
         losses.until_ms = losses.until_ms.max(time_ms);
         self.ending.forgotten_ms = self.ending.forgotten_ms.max(time_ms);
         Some(match losses.orphan_slots.entry(name) {
@@ -166,7 +168,9 @@ pub async fn adopt(files: &Files, list: &[FileMeta], orphans: &[Name]) -> Result
     let id_of = |name: &Name| match *name {
         Name::Whole(id) => id,
         // Readers look for `Id::orphaned` once its labels are back.
-        Name::Ordinal(ordinal) => found[&ordinal].map_or(Id { ordinal, ..Id::MIN }, |own| own.1),
+        Name::Ordinal(ordinal) => {
+            found[&ordinal].map_or(Id { ordinal, ..Id::MIN }, |series| series.1)
+        }
     };
     Ok(orphans
         .iter()
@@ -213,7 +217,7 @@ impl SampleTable {
             return Ok(false);
         }
 
-        let unflushed = all.iter().flat_map(|own| own.postings.all());
+        let unflushed = all.iter().flat_map(|generation| generation.postings.all());
         let mut safe: HashSet<Id> = unflushed.map(|(id, _)| id).collect();
         let sound = Vec::from_iter(living.into_iter().filter(|file| !lost.contains(file)));
         let (_, _, mut blocks) = stored::living(&files, &sound).await?;
@@ -231,7 +235,8 @@ impl SampleTable {
                 state.series.hot_mut(slot).set(Hot::NEEDS_LABELS, true);
             }
         }
-        (state.losses.files, state.losses.until_ms) = (lost, state.ending.now_ms);
+        state.losses.files = lost;
+        state.losses.until_ms = state.ending.now_ms;
         Ok(true)
     }
 }

@@ -54,17 +54,21 @@ pub async fn encode(
     let window = Millis::within(selection.time);
     let tenant = selection.tenant.as_str();
     let mut charge = Charge::new(query);
-    let is_wanted =
-        |own: &&Generation| detail != Detail::None && own.chunks.time().overlaps(window);
+    let is_wanted = |generation: &&Generation| {
+        detail != Detail::None && generation.chunks.time().overlaps(window)
+    };
 
-    let (mut out, mut plain, mut frame, mut stored) = <(Vec<_>, Vec<_>, Vec<_>, String)>::default();
-    let all_postings: Vec<_> = generations.iter().map(|own| &*own.postings).collect();
+    let mut out = Vec::new();
+    let mut plain = Vec::new();
+    let mut frame = Vec::new();
+    let mut stored = String::new();
+    let all_postings: Vec<_> = generations.iter().map(|generation| &*generation.postings).collect();
     let mut new = new_series(generations.iter(), None, (tenant, &matchers, &families)).await;
     if families != selection.keys {
         keep_selected(&mut new, &all_postings, selection).await;
     }
     if rest == ONLY_WITHIN {
-        keep_within(&mut new, |own| own.0, generations, window).await;
+        keep_within(&mut new, |series| series.0, generations, window).await;
     }
     out.put_varint(new.len().div_ceil(TURN_SERIES) as u64);
     for some in new.chunks(TURN_SERIES) {
@@ -77,7 +81,7 @@ pub async fn encode(
         deflate(&plain, Effort::Quick, &mut frame);
         [some[0].0, some[some.len() - 1].0].into_iter().for_each(|id| put_id(&mut out, id));
         out.put_varint(some.len() as u64);
-        out.push(some.iter().any(|own| own.0.group == 0).into());
+        out.push(some.iter().any(|series| series.0.group == 0).into());
         out.put_bytes(&frame);
         plain.clear();
         frame.clear();
@@ -86,9 +90,10 @@ pub async fn encode(
     }
 
     let mut ids = Vec::new();
-    let chains = || generations.iter().filter(is_wanted).map(|own| own.chunks.reader());
-    if chains().map(|own| own.chunks.series_count()).sum::<usize>() <= FEW_SERIES {
-        chains().for_each(|own| ids.extend(own.series().map(|(id, _)| id)));
+    let chains =
+        || generations.iter().filter(is_wanted).map(|generation| generation.chunks.reader());
+    if chains().map(|reader| reader.chunks.series_count()).sum::<usize>() <= FEW_SERIES {
+        chains().for_each(|reader| ids.extend(reader.series().map(|(id, _)| id)));
         ids.retain(|id| families.contains(Key(series_id(id.family, 0))));
     } else {
         // A peer's read comes with a query of no tenant.
@@ -118,7 +123,8 @@ pub async fn encode(
 
 /// Keeps the new series with one of the selection's keys. After a cutover that may be a small part of a family.
 async fn keep_selected(new: &mut Vec<(Id, u32, u32)>, all: &[&Postings], selection: &Selection) {
-    let is_plain = all.iter().all(|own| !SPECIAL_LABELS.iter().any(|name| own.has_name(name)));
+    let is_plain =
+        all.iter().all(|postings| !SPECIAL_LABELS.iter().any(|name| postings.has_name(name)));
     let mut hasher = Hasher::new(selection.tenant.as_str());
     let mut stored = String::new();
     retain_in_turns(new, |&(id, generation, place)| {
@@ -140,11 +146,13 @@ async fn keep_within<T: Copy + Send + Sync>(
     generations: &Generations,
     window: Millis,
 ) {
-    let readers = Vec::from_iter(generations.iter().map(|own| own.chunks.reader()));
-    let (mut codes, mut times, mut values) = <(Vec<_>, Vec<_>, Vec<_>)>::default();
-    retain_in_turns(series, |own| {
+    let readers = Vec::from_iter(generations.iter().map(|generation| generation.chunks.reader()));
+    let mut codes = Vec::new();
+    let mut times = Vec::new();
+    let mut values = Vec::new();
+    retain_in_turns(series, |candidate| {
         readers.iter().any(|reader| {
-            let Some(tail) = reader.find(id(own)) else { return false };
+            let Some(tail) = reader.find(id(candidate)) else { return false };
             reader.chunks.copy(tail, &mut codes);
             times.clear();
             values.clear();
@@ -162,7 +170,7 @@ async fn retain_in_turns<T: Copy + Send + Sync>(
     mut keeps: impl FnMut(&T) -> bool,
 ) {
     for some in std::mem::take(all).chunks(TURN_SERIES) {
-        all.extend(some.iter().filter(|own| keeps(own)));
+        all.extend(some.iter().filter(|series| keeps(series)));
         treering_core::budget::give_way().await;
     }
 }
@@ -300,11 +308,11 @@ impl Chains {
         }
         while place.offset < self.length {
             let mut cursor = Cursor(&self.bytes[place.offset..]);
-            let own = take_id(&mut cursor).ok().filter(|&own| own <= id)?;
+            let found = take_id(&mut cursor).ok().filter(|&found| found <= id)?;
             let length = cursor.count().ok()?;
             let offset = self.bytes.len() - cursor.0.len() + length;
-            *place = Place { from: Id { ordinal: own.ordinal + 1, ..own }, offset };
-            if own == id {
+            *place = Place { from: Id { ordinal: found.ordinal + 1, ..found }, offset };
+            if found == id {
                 return cursor.0.get(..length + PADDING.len());
             }
         }

@@ -72,7 +72,7 @@ pub use unflushed::{
 
 /// Few enough that what is asked for is still in the first-level cache when it is used.
 const WARM_AT_ONCE: usize = 64;
-/// So many parts read files at once. Without a bound, retries that come after a flush fill the link,
+/// The most parts that read files at once. Without a bound, retries that come after a flush fill the link,
 /// every read times out, and all are sent again.
 const LOOKUPS_AT_ONCE: usize = 32;
 /// A part that waits longer for its turn would miss its sender's deadline.
@@ -134,9 +134,9 @@ pub struct SampleTable {
 /// How far a write came under one hold of the lock.
 enum Progress {
     Done(Outcome, Option<(BoxFuture<'static, Result<()>>, Arc<()>)>),
-    /// The files must first answer the survey's questions...
+    /// The files must first answer the survey's questions.
     Asking(Survey),
-    /// ...and be searched for its doubts.
+    /// The files must first be searched for the survey's doubts.
     Unsure(Lookup),
 }
 
@@ -149,20 +149,19 @@ impl SampleTable {
     ) -> Result<Self> {
         let state = recover::state(&files.passing(), &list, limit.clone()).await?;
         let generations = Generations { frozen: None, active: state.active.shared(), list };
-        let (appending, staged, hidden, series_bytes) = Default::default();
         let state = Mutex::new(state);
         let generations = ArcSwap::from_pointee(generations);
         let table = Self {
             files,
             limit,
-            appending,
+            appending: Default::default(),
             state,
-            staged,
+            staged: Default::default(),
             unanswered: Arc::default(),
             unapplied: Mutex::default(),
             generations,
-            hidden,
-            series_bytes,
+            hidden: Default::default(),
+            series_bytes: Default::default(),
             lookups: Semaphore::new(LOOKUPS_AT_ONCE),
             fetch_budget,
         };
@@ -401,7 +400,8 @@ impl Table for SampleTable {
             list,
         }));
         if flushed {
-            (state.ending.frozen, state.losses.frozen) = Default::default();
+            state.ending.frozen = Default::default();
+            state.losses.frozen = Default::default();
             state.ending.note_flush();
             self.hidden.store(None);
         }
@@ -432,7 +432,8 @@ impl Table for SampleTable {
     }
 
     fn memory_bytes(&self) -> usize {
-        let unflushed: usize = self.generations.load().iter().map(|own| own.memory_bytes()).sum();
+        let unflushed: usize =
+            self.generations.load().iter().map(|generation| generation.memory_bytes()).sum();
         self.series_bytes() + unflushed
     }
 

@@ -82,7 +82,8 @@ pub async fn search(
         Millis { first: time.first.saturating_sub(margin), last: time.last.saturating_add(margin) };
     questions.sort_unstable();
     questions.dedup();
-    let series: Vec<_> = questions.iter().map(|own| (own.family, own.hash)).collect();
+    let series: Vec<_> =
+        questions.iter().map(|question| (question.family, question.hash)).collect();
     let (found, losses) = stored::ids_by_hash(files, list, &series, searched).await?;
     let has_orphans = list.iter().any(holds_orphans);
     let has_rival = |(question, all): (&Question, &Vec<StoredId>)| {

@@ -91,7 +91,7 @@ impl<'a> Row<'a> {
         Variant { form: self.word(5), source: Source(self.word(6)) }
     }
 
-    /// Its [`crate::identity::series_hash`].
+    /// The series' [`crate::identity::series_hash`].
     #[inline]
     pub fn hash(self) -> u128 {
         (7..11).fold(0, |hash, at| hash << 32 | u128::from(self.word(at)))
@@ -109,7 +109,7 @@ impl<'a> Row<'a> {
             .as_chunks()
             .0
             .iter()
-            .map(|own| own.each_ref().map(|word| word.load(Ordering::Relaxed)))
+            .map(|words| words.each_ref().map(|word| word.load(Ordering::Relaxed)))
     }
 }
 
@@ -213,14 +213,15 @@ impl Postings {
 
     #[inline]
     fn find(&self, entries: &Entries, packed: &str) -> Option<u32> {
-        Self::candidates(entries, hash_of(packed)).find(|&own| *self.pair(own).packed == *packed)
+        Self::candidates(entries, hash_of(packed)).find(|&pair| *self.pair(pair).packed == *packed)
     }
 
     /// The pairs that may have this hash.
     #[inline]
     fn candidates(entries: &Entries, hash: u32) -> impl Iterator<Item = u32> {
-        let tagged = entries.candidates(probe(hash)).filter(move |own| own % TAGS == hash % TAGS);
-        tagged.map(|own| own / TAGS)
+        let tagged =
+            entries.candidates(probe(hash)).filter(move |entry| entry % TAGS == hash % TAGS);
+        tagged.map(|entry| entry / TAGS)
     }
 
     /// Whether any series has a label of this name.
@@ -230,16 +231,16 @@ impl Postings {
 
     /// A tenant's series that are in the families of `ids` and pass every matcher.
     pub async fn select(&self, tenant: &str, matchers: &[Matcher], ids: &KeySet) -> Selected {
-        let is_same = |own: &Remembered| {
-            let (own_tenant, own_matchers, own_ids) = &own.selector;
+        let is_same = |remembered: &Remembered| {
+            let (own_tenant, own_matchers, own_ids) = &remembered.selector;
             own_ids == ids && own_matchers == matchers && own_tenant == tenant
         };
         let known = self
             .remembered
             .lock()
             .iter()
-            .find(|own| is_same(own))
-            .map(|own| (own.end, own.selected.clone()));
+            .find(|remembered| is_same(remembered))
+            .map(|remembered| (remembered.end, remembered.selected.clone()));
         let (start, selected) = known.unwrap_or_default();
         let end = self.end.load(Ordering::Acquire);
         if start == end {
@@ -255,12 +256,12 @@ impl Postings {
             let selector = (tenant.into(), matchers.to_vec(), ids.clone());
             let selected = selected.clone();
             let mut all = self.remembered.lock();
-            all.retain(|own| !is_same(own));
+            all.retain(|remembered| !is_same(remembered));
             all.push_front(Remembered { selector, end, selected });
             // Together they take at most half of what the rows do.
             let mut words = 0;
-            let fitting = all.iter().take(REMEMBERED_SELECTORS).take_while(|own| {
-                words += size_of_val(&*own.selected) / 4;
+            let fitting = all.iter().take(REMEMBERED_SELECTORS).take_while(|remembered| {
+                words += size_of_val(&*remembered.selected) / 4;
                 words <= end as usize / 2
             });
             let count = fitting.count();
@@ -328,7 +329,9 @@ impl Postings {
         };
         let mut lists = vec![Vec::from_iter(find("", tenant))];
         let mut patterns = Vec::new();
-        for matcher in matchers.iter().filter(|own| !own.matches("") && !own.name().is_empty()) {
+        for matcher in
+            matchers.iter().filter(|matcher| !matcher.matches("") && !matcher.name().is_empty())
+        {
             match matcher
                 .literals()
                 .filter(|_| matches!(matcher.op(), MatchOp::Equal | MatchOp::Regex))
@@ -395,7 +398,7 @@ impl<'a> Picker<'a> {
             let known = &mut self.known[pair as usize % Self::KNOWN_PAIRS];
             if known.0 != pair {
                 let name = self.postings.pair(pair).label().0;
-                *known = (pair, self.names.iter().any(|own| own == name));
+                *known = (pair, self.names.iter().any(|wanted| wanted == name));
             }
             self.pairs.extend(known.1.then_some(pair));
         }
@@ -466,7 +469,7 @@ impl PostingsWriter {
             for (row, end) in few.iter().zip(ends.drain(..)) {
                 pairs.truncate(1);
                 for &Sought { packed, guess, .. } in &labels[start..end] {
-                    let known = guess.filter(|&own| *self.postings.pair(own).packed == *packed);
+                    let known = guess.filter(|&pair| *self.postings.pair(pair).packed == *packed);
                     pairs.push(known.unwrap_or_else(|| self.intern(packed)));
                 }
                 self.add_row(row, &pairs);
@@ -483,10 +486,10 @@ impl PostingsWriter {
         labels.iter().for_each(|label| entries.warm(probe(label.hash)));
         for label in &mut *labels {
             label.guess = Postings::candidates(entries, label.hash).next();
-            label.guess.into_iter().for_each(|own| prefetch(postings.pair(own)));
+            label.guess.into_iter().for_each(|pair| prefetch(postings.pair(pair)));
         }
         for label in labels {
-            let text = label.guess.and_then(|own| postings.pair(own).packed.as_bytes().first());
+            let text = label.guess.and_then(|pair| postings.pair(pair).packed.as_bytes().first());
             text.into_iter().for_each(prefetch);
         }
     }
@@ -506,9 +509,9 @@ impl PostingsWriter {
         ];
         let (head_words, label_words) = postings.row(place).0.split_at(Row::HEAD_WORDS);
         let head = head.into_iter().chain([96, 64, 32, 0].map(|shift| (hash >> shift) as u32));
-        head_words.iter().zip(head).for_each(|(word, own)| word.store(own, Ordering::Relaxed));
-        for ([own, previous], &pair) in label_words.as_chunks().0.iter().zip(pairs) {
-            own.store(pair, Ordering::Relaxed);
+        head_words.iter().zip(head).for_each(|(word, value)| word.store(value, Ordering::Relaxed));
+        for ([pair_word, previous], &pair) in label_words.as_chunks().0.iter().zip(pairs) {
+            pair_word.store(pair, Ordering::Relaxed);
             previous.store(postings.pair(pair).last.load(Ordering::Relaxed), Ordering::Relaxed);
         }
         pairs.iter().for_each(|&pair| postings.pair(pair).link(place));
@@ -550,7 +553,7 @@ impl PostingsWriter {
         let number = postings.pairs.push(pair) as u32;
         let entry =
             number.checked_mul(TAGS).expect("a table refuses writes long before") + hash % TAGS;
-        self.index.insert(&postings.index, entry, |own| probe(postings.pair(own / TAGS).hash));
+        self.index.insert(&postings.index, entry, |entry| probe(postings.pair(entry / TAGS).hash));
         let bytes = size_of::<Pair>() + packed.len() + OVERHEAD_BYTES;
         postings.bytes.fetch_add(bytes, Ordering::Relaxed);
         number

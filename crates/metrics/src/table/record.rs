@@ -57,7 +57,8 @@ pub struct RecordWriter {
 
 impl RecordWriter {
     pub fn new(rows: usize, label_lengths: impl Iterator<Item = usize>) -> Self {
-        let series = Vec::with_capacity(label_lengths.map(|own| own + SERIES_HEAD_BYTES).sum());
+        let series =
+            Vec::with_capacity(label_lengths.map(|length| length + SERIES_HEAD_BYTES).sum());
         Self { series, rows: Vec::with_capacity(rows * TYPICAL_ROW_BYTES + 32), ..Self::default() }
     }
 

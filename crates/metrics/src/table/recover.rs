@@ -40,7 +40,7 @@ const PAGE_ORDINALS: u32 = 8;
 pub struct Names {
     /// Pages of 1 more than a slot, or 0, since neighbouring ordinals are looked up together.
     by_ordinal: HashMap<u32, [u32; PAGE_ORDINALS as usize]>,
-    /// Those whose ordinal another family has too.
+    /// The slots of the series whose ordinal another family has too.
     by_id: HashMap<Id, u32>,
     /// Series come in the order of their slots more often than not.
     last_slot: u32,
@@ -184,7 +184,7 @@ impl State {
             }));
         }
         let mut order: Vec<_> =
-            (0u32..).zip(&known).map(|(at, own)| (own.id.ordinal, at)).collect();
+            (0u32..).zip(&known).map(|(at, series)| (series.id.ordinal, at)).collect();
         order.sort_unstable();
 
         self.series = SeriesSet::with_room(known.len());
@@ -197,8 +197,8 @@ impl State {
             for few in some.chunks(WARM_AT_ONCE) {
                 let few = few.iter().map(|&(_, at)| &known[at as usize]);
                 few.clone().for_each(prefetch);
-                self.series.warm(few.clone().map(|own| own.hash.prefix));
-                few.for_each(|own| self.restore(own, &mut names));
+                self.series.warm(few.clone().map(|series| series.hash.prefix));
+                few.for_each(|series| self.restore(series, &mut names));
             }
             tokio::task::yield_now().await;
         }
@@ -264,7 +264,8 @@ impl State {
     fn replay_series(&mut self, series: &[LoggedSeries], names: &mut Names) -> Result<()> {
         let name = unpack_stored(&series[0].stored).0;
         let mut rows = Vec::with_capacity(series.len());
-        self.series.warm(series.iter().map(|own| ShortHash::of(own.hash, Variant::NONE).prefix));
+        self.series
+            .warm(series.iter().map(|logged| ShortHash::of(logged.hash, Variant::NONE).prefix));
         for &LoggedSeries { id, first_ms, ref stored, hash } in series {
             let variant = Variant::of_stored(stored);
             let row = NewRow { id, first_ms, variant, hash, packed: unpack_stored(stored).1 };
@@ -293,7 +294,7 @@ impl State {
         let is_alike = |a: &LoggedSeries, b: &LoggedSeries| {
             unpack_stored(&a.stored).0 == unpack_stored(&b.stored).0
         };
-        for few in series.chunk_by(is_alike).flat_map(|own| own.chunks(WARM_AT_ONCE)) {
+        for few in series.chunk_by(is_alike).flat_map(|alike| alike.chunks(WARM_AT_ONCE)) {
             self.replay_series(few, &mut names)?;
         }
         let time = rows.iter().fold(Millis::EMPTY, |all, row| all.include(row.1));

@@ -87,12 +87,12 @@ impl SampleTable {
             (state.next_ordinal, generations, list)
         };
         let mut series = self.active_since(since);
-        series.retain(|own| own.ordinal < until);
+        series.retain(|active| active.ordinal < until);
         if series.is_empty() {
             return (stream::empty().boxed(), until);
         }
         let files = self.files.passing();
-        let unflushed = generations.iter().map(|own| own.postings.clone()).collect();
+        let unflushed = generations.iter().map(|generation| generation.postings.clone()).collect();
         let batches = async move {
             let locator = Locator::open(series, unflushed, &files, &list).await?;
             Result::<_>::Ok(stream::try_unfold(locator, Locator::next_batch))
@@ -139,10 +139,16 @@ impl Locator {
         list: &[FileMeta],
     ) -> Result<Self> {
         series.sort_by_key(Active::arrival);
-        series.dedup_by_key(|own| own.arrival());
+        series.dedup_by_key(|active| active.arrival());
         let blocks = stored::living(files, list).await?.2.fuse().boxed();
-        let (window, ready) = Default::default();
-        Ok(Self { series, unflushed, blocks, workspace: files.workspace(), window, ready })
+        Ok(Self {
+            series,
+            unflushed,
+            blocks,
+            workspace: files.workspace(),
+            window: Default::default(),
+            ready: Default::default(),
+        })
     }
 
     async fn next_batch(mut self) -> Result<Option<(Box<dyn Batch>, Self)>> {
@@ -154,7 +160,7 @@ impl Locator {
         }
         let some = self.ready.iter().take(BATCH_SERIES).map(|&at| &self.series[at as usize]);
         let tenant = self.series[self.ready[0] as usize].tenant;
-        let some = Vec::from_iter(some.take_while(|own| own.tenant == tenant));
+        let some = Vec::from_iter(some.take_while(|active| active.tenant == tenant));
         let batch = SeedBatch::of(&some, &self.window, self.workspace.scaled(BATCH_BYTES));
         self.ready.drain(..batch.series.len());
         Ok(Some((Box::new(batch), self)))
@@ -225,12 +231,12 @@ impl SeedBatch {
         read(active[0], &mut stored);
         let tenant = Tenant::from_stored(unpack_stored(&stored).0);
         let mut hasher = Hasher::new(tenant.as_str());
-        for own in active {
-            let variant = read(own, &mut stored);
+        for known in active {
+            let variant = read(known, &mut stored);
             let start = labels.len();
             labels.push_str(unpack_stored(&stored).1);
             places.push((hasher.identify(&labels[start..]).key, Timestamp::MIN));
-            series.push((own.seed, variant, start..labels.len()));
+            series.push((known.seed, variant, start..labels.len()));
             if labels.len() >= most_bytes {
                 break;
             }

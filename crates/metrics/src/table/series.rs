@@ -23,7 +23,7 @@ const LEAST_SHARD_ENTRIES: usize = 8;
 pub struct Hot {
     /// Of its hash. The map has the prefix.
     pub check: u64,
-    /// Its newest time, above the flags. The series has no later sample.
+    /// The series' newest time, above the flags. The series has no later sample.
     newest: i64,
     /// The float at the newest time, if it is [`Hot::HAS_FLOAT`], or a stale marker for a histogram's.
     pub newest_float: f64,
@@ -39,24 +39,24 @@ impl Hot {
     /// Before any sample.
     pub const NO_TIME: i64 = i64::MIN >> Self::FLAG_BITS;
 
-    /// Its newest sample is a float, and is known.
+    /// The series' newest sample is a float, and is known.
     pub const HAS_FLOAT: u16 = 1;
-    /// Its chain ends in its newest sample, so the next can be coded against that.
+    /// The series' chain ends in its newest sample, so the next can be coded against that.
     pub const CONTINUES: u16 = 1 << 1;
     /// A write has named it since the last sweep.
     pub const TOUCHED: u16 = 1 << 2;
-    /// It had samples among those that were last frozen.
+    /// The series had samples among those that were last frozen.
     pub const WAS_FROZEN: u16 = 1 << 4;
     /// A sample of it is known, so its id is in the log or a file of samples, whatever becomes of
     /// its labels.
     pub const SAMPLED: u16 = 1 << 5;
     /// Another family has its ordinal too, as in format 1.
     pub const SHARES_ORDINAL: u16 = 1 << 6;
-    /// Its labels were in a file that is lost.
+    /// The series' labels were in a file that is lost.
     pub const NEEDS_LABELS: u16 = 1 << 7;
-    /// It may only have been seeded, and is counted apart until its next sample.
+    /// The series may only have been seeded, and is counted apart until its next sample.
     pub const AWAITED: u16 = 1 << 8;
-    /// It is awaited, and had a sample in the epoch before.
+    /// The series is awaited, and had a sample in the epoch before.
     pub const EXPECTED: u16 = 1 << 9;
     /// The set has had another variant of it.
     pub const HAS_VARIANTS: u16 = 1 << 3;
@@ -120,7 +120,7 @@ pub struct Cold {
     pub group: u32,
     /// No sample is earlier.
     pub first: Tick,
-    /// It has been active from then until its newest sample, and so counts against its tenant's limit.
+    /// The series has been active from then until its newest sample, and so counts against its tenant's limit.
     pub since: Tick,
     pub tenant: u32,
 }
@@ -131,7 +131,7 @@ impl Cold {
 }
 
 struct Page {
-    /// Their low bytes, so that a series which follows its usual neighbour needs no look-up.
+    /// The low byte of each series' prefix, so that a series which follows its usual neighbour needs no look-up.
     prefixes: [u8; PAGE_SERIES],
     hot: [Hot; PAGE_SERIES],
     cold: [Cold; PAGE_SERIES],
@@ -217,14 +217,13 @@ impl SeriesSet {
             0 => Shard::default(),
             count => Shard::with_room(count),
         };
-        let (pages, kin) = Default::default();
         Self {
             shards: std::array::from_fn(shard),
-            pages,
+            pages: Default::default(),
             pages_with_sources: 0,
             freezes: 0,
             count: 0,
-            kin,
+            kin: Default::default(),
         }
     }
 
@@ -250,7 +249,7 @@ impl SeriesSet {
         if is_current { self.hot(slot).tail } else { Tail::default() }
     }
 
-    /// Its tail, [`Hot::CONTINUES`] and [`Hot::WAS_FROZEN`] may be from before a freeze.
+    /// A series' state, whose tail, [`Hot::CONTINUES`] and [`Hot::WAS_FROZEN`] may be from before a freeze.
     #[inline]
     pub fn hot(&self, slot: u32) -> &Hot {
         &self.pages[slot as usize / PAGE_SERIES].0.hot[slot as usize % PAGE_SERIES]
@@ -327,7 +326,7 @@ impl SeriesSet {
         &mut self.pages[slot as usize / PAGE_SERIES].0.prefixes[slot as usize % PAGE_SERIES]
     }
 
-    /// It is wrong for one slot in 256, so a checksum must confirm it.
+    /// Whether a slot seems to have this prefix. Wrong for one slot in 256, so a checksum must confirm it.
     #[inline]
     pub fn may_have_at(&self, slot: u32, prefix: u32) -> bool {
         (slot as usize) < self.count
@@ -417,7 +416,7 @@ impl SeriesSet {
         for other in Vec::from_iter(self.variants(hash)) {
             self.hot_mut(other).set(Hot::HAS_VARIANTS, true);
             self.hot_mut(slot).set(Hot::HAS_VARIANTS, true);
-            [slot, other].into_iter().for_each(|own| self.kin.add(hash.shared(), own));
+            [slot, other].into_iter().for_each(|relative| self.kin.add(hash.shared(), relative));
         }
     }
 
@@ -426,7 +425,7 @@ impl SeriesSet {
         self.find(shown)
             .into_iter()
             .chain([slot])
-            .for_each(|own| self.kin.add(shown.shared(), own));
+            .for_each(|relative| self.kin.add(shown.shared(), relative));
     }
 
     /// The slots that would be the kin of a new series.
@@ -454,8 +453,8 @@ impl SeriesSet {
         for slot in 0..self.count as u32 {
             let is_kept = keep(self, slot);
             if is_kept && kept < slot {
-                let own = (*self.hot_mut(slot), *self.cold(slot));
-                (*self.hot_mut(kept), *self.cold_mut(kept)) = own;
+                *self.hot_mut(kept) = *self.hot_mut(slot);
+                *self.cold_mut(kept) = *self.cold(slot);
                 *self.prefix_mut(kept) = *self.prefix_mut(slot);
                 self.set_source(kept, self.source(slot));
             }

@@ -53,17 +53,16 @@ pub struct Survey {
 impl State {
     /// Changes nothing that a reader or another write can see.
     pub fn survey(&mut self, part: &ParsedPart<'_>, partial: &Pasts) -> Survey {
-        let (slots, incomplete, doubts, repeats, blind, taken, questions) = Default::default();
         let questioned = Millis::EMPTY;
         let sweeps = self.ending.sweeps;
         let mut out = Survey {
-            slots,
-            incomplete,
-            doubts,
-            repeats,
-            blind,
-            taken,
-            questions,
+            slots: Default::default(),
+            incomplete: Default::default(),
+            doubts: Default::default(),
+            repeats: Default::default(),
+            blind: Default::default(),
+            taken: Default::default(),
+            questions: Default::default(),
             questioned,
             sweeps,
         };
@@ -128,17 +127,17 @@ impl State {
         let series = &part.series[group];
         let mut next = slots.last().copied().flatten().map_or(0, |last| last + 1);
         let mut look_ups = 0;
-        for (at, own) in series.iter().enumerate() {
-            let slot = if own.labelled.is_none() && set.may_have_at(next, own.prefix) {
+        for (at, sent) in series.iter().enumerate() {
+            let slot = if sent.labelled.is_none() && set.may_have_at(next, sent.prefix) {
                 Some(next)
             } else {
                 if look_ups == if was_in_order { FEW_LOOK_UPS } else { 0 } {
-                    set.warm(series[at..].iter().map(|own| own.prefix));
+                    set.warm(series[at..].iter().map(|later| later.prefix));
                 }
                 look_ups += 1;
-                match own.labelled {
+                match sent.labelled {
                     Some(number) => set.find(part.labelled[number as usize].hash),
-                    None => set.candidates(own.prefix).next(),
+                    None => set.candidates(sent.prefix).next(),
                 }
             };
             if let Some(slot) = slot {

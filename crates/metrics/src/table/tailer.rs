@@ -9,16 +9,16 @@ use super::{
 };
 use crate::{id::Id, row::Decoder, samples::Millis};
 
-/// So many chains' cache misses overlap.
+/// How many chains are read together, so that their cache misses overlap.
 const CHAINS_AT_ONCE: usize = 64;
 
-/// It does not keep the generation's memory from being freed.
+/// Follows some chains of a generation, without keeping that generation's memory from being freed.
 pub struct Tailer {
     chunks: Weak<Chunks>,
     postings: Weak<Postings>,
     /// The new series before this place in the postings have been looked at.
     pub rows_seen: u32,
-    /// It has been read to its end since it was frozen.
+    /// The generation has been read to its end since it was frozen.
     pub is_finished: bool,
     cursors: Vec<Cursor>,
 }
@@ -50,7 +50,7 @@ impl Tailer {
     pub fn continued_in(&self, generation: &Generation) -> Self {
         let mut next = Self::new(generation);
         next.cursors.reserve_exact(self.cursors.len());
-        self.cursors.iter().for_each(|own| next.add(own.id, own.series));
+        self.cursors.iter().for_each(|cursor| next.add(cursor.id, cursor.series));
         next
     }
 
@@ -61,8 +61,12 @@ impl Tailer {
 
     /// The series need have no chain yet. It is read from its start.
     pub fn add(&mut self, id: Id, series: u32) {
-        let (read, decoder) = Default::default();
-        self.cursors.push(Cursor { id, series, read, decoder });
+        self.cursors.push(Cursor {
+            id,
+            series,
+            read: Default::default(),
+            decoder: Default::default(),
+        });
     }
 
     pub fn memory_bytes(&self) -> usize {
@@ -79,12 +83,17 @@ impl Tailer {
     ) -> Result<(), E> {
         let reader = chunks.reader();
         let mut grown = Vec::new();
-        let (mut codes, mut times, mut values) = Default::default();
+        let mut codes = Vec::new();
+        let mut times = Vec::new();
+        let mut values = Vec::new();
         for cursors in self.cursors.chunks_mut(CHAINS_AT_ONCE) {
             let started = cursors.iter();
             let unstarted = cursors.iter();
-            started.filter(|own| own.read.is_started()).for_each(|own| chunks.warm_start(own.read));
-            reader.warm(unstarted.filter(|own| !own.read.is_started()).map(|own| own.id));
+            started
+                .filter(|cursor| cursor.read.is_started())
+                .for_each(|cursor| chunks.warm_start(cursor.read));
+            reader
+                .warm(unstarted.filter(|cursor| !cursor.read.is_started()).map(|cursor| cursor.id));
             grown.extend(cursors.iter_mut().filter_map(|cursor| {
                 reader.grown(cursor.id, cursor.read).map(|published| (cursor, published))
             }));

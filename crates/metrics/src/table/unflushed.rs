@@ -73,13 +73,13 @@ pub struct Unflushed {
 
 /// A database's generations, the older first, if this process holds it.
 pub fn generations_of(snapshot: &Snapshot) -> impl Iterator<Item = &Generation> {
-    let own = snapshot.view.as_ref().and_then(|view| view.downcast_ref::<Generations>());
-    own.into_iter().flat_map(Generations::iter)
+    let generations = snapshot.view.as_ref().and_then(|view| view.downcast_ref::<Generations>());
+    generations.into_iter().flat_map(Generations::iter)
 }
 
 /// Whether another process has sent unflushed series or samples.
 pub fn has_copy(snapshot: &Snapshot) -> bool {
-    !Message::decode(&snapshot.unflushed).is_ok_and(|own| own.is_empty())
+    !Message::decode(&snapshot.unflushed).is_ok_and(|message| message.is_empty())
 }
 
 /// Snapshots with no view, whose copies have few series besides those with a sample in `time`.
@@ -94,9 +94,11 @@ pub async fn copies_within(
     let selection = Selection { signal: Signal::Metrics, tenant, keys, time, filter };
     let mut snapshots = shard.databases.snapshots(&shard.query, selection.clone()).await?;
     for snapshot in &mut snapshots {
-        if let Some(own) = snapshot.view.take().and_then(|own| own.downcast::<Generations>().ok()) {
+        if let Some(generations) =
+            snapshot.view.take().and_then(|view| view.downcast::<Generations>().ok())
+        {
             snapshot.unflushed =
-                message::encode(&own, &snapshot.files, &selection, &shard.query).await?;
+                message::encode(&generations, &snapshot.files, &selection, &shard.query).await?;
         }
     }
     Ok(snapshots)
@@ -138,7 +140,7 @@ impl Unflushed {
     }
 
     pub fn has_histograms(&self) -> bool {
-        self.generations.iter().any(|own| own.chunks.has_histograms())
+        self.generations.iter().any(|generation| generation.chunks.has_histograms())
             || self.message.generations.iter().any(|copy| copy.has_histograms)
     }
 
@@ -146,13 +148,13 @@ impl Unflushed {
     pub async fn new_series(&mut self, rows: Option<Vec<Range<u32>>>) -> Vec<NewSeries> {
         let selector = (self.tenant.as_str(), &self.matchers[..], &self.ids);
         let found = new_series(self.generations.iter(), rows.as_deref(), selector).await;
-        let own = found.chunks(TURN_SERIES).map(|some| NewSeries {
+        let local = found.chunks(TURN_SERIES).map(|some| NewSeries {
             prefixes: some[0].0.up_to(some[some.len() - 1].0),
             count: some.len(),
-            has_ungrouped: some.iter().any(|own| own.0.group == 0),
-            labels: NewLabels::Own(some.iter().map(|own| (own.1, own.2)).collect()),
+            has_ungrouped: some.iter().any(|series| series.0.group == 0),
+            labels: NewLabels::Own(some.iter().map(|series| (series.1, series.2)).collect()),
         });
-        own.chain(self.message.new_series.drain(..)).collect()
+        local.chain(self.message.new_series.drain(..)).collect()
     }
 
     /// Visits some of [`Self::new_series`] in stored form.
@@ -160,7 +162,9 @@ impl Unflushed {
         match &series.labels {
             NewLabels::Own(numbers) => {
                 let mut stored = String::new();
-                let row = |own: &(u32, u32)| (&*self.generations[own.0 as usize].postings, own.1);
+                let row = |number: &(u32, u32)| {
+                    (&*self.generations[number.0 as usize].postings, number.1)
+                };
                 for (at, (postings, place)) in numbers.iter().map(row).enumerate() {
                     Postings::look_ahead(&numbers[at..], row);
                     postings.stored(postings.row(place), &mut stored);
@@ -182,23 +186,23 @@ impl Unflushed {
         mut visit: impl FnMut((Id, u128), usize, &Picker<'_>),
     ) -> bool {
         let NewLabels::Own(numbers) = &series.labels else { return false };
-        let all = self.generations.iter().map(|own| &*own.postings);
-        if all.clone().any(|own| special.iter().any(|name| own.has_name(name))) {
+        let all = self.generations.iter().map(|generation| &*generation.postings);
+        if all.clone().any(|postings| special.iter().any(|name| postings.has_name(name))) {
             return false;
         }
-        let mut pickers = Vec::from_iter(all.map(|own| Picker::new(own, names)));
-        let row = |own: &(u32, u32)| (&*self.generations[own.0 as usize].postings, own.1);
-        for (at, own) in numbers.iter().enumerate() {
+        let mut pickers = Vec::from_iter(all.map(|postings| Picker::new(postings, names)));
+        let row = |number: &(u32, u32)| (&*self.generations[number.0 as usize].postings, number.1);
+        for (at, number) in numbers.iter().enumerate() {
             Postings::look_ahead(&numbers[at..], row);
-            let row = row(own).0.row(own.1);
-            let picker = &mut pickers[own.0 as usize];
+            let row = row(number).0.row(number.1);
+            let picker = &mut pickers[number.0 as usize];
             picker.pick(row);
-            visit((row.id(), row.hash()), own.0 as usize, picker);
+            visit((row.id(), row.hash()), number.0 as usize, picker);
         }
         true
     }
 
-    /// Those of the series whose value of a label `is_wanted`, found without spelling the rest. Gives
+    /// Keeps the series whose value of a label `is_wanted`, without spelling their other labels. Gives
     /// `None` for copies.
     pub fn with_values(
         &self,
@@ -214,7 +218,7 @@ impl Unflushed {
             packed.clear();
             picker.spell(&mut packed);
             let value = LabelsRef::from_packed(&packed).next();
-            kept.extend(rows.next().filter(|_| value.is_some_and(|own| is_wanted(own.1))));
+            kept.extend(rows.next().filter(|_| value.is_some_and(|label| is_wanted(label.1))));
         });
         Some(NewSeries { count: kept.len(), labels: NewLabels::Own(kept), ..*series })
     }
@@ -223,8 +227,8 @@ impl Unflushed {
         let chunks = self
             .generations
             .iter()
-            .filter(|own| !own.is_empty())
-            .map(|own| (own.chunks.reader(), own.chunks.time()));
+            .filter(|generation| !generation.is_empty())
+            .map(|generation| (generation.chunks.reader(), generation.chunks.time()));
         let copies = self.message.generations.iter().map(|copy| (copy, Place::default())).collect();
         Reader { chunks: chunks.collect(), copies, codes: Vec::new() }
     }

@@ -72,15 +72,16 @@ async fn each_series_is_whole_in_one_shard_however_epochs_and_workers_cut_the_ke
             let mut found = Answer::new();
             for keys in deal(&firsts, &mut random) {
                 let shard = shard(&local, &Tenant::default()).within(&keys);
-                let own = read(&shard, matchers, time).await.unwrap();
-                assert!(series(&shard, matchers, time).await.unwrap().iter().eq(own.keys()));
-                let pods = BTreeSet::from_iter(own.keys().filter_map(|own| own.get("pod")));
+                let in_shard = read(&shard, matchers, time).await.unwrap();
+                assert!(series(&shard, matchers, time).await.unwrap().iter().eq(in_shard.keys()));
+                let pods =
+                    BTreeSet::from_iter(in_shard.keys().filter_map(|labels| labels.get("pod")));
                 assert!(label_values(&shard, "pod", matchers, time).await.unwrap().iter().eq(pods));
-                for (labels, samples) in own {
+                for (labels, samples) in in_shard {
                     assert!(found.insert(labels, samples).is_none(), "seed {seed}: a series twice");
                 }
             }
-            let expected = written.iter().filter(|own| matcher.matches_labels(&own.0.iter()));
+            let expected = written.iter().filter(|series| matcher.matches_labels(&series.0.iter()));
             assert!(found.iter().eq(expected), "seed {seed}: {matcher:?}");
         }
     }

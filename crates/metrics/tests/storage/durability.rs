@@ -273,7 +273,8 @@ async fn a_long_read_of_unflushed_samples_misses_none_while_rows_are_frozen_and_
     let database = Stepped::new().await;
     let series: Vec<_> = (0..SERIES).map(|pod| labels(&format!("up,pod={pod}"))).collect();
     for scrape in 1..=3 {
-        let rows: Vec<_> = series.iter().map(|own| (own.clone(), scrape, float(1.0))).collect();
+        let rows: Vec<_> =
+            series.iter().map(|labels| (labels.clone(), scrape, float(1.0))).collect();
         let _write = database.start(&rows);
         database.store_next();
     }

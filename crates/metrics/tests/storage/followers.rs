@@ -18,7 +18,13 @@ fn store_next(owner: &Stepped, follower: &Stepped) {
 }
 
 async fn times(database: &Arc<Stepped>) -> Vec<Vec<i64>> {
-    database.read().await.unwrap().into_values().map(|own| own.into_keys().collect()).collect()
+    database
+        .read()
+        .await
+        .unwrap()
+        .into_values()
+        .map(|samples| samples.into_keys().collect())
+        .collect()
 }
 
 #[tokio::test]
@@ -56,7 +62,7 @@ async fn a_series_that_its_owner_ended_comes_back_under_a_promoted_follower() {
     local.compact(Phase::Closed).await.unwrap();
     local.promote().await.unwrap();
     let refusals = write(&local, &scrape(0..1, 0, 2.0)).await;
-    assert!(refusals.iter().map(|own| own.reason).eq([Reason::Conflict]));
+    assert!(refusals.iter().map(|refusal| refusal.reason).eq([Reason::Conflict]));
     assert!(write(&local, &scrape(0..1, 8 * HOUR_MS, 1.0)).await.is_empty());
     local.reopen().await.unwrap();
     assert!(read_all(&local).await[&labels("m0,pod=0")].keys().eq(&[0, 8 * HOUR_MS]));

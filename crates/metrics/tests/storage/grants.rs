@@ -56,7 +56,7 @@ async fn send_rows(database: &Stepped, rows: Vec<Row>) -> Option<u64> {
             _ => database.store_next(),
         }
     };
-    outcome.refusals.unless_deferred().ok().map(|own| own.count())
+    outcome.refusals.unless_deferred().ok().map(|refusals| refusals.count())
 }
 
 /// Has a writer take over a database in which another has stored these pods.
@@ -72,64 +72,68 @@ async fn take_over(writer: &MetricsEngine, pods: Range<u32>) -> Arc<Stepped> {
 #[tokio::test]
 async fn a_database_that_comes_while_no_node_deals_does_not_count_twice() {
     let writer = writer();
-    let own = take_over(&writer, 0..18).await;
+    let database = take_over(&writer, 0..18).await;
     deal(&writer, 18, 30);
     let _moved = take_over(&writer, 100..130).await;
     // This report gets no answer.
     writer.limit().uses(Timestamp(0));
-    assert_eq!(send(&own, 18..19).await, None);
+    assert_eq!(send(&database, 18..19).await, None);
     deal(&writer, 49, 0);
-    assert_eq!(send(&own, 18..19).await, Some(0));
+    assert_eq!(send(&database, 18..19).await, Some(0));
     deal(&writer, 49, 0);
-    assert_eq!(send(&own, 19..20).await, Some(1));
+    assert_eq!(send(&database, 19..20).await, Some(1));
 }
 
 #[tokio::test]
 async fn a_writers_room_for_new_series_is_the_same_after_a_database_has_come_or_gone() {
     let writer = writer();
-    let own = take_over(&writer, 0..10).await;
+    let database = take_over(&writer, 0..10).await;
     let leaving = take_over(&writer, 100..110).await;
     deal(&writer, 24, 15);
     let _moved = take_over(&writer, 200..215).await;
-    assert_eq!(send(&own, 10..12).await, Some(0));
+    assert_eq!(send(&database, 10..12).await, Some(0));
     drop(leaving);
-    assert_eq!([send(&own, 12..14).await, send(&own, 14..15).await], [Some(0), None]);
+    assert_eq!([send(&database, 12..14).await, send(&database, 14..15).await], [Some(0), None]);
 }
 
 #[tokio::test]
 async fn a_tenant_at_its_limit_is_not_held_up_by_a_database_that_goes() {
     let writer = writer();
-    let own = take_over(&writer, 0..10).await;
+    let database = take_over(&writer, 0..10).await;
     let leaving = take_over(&writer, 100..110).await;
     deal(&writer, 20, 29);
     drop(leaving);
-    assert_eq!(send(&own, 0..11).await, Some(1));
+    assert_eq!(send(&database, 0..11).await, Some(1));
 }
 
 #[tokio::test]
 async fn series_that_catch_up_have_one_more_limit_beside_those_that_began_meanwhile() {
     let writer = writer();
     let minutes = 60_000;
-    let own = take_over(&writer, 0..1).await;
+    let database = take_over(&writer, 0..1).await;
     deal(&writer, 1, 0);
-    assert_eq!(send_at(&own, 100..149, -80 * minutes).await, Some(0));
+    assert_eq!(send_at(&database, 100..149, -80 * minutes).await, Some(0));
     deal(&writer, 1, 48);
-    assert_eq!(send_at(&own, 100..140, -35 * minutes).await, Some(0));
-    assert_eq!(send(&own, 1..2).await, Some(1));
+    assert_eq!(send_at(&database, 100..140, -35 * minutes).await, Some(0));
+    assert_eq!(send(&database, 1..2).await, Some(1));
     deal(&writer, 41, 58);
-    assert_eq!(send_at(&own, 100..149, -30 * minutes).await, Some(6));
+    assert_eq!(send_at(&database, 100..149, -30 * minutes).await, Some(6));
 }
 
 /// Fills a limit with series of the job `api`, of which this writer has `own`, spread over some metrics.
 /// Returns how many of three new series are then refused, of the first metric and of another in `job`.
-async fn refused_at(limit: usize, (own, metrics): (usize, usize), job: &str) -> [Option<u64>; 2] {
+async fn refused_at(
+    limit: usize,
+    (series, metrics): (usize, usize),
+    job: &str,
+) -> [Option<u64>; 2] {
     let writer = writer_under(limit);
     let database = limited(&writer, Stepped::new().await).await;
     let row = |text: String| (labels(&text), 0, float(1.0));
-    let flood = (0..own).map(|pod| row(format!("big{},job=api,pod={pod}", pod % metrics)));
-    deal(&writer, own, limit - own);
+    let flood = (0..series).map(|pod| row(format!("big{},job=api,pod={pod}", pod % metrics)));
+    deal(&writer, series, limit - series);
     assert_eq!(send_rows(&database, flood.collect()).await, Some(0));
-    deal(&writer, own + 50, limit - own);
+    deal(&writer, series + 50, limit - series);
     let few = |name, job| (0..3).map(|pod| row(format!("{name},job={job},pod=n{pod}"))).collect();
     [send_rows(&database, few("big0", "api")).await, send_rows(&database, few("other", job)).await]
 }

@@ -130,7 +130,7 @@ async fn a_name_that_is_far_larger_than_the_memory_is_read_whole_and_once() {
     let parts = label_values(&shard(), "part", &hot, TimeRange::ALL).await.unwrap();
     assert_eq!(parts, Vec::from_iter((0..10).map(|part| part.to_string())));
     let few = [hot[0].clone(), Matcher::new("number", MatchOp::Regex, ".*77").unwrap()];
-    let listed = expected.keys().filter(|own| own.get("number").unwrap().ends_with("77"));
+    let listed = expected.keys().filter(|labels| labels.get("number").unwrap().ends_with("77"));
     assert!(series(&shard(), &few, TimeRange::ALL).await.unwrap().iter().eq(listed));
 }
 

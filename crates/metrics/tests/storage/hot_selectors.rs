@@ -124,7 +124,10 @@ async fn a_view_outlasts_late_writes_to_an_ended_epoch_on_another_node() {
         let is_hot = matches!(parts.try_next().await.unwrap(), Some(Part::Hot(_)));
         assert!(is_hot || ask == 1, "ask {ask}");
         let found = read(&shard, &matchers, time).await.unwrap();
-        assert_eq!(found.values().map(|own| own.len() as i64).sum::<i64>(), 2000 + 10 * ask);
+        assert_eq!(
+            found.values().map(|samples| samples.len() as i64).sum::<i64>(),
+            2000 + 10 * ask
+        );
     }
 }
 
@@ -143,7 +146,7 @@ async fn a_selector_is_hot_before_a_new_epoch_has_its_first_sample() {
         for ask in 0..8 {
             let found = read(&shard, &matchers, time).await.unwrap();
             assert_eq!(
-                found.values().map(|own| own.len() as i64).sum::<i64>(),
+                found.values().map(|samples| samples.len() as i64).sum::<i64>(),
                 1000 * (ask - 3).max(1)
             );
             let mut parts = select(&shard, &matchers, time, Needs::default()).await.unwrap();
@@ -161,7 +164,7 @@ async fn an_owner_copies_only_the_series_with_a_readers_keys() {
     let local = local().await;
     let tenant = Tenant::default();
     let whole = KeySet::named(&tenant, "hot");
-    let eighth = |own: &KeyRange| KeyRange::new(own.first, Key(own.first.0 + (1 << 29)));
+    let eighth = |range: &KeyRange| KeyRange::new(range.first, Key(range.first.0 + (1 << 29)));
     let eighth = KeySet::from_iter(whole.ranges().iter().map(eighth));
     let copied_bytes = async |keys| {
         let every_sample = wire::encode(&(Vec::<Matcher>::new(), 2u8));

@@ -24,11 +24,13 @@ const PLAIN: Form = Form::Recorder(0);
 
 fn batch(form: Form, pods: Range<u32>, time_ms: i64) -> SampleBatch {
     let mut batch = SampleBatch::new(&Tenant::default());
-    for own in pods.map(|pod| labels(&format!("up,pod={pod}"))) {
+    for series in pods.map(|pod| labels(&format!("up,pod={pod}"))) {
         match form {
-            Form::Variant(n) => batch.variant(own.iter(), Variant::of(n << 40)),
-            Form::Recorder(0) => batch.series(own.iter()),
-            Form::Recorder(n) => batch.series(own.with(RECORDED_BY, &format!("{n}/1000/0")).iter()),
+            Form::Variant(n) => batch.variant(series.iter(), Variant::of(n << 40)),
+            Form::Recorder(0) => batch.series(series.iter()),
+            Form::Recorder(n) => {
+                batch.series(series.with(RECORDED_BY, &format!("{n}/1000/0")).iter())
+            }
         }
         batch.float(time_ms, 1.0);
     }

@@ -24,7 +24,8 @@ async fn a_flood_of_retries_after_a_flush_is_checked_a_few_at_a_time() {
 
     store.config_mut(|config| config.wait_get_per_call = Duration::from_secs(3));
     let outcomes = join_all((0..200).map(retry)).await;
-    let refused = outcomes.iter().filter(|own| matches!(own, Err(Error::Overloaded(_)))).count();
+    let refused =
+        outcomes.iter().filter(|outcome| matches!(outcome, Err(Error::Overloaded(_)))).count();
     assert_eq!((outcomes.iter().flatten().count(), refused), (32, 168));
 
     store.config_mut(|config| config.wait_get_per_call = Duration::ZERO);

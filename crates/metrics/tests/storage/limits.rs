@@ -28,7 +28,9 @@ fn engines() -> [MetricsEngine; 2] {
 fn history(name: &str, pods: Range<i64>, hours: Range<i64>) -> Vec<Row> {
     let times = (hours.start * HOUR_MS..hours.end * HOUR_MS).step_by(600_000);
     let series = pods.map(|pod| labels(&format!("{name},pod={pod}")));
-    series.flat_map(|own| times.clone().map(move |ms| (own.clone(), ms, float(1.0)))).collect()
+    series
+        .flat_map(|labels| times.clone().map(move |ms| (labels.clone(), ms, float(1.0))))
+        .collect()
 }
 
 /// Half of the limit, all replaced each two hours.
@@ -182,12 +184,13 @@ async fn groups_that_take_turns_within_the_limit_are_refused_nothing_in_any_orde
                 }
             }
         }
-        let samples: usize = database.read().await.unwrap().values().map(|own| own.len()).sum();
+        let samples: usize =
+            database.read().await.unwrap().values().map(|samples| samples.len()).sum();
         assert_eq!(samples, 24 * 6 * LIMIT, "seed {seed}");
     }
 }
 
-/// The same database, opened anew by an engine.
+/// Opens a database anew with another engine.
 pub async fn limited(engine: &MetricsEngine, old: Arc<Stepped>) -> Arc<Stepped> {
     let files = old.files.clone();
     let list = old.list.lock().clone();
@@ -203,7 +206,7 @@ async fn refused(local: &Local, tenant: &str, pods: Range<i64>, hour: i64) -> u6
     local.write(Arc::new(rows)).await.unwrap().count() / 6
 }
 
-/// The same for one sample of each.
+/// Writes one sample of each pod, and returns how many are refused.
 async fn refused_at(local: &Local, tenant: &str, pods: Range<i64>, secs: i64) -> u64 {
     let row = |pod| (labels(&format!("up,pod={pod}")), secs * 1000, float(1.0));
     let rows = batch(&Tenant::from_stored(tenant), &Vec::from_iter(pods.map(row)));

@@ -96,7 +96,7 @@ async fn with_two_flushes() -> (Bucket, Arc<Stepped>, FileMeta) {
 pub fn accept(list: Vec<FileMeta>, lost: &FileMeta) -> Vec<FileMeta> {
     let engine = MetricsEngine::default();
     let keep =
-        |own: FileMeta| if own.name == lost.name { engine.tombstone(&own) } else { Some(own) };
+        |file: FileMeta| if file.name == lost.name { engine.tombstone(&file) } else { Some(file) };
     list.into_iter().filter_map(keep).collect()
 }
 
@@ -278,7 +278,7 @@ async fn no_series_is_retired_without_a_missing_mark_of_its_late_sample() {
     assert!(!files.contains(&marks));
 }
 
-/// Its logged samples were flushed while the files of half of its series were lost. Those are back.
+/// A database whose logged samples were flushed while the files of half of its series were lost. Those are back.
 async fn with_orphans() -> (Bucket, Arc<Stepped>) {
     let (bucket, database, _) = with_two_flushes().await;
     let record = send(&database, PODS, 3000).await;
@@ -322,10 +322,10 @@ async fn logged_samples_show_again_even_if_their_series_earlier_samples_were_los
         for name in ["m0", "m1", "m2"] {
             let keys = KeySet::named(&Tenant::default(), name);
             let shard = Shard { query: Query::default(), keys, databases: database.clone() };
-            let own = read(&shard, &[], millis(3000, 3000)).await.unwrap();
-            assert!(own.len() as i64 >= PODS / 3);
+            let found = read(&shard, &[], millis(3000, 3000)).await.unwrap();
+            assert!(found.len() as i64 >= PODS / 3);
             let listed = treering_metrics::series(&shard, &[], millis(3000, 3000)).await.unwrap();
-            assert!(listed.iter().eq(own.keys()));
+            assert!(listed.iter().eq(found.keys()));
         }
     }
 }
@@ -359,8 +359,8 @@ pub async fn deferred(database: &Stepped, rows: &[crate::Row], lost: &FileMeta) 
     };
     let is_deferred = |&row: &u32| match refusals.within(row..row + 1).unless_deferred() {
         Err(error) => error.is_transient() && error.to_string().contains(&lost.name),
-        Ok(own) => {
-            assert!(own.is_empty(), "{own}");
+        Ok(refusals) => {
+            assert!(refusals.is_empty(), "{refusals}");
             false
         }
     };

@@ -102,13 +102,13 @@ async fn read(shard: &Shard, matchers: &[Matcher], time: TimeRange) -> Result<An
         let mut reader = part.read();
         while let Some(series) = reader.next().await? {
             let mut samples = BTreeMap::new();
-            for own in series.replicas() {
-                assert!(own.times.is_sorted() && own.histogram_times.is_sorted());
-                let floats = own.times.iter().zip(own.values).map(|(&t, &v)| (t, float(v)));
-                let histograms = own.histogram_times.iter().zip(own.histograms);
+            for replica in series.replicas() {
+                assert!(replica.times.is_sorted() && replica.histogram_times.is_sorted());
+                let floats = replica.times.iter().zip(replica.values).map(|(&t, &v)| (t, float(v)));
+                let histograms = replica.histogram_times.iter().zip(replica.histograms);
                 let histograms = histograms.map(|(&t, h)| (t, Value::Histogram(wire::encode(h))));
                 let mut all: BTreeMap<_, _> = floats.chain(histograms).collect();
-                assert_eq!(all.len(), own.times.len() + own.histogram_times.len());
+                assert_eq!(all.len(), replica.times.len() + replica.histogram_times.len());
                 assert!(!all.is_empty());
                 all.append(&mut samples);
                 samples = all;

@@ -50,10 +50,10 @@ fn value(random: &mut StdRng, style: usize, tick: i64) -> Value {
 /// Without the empty buckets at a histogram's end, which make no conflict.
 fn trimmed(value: &Value) -> Value {
     let Value::Histogram(bytes) = value else { return value.clone() };
-    let mut own: Histogram = wire::decode(bytes).unwrap();
-    while own.positive_buckets.pop_if(|count| *count == 0.0).is_some() {}
-    own.positive_spans[0].length = own.positive_buckets.len() as u32;
-    Value::Histogram(wire::encode(&own))
+    let mut histogram: Histogram = wire::decode(bytes).unwrap();
+    while histogram.positive_buckets.pop_if(|count| *count == 0.0).is_some() {}
+    histogram.positive_spans[0].length = histogram.positive_buckets.len() as u32;
+    Value::Histogram(wire::encode(&histogram))
 }
 
 struct History {
@@ -129,8 +129,11 @@ impl History {
             let mut parts = select(&shard, &matchers, time, Needs::default()).await.unwrap();
             if let Some(part @ Part::Hot(_)) = parts.try_next().await.unwrap() {
                 let mut reader = part.read();
-                while let Some(own) = reader.next().await.unwrap() {
-                    assert_eq!(own.never_falls, own.values.len() > 1 && own.values.is_sorted());
+                while let Some(series) = reader.next().await.unwrap() {
+                    assert_eq!(
+                        series.never_falls,
+                        series.values.len() > 1 && series.values.is_sorted()
+                    );
                 }
                 hot_reads += 1;
             }

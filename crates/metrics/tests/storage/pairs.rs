@@ -28,7 +28,7 @@ async fn a_pair_comes_as_one_series_with_its_replicas_by_name_and_the_lookahead(
     let mut reader = part.read();
     let series = reader.next().await.unwrap().unwrap();
     assert_eq!(series.labels.packed(), labels("up").packed());
-    let times = Vec::from_iter(series.replicas().map(|own| own.times));
+    let times = Vec::from_iter(series.replicas().map(|replica| replica.times));
     assert_eq!(times, [&[1000, 31_000][..], &[2000, 32_000, 62_000]]);
     assert_eq!(shard.query.stats().margin_nanos, 60_000_000_000);
 }

@@ -53,7 +53,7 @@ async fn the_newest_revision_shows_through_flushes_compactions_takeovers_and_cut
         let names = [Matcher::equal("__name__", "m")];
         // Each cutover parts a time from its revisions, and each range cuts through a family.
         let keys = selector_keys(&tenant, &names);
-        let cuts = keys.ranges().iter().map(|own| Key(own.first.0 + (1 << 31)));
+        let cuts = keys.ranges().iter().map(|range| Key(range.first.0 + (1 << 31)));
         let cuts = Vec::from_iter([Key(0)].into_iter().chain(cuts));
         local.cut(Timestamp::from_millis(7000), &cuts).await.unwrap();
         local.scale(Timestamp::from_millis(13_001), 3).await.unwrap();
@@ -76,7 +76,7 @@ async fn the_newest_revision_shows_through_flushes_compactions_takeovers_and_cut
                 };
                 let revisions = model.0.entry((shown.clone(), time_ms, recorder)).or_default();
                 if recorder.is_some() || revisions.is_empty() {
-                    let text = recorder.map(|own| own.to_string()).unwrap_or_default();
+                    let text = recorder.map(|recorder| recorder.to_string()).unwrap_or_default();
                     let stored_ms = time_ms + revisions.len() as i64;
                     rows.push((shown.with(RECORDED_BY, &text), stored_ms, value.clone()));
                     revisions.push(value);
@@ -103,9 +103,9 @@ async fn the_newest_revision_shows_through_flushes_compactions_takeovers_and_cut
             let mut found = Answer::new();
             let ends = cuts[1..].iter().map(|cut| Key(cut.0 - 1)).chain([Key(u64::MAX)]);
             for (&first, last) in cuts.iter().zip(ends) {
-                let own = whole.within(&keys.clip(KeyRange::new(first, last)));
+                let shard = whole.within(&keys.clip(KeyRange::new(first, last)));
                 let time = millis(first_ms, last_ms.max(first_ms));
-                for (labels, samples) in read(&own, &names, time).await.unwrap() {
+                for (labels, samples) in read(&shard, &names, time).await.unwrap() {
                     assert!(found.insert(labels, samples).is_none(), "a series is in two shards");
                 }
             }
@@ -119,8 +119,8 @@ async fn the_newest_revision_shows_through_flushes_compactions_takeovers_and_cut
 #[tokio::test]
 async fn a_rules_label_shows_only_to_a_selector_that_names_it() {
     let local = local().await;
-    let own = RECORDERS[0].to_string();
-    let stored = |replica| labels(&format!("m,__replica__={replica},{RECORDED_BY}={own}"));
+    let recorder = RECORDERS[0].to_string();
+    let stored = |replica| labels(&format!("m,__replica__={replica},{RECORDED_BY}={recorder}"));
     let rows = [(stored("a"), 999), (stored("a"), 1000), (stored("b"), 999)];
     write(&local, &rows.map(|(labels, ms)| (labels, ms, float(ms as f64)))).await;
     let shard = shard(&local, &Tenant::default());

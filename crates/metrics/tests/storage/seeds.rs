@@ -28,7 +28,7 @@ fn all(pods: &Range<i64>) -> Vec<u32> {
 /// The parts with which a table seeds the next epoch, and the point that they reach.
 async fn seeds(database: &Stepped, since: u32) -> (Vec<Bytes>, u32) {
     let (batches, until) = database.table.seeds(since);
-    let parts = batches.map_ok(|own| own.encode(&all(&(0..own.places().len() as i64)), &[]));
+    let parts = batches.map_ok(|batch| batch.encode(&all(&(0..batch.places().len() as i64)), &[]));
     (parts.try_collect().await.unwrap(), until)
 }
 
@@ -191,9 +191,9 @@ async fn databases<const N: usize>(limit: SeriesLimit, epochs: [u32; N]) -> [Arc
     for epoch in epochs {
         let mut database = Stepped::new().await;
         let table = engine.open(database.files.clone(), FileList::default()).await.unwrap();
-        let own = Arc::get_mut(&mut database).unwrap();
-        own.table = table;
-        own.epoch = epoch;
+        let stepped = Arc::get_mut(&mut database).unwrap();
+        stepped.table = table;
+        stepped.epoch = epoch;
         all.push(database);
     }
     all.try_into().ok().unwrap()
@@ -278,9 +278,9 @@ async fn what_a_runaway_gained_displaces_no_series_after_a_takeover_and_a_cutove
 
 #[tokio::test]
 async fn series_of_two_writers_keep_their_places_when_one_takes_all() {
-    let [own, new, _] = epochs().await;
+    let [first, new, _] = epochs().await;
     let [other, ..] = epochs().await;
-    for (old, pods) in [(&own, 20..120), (&other, 0..20)] {
+    for (old, pods) in [(&first, 20..120), (&other, 0..20)] {
         store(old, &scrape(pods, START_MS, 1.0)).await;
         cut_over(old, &new).await;
     }

@@ -51,7 +51,7 @@ impl Sender {
                 }
             }
         };
-        let is_acknowledged = refusals.unless_deferred().is_ok_and(|own| own.is_empty());
+        let is_acknowledged = refusals.unless_deferred().is_ok_and(|refusals| refusals.is_empty());
         if is_acknowledged {
             let (labels, _, value) = rows[0].clone();
             let samples = self.acknowledged.entry(labels).or_default();
@@ -74,8 +74,13 @@ async fn every_acknowledged_sample_is_returned_once_a_lost_file_or_slot_is_back(
     for seed in 0..300 {
         let mut random = StdRng::seed_from_u64(seed);
         let step_ms = *[1000, 600_000].choose(&mut random).unwrap();
-        let (acknowledged, log) = Default::default();
-        let mut sender = Sender { seed, random, step_ms, acknowledged, log };
+        let mut sender = Sender {
+            seed,
+            random,
+            step_ms,
+            acknowledged: Default::default(),
+            log: Default::default(),
+        };
         let bucket = Bucket(Arc::new(InMemory::new()));
         let first = bucket.open(&[]).await;
         for sequence in 1..sender.random.random_range(2..5) {

@@ -6,9 +6,9 @@ const POWERS_OF_TEN: [f64; 19] = [
 ];
 /// In place of a number of digits: the integers are the floats' bits.
 pub const BITS: usize = POWERS_OF_TEN.len();
-/// A value this many steps of `f64` from a decimal counts as that decimal...
+/// A value this many steps of `f64` from a decimal counts as that decimal.
 const NEAR_STEPS: u64 = 64;
-/// ...where decimals lie far enough apart for that to mean something.
+/// Below this, decimals lie far enough apart for `NEAR_STEPS` to mean something.
 const MAX_NEAR_INTEGER: u64 = 1 << 42;
 const MAX_INTEGER: u64 = 1 << 53;
 
@@ -91,7 +91,8 @@ pub fn to_exact_integers(values: &[f64], integers: &mut Vec<i64>) -> usize {
         return 0;
     }
     // One value that is no decimal is enough, and usually all are alike.
-    let is_decimal = |value| (0..BITS).any(|digits| scale(value, digits).is_some_and(|own| own.1));
+    let is_decimal =
+        |value| (0..BITS).any(|digits| scale(value, digits).is_some_and(|scaled| scaled.1));
     if is_decimal(values[values.len() - 1])
         && let (digits, true) = to_integers(values, integers)
     {

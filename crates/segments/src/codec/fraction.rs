@@ -32,12 +32,12 @@ impl Fraction {
                 break;
             }
             let numerator = if value < 0.0 { -(last.0 as i64) } else { last.0 as i64 };
-            let mut own = Self { numerator, denominator: last.1 as i64, steps: 0 };
-            own.steps = value.to_bits().wrapping_sub(own.value().to_bits()) as i64;
-            if own.bits() < best.map_or(MAX_BITS, Self::bits) {
-                best = Some(own);
+            let mut fraction = Self { numerator, denominator: last.1 as i64, steps: 0 };
+            fraction.steps = value.to_bits().wrapping_sub(fraction.value().to_bits()) as i64;
+            if fraction.bits() < best.map_or(MAX_BITS, Self::bits) {
+                best = Some(fraction);
             }
-            if own.steps.unsigned_abs() <= NEAR_STEPS {
+            if fraction.steps.unsigned_abs() <= NEAR_STEPS {
                 break;
             }
         }
@@ -67,8 +67,10 @@ mod tests {
 
     #[test]
     fn a_quotient_is_found_despite_rounding_and_noise_is_not() {
-        let parts =
-            |value| Fraction::of(value).map(|own| (own.numerator, own.denominator, own.steps));
+        let parts = |value| {
+            Fraction::of(value)
+                .map(|fraction| (fraction.numerator, fraction.denominator, fraction.steps))
+        };
         assert_eq!(parts(0.1 + 0.2), Some((3, 10, 1)));
         assert_eq!(parts(-1_234_567.0 / 30_011.0), Some((-1_234_567, 30_011, 0)));
         for value in [std::f64::consts::SQRT_2, 1e300, 1e-300, f64::NAN, f64::INFINITY, -0.0] {

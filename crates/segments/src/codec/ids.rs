@@ -55,10 +55,10 @@ pub fn put_all(out: &mut Vec<u8>, ids: impl ExactSizeIterator<Item = Id>) {
 pub fn take_all(cursor: &mut Cursor<'_>) -> Result<Vec<Id>> {
     let mut ids = vec![Id::MIN; cursor.count()?];
     let mut last = Id::MIN;
-    let mut own = *cursor;
+    let mut local_cursor = *cursor;
     for id in &mut ids {
-        *id = take(&mut own, &mut last, Format::Two)?;
+        *id = take(&mut local_cursor, &mut last, Format::Two)?;
     }
-    *cursor = own;
+    *cursor = local_cursor;
     Ok(ids)
 }

@@ -60,7 +60,7 @@ pub struct Encoded {
     pub block: Vec<u8>,
     /// Empty unless it is worth its bytes.
     pub summary: Vec<u8>,
-    /// Its hourly summary, likewise.
+    /// The hourly summary. Empty unless it is worth its bytes.
     pub hourly: Vec<u8>,
     /// The hash of each distinct label.
     pub terms: Vec<u64>,
@@ -68,7 +68,7 @@ pub struct Encoded {
 
 /// A kind of segment, named by what it holds for each series and time.
 pub trait Value: Clone + Send + Sync + 'static {
-    /// Its [`FileMeta::kind`] in format 2.
+    /// The [`FileMeta::kind`] of these values' files in format 2.
     const KIND: u8;
 
     type Opened: Opened<Self>;

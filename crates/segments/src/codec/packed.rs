@@ -51,9 +51,9 @@ fn follows(integers: &[i64], before: &[i64]) -> bool {
     let bends = |w: &[i64]| w[2].wrapping_sub(w[1]).wrapping_sub(w[1].wrapping_sub(w[0]));
     let mut alone = 0u64;
     let mut relative = 0u64;
-    for (own, other) in integers.windows(3).zip(before.windows(3)).take(TRIAL_SAMPLES) {
-        alone = alone.wrapping_add(bends(own).unsigned_abs());
-        relative = relative.wrapping_add(bends(own).wrapping_sub(bends(other)).unsigned_abs());
+    for (window, other) in integers.windows(3).zip(before.windows(3)).take(TRIAL_SAMPLES) {
+        alone = alone.wrapping_add(bends(window).unsigned_abs());
+        relative = relative.wrapping_add(bends(window).wrapping_sub(bends(other)).unsigned_abs());
     }
     relative < alone
 }
@@ -235,7 +235,10 @@ impl Opened<f64> for Packed {
                 self.values.read(link, kept.end, integers)?;
             } else if !self.values.is_zero(link) {
                 self.values.read(link, kept.end, scratch)?;
-                integers.iter_mut().zip(&*scratch).for_each(|(n, own)| *n = n.wrapping_add(*own));
+                integers
+                    .iter_mut()
+                    .zip(&*scratch)
+                    .for_each(|(n, linked)| *n = n.wrapping_add(*linked));
             }
         }
         *next = row + 1;

@@ -212,9 +212,11 @@ impl Plain {
     }
 
     fn enter(&mut self, landmark: usize) -> Result<()> {
-        let own = landmark.checked_sub(1).map_or(Landmark::default(), |own| self.landmarks()[own]);
-        let mut id = id_of(&own);
-        let [.., entry, mut start, mut timed] = own.map(u32::from_le_bytes);
+        let start = landmark
+            .checked_sub(1)
+            .map_or(Landmark::default(), |previous| self.landmarks()[previous]);
+        let mut id = id_of(&start);
+        let [.., entry, mut start, mut timed] = start.map(u32::from_le_bytes);
         let mut cursor =
             Cursor(self.block.get(self.directory + entry as usize..).unwrap_or_default());
         for entry in self.entries.iter_mut().take(self.rows - landmark * LANDMARK_ROWS) {
@@ -252,8 +254,11 @@ impl Opened<f64> for Plain {
         let is_entered = entered <= landmarks.len()
             && self.entries[0].0 <= id
             && landmarks.get(entered).is_none_or(|next| id < id_of(next));
-        let landmark =
-            if is_entered { entered } else { landmarks.partition_point(|own| id_of(own) <= id) };
+        let landmark = if is_entered {
+            entered
+        } else {
+            landmarks.partition_point(|landmark| id_of(landmark) <= id)
+        };
         let first = LANDMARK_ROWS * landmark;
         self.entry(first)?;
         let entries = self.entries.iter().take(self.rows - first);

@@ -50,15 +50,17 @@ pub fn estimate_bits(values: &[f64]) -> usize {
     distinct.sort_unstable();
     distinct.dedup();
     let trial = distinct.iter().step_by(distinct.len().div_ceil(TRIAL_VALUES));
-    let bits =
-        |&own| Fraction::of(f64::from_bits(own)).map_or(FLOAT_BITS, |own| own.bits() as usize + 6);
+    let bits = |&value_bits| {
+        Fraction::of(f64::from_bits(value_bits))
+            .map_or(FLOAT_BITS, |fraction| fraction.bits() as usize + 6)
+    };
     let entry_bits = trial.clone().map(bits).sum::<usize>() / trial.len();
     distinct.len() * entry_bits + (uses - distinct.len()) * bits_of(distinct.len() as i64) as usize
 }
 
 pub fn encode(series: &[&[f64]], streams: &mut StreamWriter) {
     // Each entry's number by its bits, and by that number its bits and uses.
-    let mut numbers = HashMap::with_capacity(series.iter().map(|own| own.len() / 2).sum());
+    let mut numbers = HashMap::with_capacity(series.iter().map(|values| values.len() / 2).sum());
     let mut entries = Vec::<(u64, u32)>::new();
     let number = |bits| {
         let number = *numbers.entry(bits).or_insert(entries.len());
@@ -67,11 +69,11 @@ pub fn encode(series: &[&[f64]], streams: &mut StreamWriter) {
         number
     };
     let mut uses =
-        Vec::from_iter(series.iter().flat_map(|own| changes(own)).map(number)).into_iter();
-    let mut shared = Vec::from_iter((0..entries.len()).filter(|&own| entries[own].1 > 1));
-    shared.sort_by_key(|&own| Reverse(entries[own].1));
+        Vec::from_iter(series.iter().flat_map(|values| changes(values)).map(number)).into_iter();
+    let mut shared = Vec::from_iter((0..entries.len()).filter(|&entry| entries[entry].1 > 1));
+    shared.sort_by_key(|&entry| Reverse(entries[entry].1));
     let mut code_of = vec![NEXT_SINGLE; entries.len()];
-    (FIRST_SHARED..).zip(&shared).for_each(|(code, &own)| code_of[own] = code);
+    (FIRST_SHARED..).zip(&shared).for_each(|(code, &entry)| code_of[entry] = code);
 
     let mut codes = Vec::new();
     for values in series {
@@ -80,15 +82,15 @@ pub fn encode(series: &[&[f64]], streams: &mut StreamWriter) {
             codes.resize(codes.len() + run.len() - 1, UNCHANGED);
         }
         let [unchanged, singles] =
-            [UNCHANGED, NEXT_SINGLE].map(|code| codes.iter().filter(|&&own| own == code).count());
+            [UNCHANGED, NEXT_SINGLE].map(|code| codes.iter().filter(|&&used| used == code).count());
         let class = 2 * (CLASSES / 2 * unchanged / codes.len())
             + usize::from(2 * singles + unchanged > codes.len());
         streams.push(SINGLES, singles as i64);
         streams.push(CLASS, class as i64);
         streams.0[CODES + class].append(&mut codes);
     }
-    let singles = entries.iter().filter(|own| own.1 == 1).map(|own| own.0);
-    put_entries(shared.iter().map(|&own| entries[own].0).chain(singles), streams);
+    let singles = entries.iter().filter(|entry| entry.1 == 1).map(|entry| entry.0);
+    put_entries(shared.iter().map(|&number| entries[number].0).chain(singles), streams);
 }
 
 fn put_entries(entries: impl Iterator<Item = u64>, streams: &mut StreamWriter) {
@@ -96,7 +98,7 @@ fn put_entries(entries: impl Iterator<Item = u64>, streams: &mut StreamWriter) {
     for bits in entries {
         let is_tried = misses < MAX_MISSES || misses % MAX_MISSES == 0;
         let fraction = is_tried.then(|| Fraction::of(f64::from_bits(bits))).flatten();
-        streams.push(DENOMINATOR, fraction.map_or(0, |own| own.denominator));
+        streams.push(DENOMINATOR, fraction.map_or(0, |fraction| fraction.denominator));
         if let Some(Fraction { numerator, steps, .. }) = fraction {
             streams.push(NUMERATOR, numerator);
             streams.push(STEPS, steps);
@@ -119,7 +121,7 @@ struct Member {
 #[derive(Default)]
 pub struct Pool {
     members: Vec<Member>,
-    /// These are decoded at the first read.
+    /// The pooled values, which are decoded at the first read.
     entries: Vec<f64>,
     entry_count: usize,
     codes: Vec<i64>,
@@ -134,7 +136,7 @@ impl Pool {
         let mut starts = [0; CLASSES];
         let mut members = Vec::new();
         let mut next =
-            singles.iter().fold(entry_count, |left, &own| left.wrapping_sub(own as usize));
+            singles.iter().fold(entry_count, |left, &count| left.wrapping_sub(count as usize));
         for ((singles, class), length) in singles.into_iter().zip(classes).zip(lengths) {
             let start = starts.get_mut(class as usize).ok_or_else(bad)?;
             members.push(Member { class: class as usize, codes: *start, singles: next });

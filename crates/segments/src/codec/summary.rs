@@ -32,9 +32,9 @@ const MAX_EXACT_INTEGER: f64 = (1u64 << 53) as f64;
 /// What a thinned series can stand for. Each level includes those before it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Fidelity {
-    /// That it has samples.
+    /// Only that the series has samples.
     Presence,
-    /// Its first and last value, its extremes, its count and its sum.
+    /// The series' first and last value, its extremes, its count and its sum.
     Totals,
     /// Each fall.
     Resets,
@@ -46,7 +46,7 @@ pub struct Skipped {
     /// A time in their stretch, which any window holds whole or not at all.
     pub time_ms: i64,
     pub count: u32,
-    /// Their sum, and what rounding took from it.
+    /// The samples' sum, and what rounding took from it.
     pub sum: [f64; 2],
     pub fidelity: Fidelity,
 }
@@ -161,13 +161,13 @@ pub fn encode(runs: &[Run<'_, f64>], grain: Grain, out: &mut Vec<u8>) {
         let mut values = Vec::new();
         let mut totals = Vec::new();
         for stretch in grain.stretches(run.times) {
-            let own = &run.values[stretch.clone()];
-            let fidelity = thin(own, &mut kept);
-            if grain.has_totals(own.len()) {
-                put_totals(own, &kept, fidelity, &mut totals);
+            let of_stretch = &run.values[stretch.clone()];
+            let fidelity = thin(of_stretch, &mut kept);
+            if grain.has_totals(of_stretch.len()) {
+                put_totals(of_stretch, &kept, fidelity, &mut totals);
             }
             times.extend(kept.iter().map(|at| run.times[stretch.start + at]));
-            values.extend(kept.iter().map(|&at| own[at]));
+            values.extend(kept.iter().map(|&at| of_stretch[at]));
         }
         match grain {
             Grain::Block => all_totals.extend(totals),
@@ -224,7 +224,9 @@ impl Opened<f64> for Summary {
         self.thinned.append(row, out)?;
         let mut totals = Cursor(&self.totals[self.starts[row] as usize..]);
         let times = &out.times[known..];
-        for stretch in self.grain.stretches(times).filter(|own| self.grain.has_totals(own.len())) {
+        for stretch in
+            self.grain.stretches(times).filter(|stretch| self.grain.has_totals(stretch.len()))
+        {
             out.skipped.push(take_totals(&mut totals, times[stretch.end - 1])?);
         }
         Ok(())

@@ -136,7 +136,7 @@ fn any_series_of_a_block_is_read_alone_in_any_order_and_any_window() {
             opened.append(row, &mut pieces).unwrap();
             let kept = window.among(run.times);
             assert_eq!(pieces.times, run.times[kept.clone()]);
-            let bits = |values: &[f64]| Vec::from_iter(values.iter().map(|own| own.to_bits()));
+            let bits = |values: &[f64]| Vec::from_iter(values.iter().map(|value| value.to_bits()));
             assert_eq!(bits(&pieces.values), bits(&run.values[kept]));
         }
     }
@@ -178,8 +178,8 @@ fn gauges_that_return_to_their_values_or_are_fractions_take_few_bytes() {
     for (values, most_bytes) in [(quantiles, 3000), (rates, 14_000)] {
         let mut samples = Samples::default();
         let mut encoded = Encoded::default();
-        for (ordinal, own) in (0..).zip(values.chunks(times.len())) {
-            samples.push(Id { ordinal, ..Id::MIN }, &times, own);
+        for (ordinal, of_series) in (0..).zip(values.chunks(times.len())) {
+            samples.push(Id { ordinal, ..Id::MIN }, &times, of_series);
         }
         packed::encode(&Vec::from_iter(samples.runs()), &mut encoded.block);
         assert!(encoded.block.len() < most_bytes, "{}", encoded.block.len());

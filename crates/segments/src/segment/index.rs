@@ -34,7 +34,7 @@ pub struct Block {
     pub extent: Extent,
     /// Of no length if it has no summary.
     pub summary: Extent,
-    /// Its hourly summary, likewise.
+    /// The hourly summary. Of no length if the block has none.
     pub hourly: Extent,
 }
 

@@ -72,7 +72,7 @@ pub async fn may_hold(
     (lost, list): (&FileMeta, &[FileMeta]),
     points: &[(Id, i64)],
 ) -> Result<Option<Vec<bool>>> {
-    for file in list.iter().filter(|own| own.kind == lost.kind && own.stem() == lost.stem()) {
+    for file in list.iter().filter(|file| file.kind == lost.kind && file.stem() == lost.stem()) {
         let plain = read(files, file).await?;
         if !plain.is_empty() {
             return compare(Cursor(&plain), points).map(Some);
@@ -96,12 +96,12 @@ fn compare(mut cursor: Cursor<'_>, points: &[(Id, i64)]) -> Result<Vec<bool>> {
     let mut entry = None::<(Id, i64)>;
     let mut held = Vec::with_capacity(points.len());
     for &(id, time_ms) in points {
-        while entry.is_none_or(|own| own.0 < id) && !cursor.0.is_empty() {
+        while entry.is_none_or(|entry| entry.0 < id) && !cursor.0.is_empty() {
             let (id, last_ms) = entry.get_or_insert((Id::MIN, 0));
             ids::take(&mut cursor, id, Format::Two)?;
             *last_ms = last_ms.wrapping_add(cursor.signed()?);
         }
-        held.push(entry.is_some_and(|own| own.0 == id && time_ms <= own.1));
+        held.push(entry.is_some_and(|entry| entry.0 == id && time_ms <= entry.1));
     }
     Ok(held)
 }

@@ -34,7 +34,7 @@ pub async fn fetch_some(
 /// What one file has of the series.
 struct Source<V> {
     segment: Segment,
-    /// Its blocks rise in time, through these two.
+    /// The series' blocks rise in time through `fetched`, and then `unfetched`.
     fetched: Option<(Fetched, usize)>,
     unfetched: VecDeque<Block>,
     decoded: Pieces<V>,
@@ -97,7 +97,9 @@ impl<V: Value> LongSeries<V> {
         }
         let unread_ms = self.sources.iter().filter_map(Source::next_ms).min();
         for Source { decoded, .. } in &mut self.sources {
-            let count = decoded.times.partition_point(|&ms| unread_ms.is_none_or(|own| ms < own));
+            let count = decoded
+                .times
+                .partition_point(|&ms| unread_ms.is_none_or(|unread_ms| ms < unread_ms));
             out.add_any(|times, values| {
                 times.extend(decoded.times.drain(..count));
                 values.extend(decoded.values.drain(..count));

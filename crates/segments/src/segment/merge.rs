@@ -35,12 +35,12 @@ struct Input<V: Value> {
     reader: Reader<V>,
     /// In place of fetched blocks: those of a heavy slab, each with its ids.
     heavy: Vec<(Block, Vec<Id>)>,
-    /// Its lowest id that has not been read, or `None` if the fetched blocks have no more.
+    /// The input's lowest id that has not been read, or `None` if the fetched blocks have no more.
     next_id: Option<Id>,
 }
 
 impl<V: Value> Input<V> {
-    /// Its next id, as far as it is known without a request.
+    /// The input's next id, as far as it is known without a request.
     fn peek(&self) -> Option<Id> {
         self.next_id.or(self.unfetched.last().map(|block| block.first_id))
     }
@@ -53,7 +53,7 @@ impl<V: Value> Input<V> {
             && let Some(slab) = self.unfetched.chunk_by(|a, b| a.last_id == b.last_id).next_back()
         {
             let is_heavy =
-                slab.iter().map(|own| own.weight as usize).sum::<usize>() > MAX_OPEN_WEIGHT;
+                slab.iter().map(|block| block.weight as usize).sum::<usize>() > MAX_OPEN_WEIGHT;
             if is_heavy && !blocks.is_empty() {
                 break;
             }
@@ -96,7 +96,7 @@ impl<V: Value> Input<V> {
         let lowest = |from, ids: &[Id]| ids.get(ids.partition_point(|&id| id < from)).copied();
         self.next_id = match from {
             Some(from) if self.heavy.is_empty() => self.reader.next_id(&self.fetched, from)?,
-            Some(from) => self.heavy.iter().filter_map(|own| lowest(from, &own.1)).min(),
+            Some(from) => self.heavy.iter().filter_map(|heavy| lowest(from, &heavy.1)).min(),
             None => None,
         };
         if self.next_id.is_none() {
@@ -109,10 +109,13 @@ impl<V: Value> Input<V> {
 
     /// The blocks that may hold its next series, in rising time.
     fn blocks_of(&self, id: Id) -> VecDeque<Block> {
-        let light =
-            self.fetched.blocks.iter().filter(|own| (own.first_id..=own.last_id).contains(&id));
-        let heavy = self.heavy.iter().filter(|own| own.1.binary_search(&id).is_ok());
-        light.chain(heavy.map(|own| &own.0)).copied().collect()
+        let light = self
+            .fetched
+            .blocks
+            .iter()
+            .filter(|block| (block.first_id..=block.last_id).contains(&id));
+        let heavy = self.heavy.iter().filter(|heavy| heavy.1.binary_search(&id).is_ok());
+        light.chain(heavy.map(|heavy| &heavy.0)).copied().collect()
     }
 }
 
@@ -142,10 +145,16 @@ impl<V: Value> Merge<V> {
             let mut unfetched: Vec<_> = blocks.copied().collect();
             unfetched.reverse();
             let fetched = Fetched::plan(&segment, Vec::new(), window);
-            let (reader, heavy) = Default::default();
-            Input { segment, unfetched, fetched, reader, heavy, next_id: None }
+            Input {
+                segment,
+                unfetched,
+                fetched,
+                reader: Default::default(),
+                heavy: Default::default(),
+                next_id: None,
+            }
         };
-        let workspace = segments.first().map(|own| own.0.files.workspace()).unwrap_or_default();
+        let workspace = segments.first().map(|first| first.0.files.workspace()).unwrap_or_default();
         Self {
             inputs: segments.into_iter().map(input).collect(),
             request_bytes: (workspace.scaled(READ_AHEAD_BYTES) / runs.max(4))
@@ -197,7 +206,7 @@ impl<V: Value> Merge<V> {
                 return Ok(lowest);
             }
             let due = self.inputs.iter_mut().filter(|input| is_due(input));
-            let refills = due.map(|own| own.refill(self.request_bytes, self.window));
+            let refills = due.map(|input| input.refill(self.request_bytes, self.window));
             try_join_all(refills.collect::<Vec<_>>()).await?;
         }
     }
@@ -226,7 +235,7 @@ impl<V: Value> Merge<V> {
         self.inputs
             .iter_mut()
             .filter(has_it)
-            .try_for_each(|own| own.advance(after(id), self.window))
+            .try_for_each(|input| input.advance(after(id), self.window))
     }
 }
 

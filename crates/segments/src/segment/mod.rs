@@ -169,7 +169,7 @@ impl Segment {
             let blocks = files.blocks(file, &missing).await?;
             let blocks: Vec<_> = missing.into_iter().zip(blocks).collect();
             let mut tasks =
-                blocks.chunks(TASK_BLOCKS).map(|own| self.clone().decode(own.to_vec(), decode));
+                blocks.chunks(TASK_BLOCKS).map(|batch| self.clone().decode(batch.to_vec(), decode));
             let first = tasks.next().expect("a block is missing");
             let others = try_join_all(tasks.map(budget::spawn).collect::<Vec<_>>());
             let (first, others) = futures::try_join!(first, others)?;

@@ -44,12 +44,12 @@ impl Terms {
         postings.sort_unstable();
         let mut pages = vec![Vec::new(); postings.len() / MEAN_PAGE_ENTRIES + 1];
         let count = pages.len() as u32;
-        for own in postings.chunk_by(|a, b| a.0 == b.0) {
-            let page = &mut pages[page_of(own[0].0, count) as usize];
-            if own.len() > MAX_RARE_BLOCKS.max(blocks / 3) {
-                page.push(entry(own[0].0, EVERY_BLOCK));
+        for of_term in postings.chunk_by(|a, b| a.0 == b.0) {
+            let page = &mut pages[page_of(of_term[0].0, count) as usize];
+            if of_term.len() > MAX_RARE_BLOCKS.max(blocks / 3) {
+                page.push(entry(of_term[0].0, EVERY_BLOCK));
             } else {
-                page.extend(own.iter().map(|&(hash, block)| entry(hash, block.into())));
+                page.extend(of_term.iter().map(|&(hash, block)| entry(hash, block.into())));
             }
         }
         let size = pages.iter().map(Vec::len).max().unwrap_or_default();
@@ -86,8 +86,11 @@ impl Terms {
             for (&hash, page) in list.iter().zip(&mut pages) {
                 let entries = page.as_chunks().0;
                 let start = entries.partition_point(|&e| u32::from_le_bytes(e) < entry(hash, 0));
-                let own = entries[start..].iter().map(|&e| u32::from_le_bytes(e) - entry(hash, 0));
-                own.take_while(|&block| block as usize <= EVERY_BLOCK).for_each(|b| any.insert(b));
+                let offsets =
+                    entries[start..].iter().map(|&e| u32::from_le_bytes(e) - entry(hash, 0));
+                offsets
+                    .take_while(|&block| block as usize <= EVERY_BLOCK)
+                    .for_each(|b| any.insert(b));
             }
             all.0.iter_mut().zip(any.0).for_each(|(all, any)| *all &= any);
         }
@@ -123,7 +126,7 @@ impl Wanted {
         let mut is_named = false;
         for matcher in matchers.iter().filter(|m| matches!(m.op(), MatchOp::Equal | MatchOp::Regex))
         {
-            let Some(values) = matcher.literals().filter(|own| !own.contains(&"")) else {
+            let Some(values) = matcher.literals().filter(|values| !values.contains(&"")) else {
                 continue;
             };
             if matcher.name() == METRIC_NAME {

@@ -158,8 +158,16 @@ impl<'a, V: Value> SegmentWriter<'a, V> {
             let series = runs.len() as u32;
             let weight = weight as u32;
             let extent = file.push(&encoded.block);
-            let (summary, hourly) = Default::default();
-            blocks.push(Block { first_id, last_id, time, series, weight, extent, summary, hourly });
+            blocks.push(Block {
+                first_id,
+                last_id,
+                time,
+                series,
+                weight,
+                extent,
+                summary: Default::default(),
+                hourly: Default::default(),
+            });
             notes.series += u64::from(series);
         }
         let ids = self.slab.ids.iter();
@@ -185,8 +193,14 @@ impl<'a, V: Value> SegmentWriter<'a, V> {
             true => Extent { offset: file.size() as u32, length: 0 },
             false => file.push(summary),
         };
-        blocks.iter_mut().zip(&summaries).for_each(|(block, own)| block.summary = push(&own[0]));
-        blocks.iter_mut().zip(&summaries).for_each(|(block, own)| block.hourly = push(&own[1]));
+        blocks
+            .iter_mut()
+            .zip(&summaries)
+            .for_each(|(block, summary)| block.summary = push(&summary[0]));
+        blocks
+            .iter_mut()
+            .zip(&summaries)
+            .for_each(|(block, summary)| block.hourly = push(&summary[1]));
         if !postings.is_empty() && blocks.len() >= terms::MIN_BLOCKS {
             notes.terms = Some(Terms::write(postings, blocks.len(), &mut file));
         }

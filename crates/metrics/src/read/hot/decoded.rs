@@ -61,10 +61,18 @@ struct Change {
 
 impl Default for Decoded {
     fn default() -> Self {
-        let (windows, pages, numbers, texts, last_change, list_bytes) = Default::default();
         let from_ms = i64::MIN;
         let kept_from_ms = i64::MIN;
-        Self { from_ms, kept_from_ms, windows, pages, numbers, texts, last_change, list_bytes }
+        Self {
+            from_ms,
+            kept_from_ms,
+            windows: Default::default(),
+            pages: Default::default(),
+            numbers: Default::default(),
+            texts: Default::default(),
+            last_change: Default::default(),
+            list_bytes: Default::default(),
+        }
     }
 }
 
@@ -73,8 +81,8 @@ impl Decoded {
     pub fn expire_before(&mut self, time_ms: i64) {
         self.from_ms = self.from_ms.max(time_ms);
         let windows = self.windows.get_mut();
-        windows.retain(|own| own.strong_count() > 0);
-        let starts = windows.iter().filter_map(Weak::upgrade).map(|own| own.first);
+        windows.retain(|window| window.strong_count() > 0);
+        let starts = windows.iter().filter_map(Weak::upgrade).map(|window| window.first);
         self.kept_from_ms = starts.fold(self.from_ms, i64::min);
     }
 
@@ -111,27 +119,27 @@ impl Decoded {
     pub fn add_samples(&mut self, series: u32, times: &[i64], values: &[f64]) -> Result<(), Unfit> {
         let Some(first_ms) = times.first() else { return Ok(()) };
         let mut page = self.pages[series as usize / PAGE_SERIES].lock();
-        let own = &mut Arc::make_mut(&mut page)[series as usize % PAGE_SERIES];
+        let decoded = &mut Arc::make_mut(&mut page)[series as usize % PAGE_SERIES];
         let sink = (self.kept_from_ms, &mut self.last_change, &mut self.list_bytes);
-        if own.times.last() < Some(first_ms) && times.is_sorted_by(|a, b| a < b) {
-            own.append(times, values, sink);
+        if decoded.times.last() < Some(first_ms) && times.is_sorted_by(|a, b| a < b) {
+            decoded.append(times, values, sink);
             return Ok(());
         }
-        let all_times = own.times.iter().chain(times).copied();
-        let mut all = Vec::from_iter(all_times.zip(own.values.iter().chain(values).copied()));
+        let all_times = decoded.times.iter().chain(times).copied();
+        let mut all = Vec::from_iter(all_times.zip(decoded.values.iter().chain(values).copied()));
         all.sort_by_key(|sample| sample.0);
         all.dedup_by_key(|sample| (sample.0, sample.1.to_bits()));
         let (times, values): (Vec<_>, Vec<_>) = all.into_iter().unzip();
         if !times.is_sorted_by(|a, b| a < b) {
             return Err(Unfit);
         }
-        own.times = Arc::default();
-        own.values.clear();
-        own.append(&times, &values, sink);
+        decoded.times = Arc::default();
+        decoded.values.clear();
+        decoded.append(&times, &values, sink);
         Ok(())
     }
 
-    /// It has at least all that this has now.
+    /// Makes a part with at least all the samples that are decoded now.
     pub fn part(&self, query: &Query, window: Millis) -> HotPart {
         let window = Arc::new(window);
         self.windows.lock().push(Arc::downgrade(&window));
@@ -200,8 +208,15 @@ pub struct HotReader<'a> {
 
 impl HotPart {
     pub fn read(&self) -> HotReader<'_> {
-        let (page, next, kept, recent, scanned) = Default::default();
-        HotReader { part: self, later_pages: &self.pages, page, next, kept, recent, scanned }
+        HotReader {
+            part: self,
+            later_pages: &self.pages,
+            page: Default::default(),
+            next: Default::default(),
+            kept: Default::default(),
+            recent: Default::default(),
+            scanned: Default::default(),
+        }
     }
 }
 
@@ -219,10 +234,10 @@ impl HotReader<'_> {
     /// Goes to the page's next series that has a sample in the window, or else lets go of the page.
     #[inline]
     pub(in crate::read) fn advance(&mut self) -> bool {
-        while let Some(own) = self.page.get(self.next) {
+        while let Some(decoded) = self.page.get(self.next) {
             self.next += 1;
             let Millis { first, last } = *self.part.window;
-            let times = &*own.times;
+            let times = &*decoded.times;
             let end = times.len() - times.iter().rev().take_while(|&&time| time > last).count();
             let mut start = times.len().saturating_sub(self.recent);
             start -= times[..start].iter().rev().take_while(|&&time| time >= first).count();
@@ -238,7 +253,8 @@ impl HotReader<'_> {
                 times.get(start).into_iter().chain(times.last()).for_each(prefetch);
                 values.get(start).into_iter().chain(values.last()).for_each(prefetch);
             }
-            (self.kept, self.scanned) = (start..end, self.scanned + end - start);
+            self.kept = start..end;
+            self.scanned += end - start;
             return true;
         }
         self.page = Arc::default();
@@ -247,14 +263,14 @@ impl HotReader<'_> {
 
     #[inline]
     pub(in crate::read) fn series(&self) -> Series<'_> {
-        let own = &self.page[self.next - 1];
+        let decoded = &self.page[self.next - 1];
         let kept = self.kept.clone();
         Series {
-            labels: LabelsRef::from_packed(&own.labels),
-            labels_number: own.labels_number,
-            never_falls: kept.len() > 1 && own.last_fall_ms <= own.times[kept.start],
-            times: &own.times[kept.clone()],
-            values: &own.values[kept],
+            labels: LabelsRef::from_packed(&decoded.labels),
+            labels_number: decoded.labels_number,
+            never_falls: kept.len() > 1 && decoded.last_fall_ms <= decoded.times[kept.start],
+            times: &decoded.times[kept.clone()],
+            values: &decoded.values[kept],
             skipped: &[],
             histogram_times: &[],
             histograms: &[],

@@ -71,8 +71,12 @@ impl Weigh for Entry {
 
 impl Entry {
     fn new() -> Self {
-        let (asks, held, bytes) = Default::default();
-        Self { asks, copied_until: Timestamp::MIN.into(), held, bytes }
+        Self {
+            asks: Default::default(),
+            copied_until: Timestamp::MIN.into(),
+            held: Default::default(),
+            bytes: Default::default(),
+        }
     }
 
     async fn hold(&self) -> Option<OwnedMutexGuard<Held>> {
@@ -85,7 +89,7 @@ impl Entry {
             *held = None;
             self.asks.hold_off(ASKS_AFTER_FAILURE);
         }
-        let bytes = held.as_ref().map_or(0, |own| own.0.memory_bytes());
+        let bytes = held.as_ref().map_or(0, |pair| pair.0.memory_bytes());
         if bytes.abs_diff(self.bytes.load(Relaxed)) > bytes / 16 {
             self.bytes.store(bytes, Relaxed);
             cache.insert(key, Extent::default(), self.clone());
@@ -125,19 +129,21 @@ impl Ask<'_> {
         }
         let snapshots = selector.snapshots(Detail::All).await?;
         let window = Millis::within(selector.time);
-        let is_live = |own: &Snapshot| {
+        let is_live = |snapshot: &Snapshot| {
             // A new epoch is empty until the next scrape, and that is when plain reads cost most.
-            let is_new = snapshots[0].bounds.time.start < own.bounds.time.start;
-            generations_of(own).any(|own| is_new || own.chunks.time().overlaps(window))
+            let is_new = snapshots[0].bounds.time.start < snapshot.bounds.time.start;
+            generations_of(snapshot)
+                .any(|generation| is_new || generation.chunks.time().overlaps(window))
         };
         if has_erasures(&snapshots) || !snapshots.iter().any(is_live) {
             return Ok(Found::Cold(snapshots));
         }
         let entry = cache.get_or_load(*key, Extent::default(), async { Ok(Entry::new()) }).await?;
         let is_hot = entry.asks.is_hot();
-        let copied = snapshots.iter().rfind(|own| has_copy(own));
+        let copied = snapshots.iter().rfind(|snapshot| has_copy(snapshot));
         if copied.is_some() || selector.time.start < *entry.copied_until.lock() {
-            *entry.copied_until.lock() = copied.map_or(Timestamp::MIN, |own| own.bounds.time.end);
+            *entry.copied_until.lock() =
+                copied.map_or(Timestamp::MIN, |snapshot| snapshot.bounds.time.end);
         }
         if copied.is_none()
             && let Some(held) = entry.hold().await
@@ -179,7 +185,8 @@ impl Ask<'_> {
             snapshots = snapshots_from(past.time.start).await?;
             past.note_read(&snapshots);
         }
-        let is_elsewhere = |own: &Snapshot| own.bounds.time.end > until && has_copy(own);
+        let is_elsewhere =
+            |snapshot: &Snapshot| snapshot.bounds.time.end > until && has_copy(snapshot);
         if has_erasures(&snapshots) || snapshots.iter().any(is_elsewhere) {
             return Ok(None);
         }
@@ -226,11 +233,11 @@ impl Ask<'_> {
         let cache = self.cache.clone();
         let key = self.key;
         selector.shard.query = query.clone();
-        snapshots.iter_mut().for_each(|own| own.files = own.files.for_query(&query));
+        snapshots.iter_mut().for_each(|snapshot| snapshot.files = snapshot.files.for_query(&query));
         let most_bytes = cache.largest_entry_bytes().min(query.limits().memory_bytes / 2) as usize;
         let (done, built) = oneshot::channel();
         let build = async move {
-            let from = past.as_ref().map_or(Timestamp::MIN, |own| own.time.end);
+            let from = past.as_ref().map_or(Timestamp::MIN, |past| past.time.end);
             let build = View::build(&selector, (&snapshots, from), labels.as_deref(), most_bytes);
             let view = selector.shard.query.until_deadline(build).await.ok().and_then(Result::ok);
             let fits = view.is_some();
@@ -246,5 +253,5 @@ impl Ask<'_> {
 }
 
 fn has_erasures(snapshots: &[Snapshot]) -> bool {
-    snapshots.iter().any(|own| !own.erased.is_empty())
+    snapshots.iter().any(|snapshot| !snapshot.erased.is_empty())
 }

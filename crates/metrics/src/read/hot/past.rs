@@ -20,7 +20,7 @@ use crate::{
 
 /// What had been written to the databases before some time, from the earliest that a view would keep.
 pub struct Past {
-    /// It ends with an epoch.
+    /// The time that is covered, which ends with an epoch.
     pub time: TimeRange,
     survey: Survey,
     lists: BTreeMap<DatabaseId, Lists>,
@@ -30,7 +30,7 @@ pub struct Past {
 struct Lists {
     /// The view has every sample of these files.
     read: FileList,
-    /// These were listed after the last survey, and so may have samples that only the next one shows.
+    /// Files that were listed after the last survey, and so may have samples that only the next one shows.
     seen: FileList,
 }
 
@@ -44,7 +44,7 @@ impl Past {
         let time = TimeRange::new(start.plus_nanos(-(SLACK_MS + 1) * 1_000_000), until);
         let scope = Scope { signal: Signal::Metrics, keys: shard.keys.clone(), time };
         let survey = shard.databases.changes(&shard.query, &scope).await?;
-        let survey = survey.filter(|own| own.floor <= time.start);
+        let survey = survey.filter(|survey| survey.floor <= time.start);
         Ok(survey.map(|survey| Self { time, survey, lists: BTreeMap::new() }))
     }
 
@@ -63,7 +63,8 @@ impl Past {
         }
         let mut written = BTreeMap::new();
         for (id, changes) in &later.survey.databases {
-            let read = self.survey.databases.iter().find(|own| own.0 == *id)?.1.revision();
+            let read =
+                self.survey.databases.iter().find(|database| database.0 == *id)?.1.revision();
             if changes.last_removal() > read {
                 return None;
             }
@@ -93,10 +94,10 @@ impl Past {
         if !selector.time.is_empty() {
             let mut copies =
                 copies_within(&selector.shard, &selector.matchers, selector.time).await?;
-            copies.retain(|own| written.contains_key(&own.database));
-            let scoped = copies.iter().map(|own| {
-                let read = self.lists.entry(own.database).or_default().read.clone();
-                (own.clone(), source::Scope { has_stored: true, rows: None, read: Some(read) })
+            copies.retain(|copy| written.contains_key(&copy.database));
+            let scoped = copies.iter().map(|copy| {
+                let read = self.lists.entry(copy.database).or_default().read.clone();
+                (copy.clone(), source::Scope { has_stored: true, rows: None, read: Some(read) })
             });
             view.add_found(selector, scoped.collect()).await?;
             for Snapshot { database, list, .. } in copies {
@@ -104,8 +105,9 @@ impl Past {
                 lists.read = std::mem::replace(&mut lists.seen, list);
             }
         }
-        self.survey.databases.retain(|own| !written.contains_key(&own.0));
-        let newer = now.survey.databases.into_iter().filter(|own| written.contains_key(&own.0));
+        self.survey.databases.retain(|database| !written.contains_key(&database.0));
+        let newer =
+            now.survey.databases.into_iter().filter(|database| written.contains_key(&database.0));
         self.survey.databases.extend(newer);
         Ok(true)
     }

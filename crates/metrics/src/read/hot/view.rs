@@ -75,17 +75,17 @@ impl Followed {
             return (has_same_files && self.tailers.is_empty()).then_some(0);
         };
         let (flushed, kept) =
-            self.tailers.split_at(self.tailers.iter().position(|own| own.is_of(oldest))?);
-        (kept.iter().zip(new()).all(|(own, new)| own.is_of(new))
-            && flushed.iter().all(|own| own.is_finished)
+            self.tailers.split_at(self.tailers.iter().position(|tailer| tailer.is_of(oldest))?);
+        (kept.iter().zip(new()).all(|(tailer, new)| tailer.is_of(new))
+            && flushed.iter().all(|tailer| tailer.is_finished)
             && (has_same_files || self.lacks_only_flushes_of(list)))
         .then_some(flushed.len())
     }
 
     /// Only a flush adds files of a new sequence, and it takes none away.
     fn lacks_only_flushes_of(&self, list: &FileList) -> bool {
-        let newest = self.list.iter().map(|own| own.sequence).max().unwrap_or(0);
-        list.iter().filter(|own| own.sequence <= newest).eq(&*self.list)
+        let newest = self.list.iter().map(|file| file.sequence).max().unwrap_or(0);
+        list.iter().filter(|file| file.sequence <= newest).eq(&*self.list)
     }
 
     fn go_on_to(&mut self, snapshot: &Snapshot) {
@@ -100,18 +100,18 @@ impl Followed {
 }
 
 impl View {
-    /// It reads all snapshots, and can be updated with those of the databases that end after `followed_from`.
+    /// Reads all snapshots. The view can be updated with those of the databases that end after `followed_from`.
     pub async fn build(
         selector: &Selector,
         (snapshots, followed_from): (&[Snapshot], Timestamp),
         labels: Option<&[String]>,
         most_bytes: usize,
     ) -> Result<Self, Unfit> {
-        let follow = |own: &Snapshot| Followed {
-            id: own.database,
-            start: own.bounds.time.start,
-            list: own.list.clone(),
-            tailers: generations_of(own).map(Tailer::new).collect(),
+        let follow = |snapshot: &Snapshot| Followed {
+            id: snapshot.database,
+            start: snapshot.bounds.time.start,
+            list: snapshot.list.clone(),
+            tailers: generations_of(snapshot).map(Tailer::new).collect(),
         };
         let mut view = Self {
             decoded: Decoded::default(),
@@ -122,8 +122,9 @@ impl View {
             most_bytes,
         };
         view.read(selector, snapshots, true).await?;
-        view.databases
-            .drain(..snapshots.partition_point(|own| own.bounds.time.end <= followed_from));
+        view.databases.drain(
+            ..snapshots.partition_point(|snapshot| snapshot.bounds.time.end <= followed_from),
+        );
         Ok(view)
     }
 
@@ -132,7 +133,7 @@ impl View {
         self.decoded.from_ms <= Millis::within(time).first
             && snapshots
                 .iter()
-                .all(|new| self.databases.iter().any(|own| own.flushed_by(new).is_some()))
+                .all(|new| self.databases.iter().any(|followed| followed.flushed_by(new).is_some()))
     }
 
     /// If it is cancelled, the next call does the rest.
@@ -141,12 +142,15 @@ impl View {
     }
 
     pub fn memory_bytes(&self) -> usize {
-        let tailers = self.databases.iter().flat_map(|own| &own.tailers);
+        let tailers = self.databases.iter().flat_map(|followed| &followed.tailers);
         self.decoded.memory_bytes() + tailers.map(Tailer::memory_bytes).sum::<usize>()
     }
 
     fn position(&self, id: DatabaseId) -> usize {
-        self.databases.iter().position(|own| own.id == id).expect("it covers the snapshots")
+        self.databases
+            .iter()
+            .position(|followed| followed.id == id)
+            .expect("it covers the snapshots")
     }
 
     async fn read(
@@ -192,8 +196,9 @@ impl View {
             let at = self.position(snapshot.database);
             self.databases[at].go_on_to(snapshot);
             let both = self.databases[at].tailers.iter().zip(generations_of(snapshot));
-            let rows = Vec::from_iter(both.map(|(own, new)| own.rows_seen..new.postings.end()));
-            if has_stored || rows.iter().any(|own| !own.is_empty()) {
+            let rows =
+                Vec::from_iter(both.map(|(tailer, new)| tailer.rows_seen..new.postings.end()));
+            if has_stored || rows.iter().any(|unseen| !unseen.is_empty()) {
                 scoped.push((snapshot.clone(), Scope { has_stored, rows: Some(rows), read: None }));
             }
         }
@@ -201,7 +206,7 @@ impl View {
         for (snapshot, Scope { rows, .. }) in scoped {
             let at = self.position(snapshot.database);
             let both = self.databases[at].tailers.iter_mut().zip(rows.into_iter().flatten());
-            both.for_each(|(own, rows)| own.rows_seen = rows.end);
+            both.for_each(|(tailer, rows)| tailer.rows_seen = rows.end);
         }
         Ok(())
     }
@@ -214,8 +219,8 @@ impl View {
     ) -> Result<(), Unfit> {
         let needs = Needs { labels: self.labels.clone(), ..Needs::default() };
         let plan = Arc::new(Plan::of(selector, scoped, Detail::All, needs).await?);
-        let place = |id| self.databases.iter().position(|own| own.id == id);
-        let places = Vec::from_iter(plan.sources.iter().map(|own| place(own.database)));
+        let place = |id| self.databases.iter().position(|followed| followed.id == id);
+        let places = Vec::from_iter(plan.sources.iter().map(|source| place(source.database)));
         let mut parts = parts(plan);
         while let Some(part) = parts.try_next().await? {
             let mut reader = part.read_files().ok_or(Unfit)?;
@@ -228,7 +233,7 @@ impl View {
                 for hit in found.hits {
                     let Some(at) = places[hit.source as usize] else { continue };
                     let tailers = &mut self.databases[at].tailers;
-                    tailers.iter_mut().for_each(|own| own.add(hit.id, series));
+                    tailers.iter_mut().for_each(|tailer| tailer.add(hit.id, series));
                 }
                 if series.is_multiple_of(64) {
                     self.check_size()?;

@@ -316,9 +316,9 @@ impl Dictionary {
             }
             needed += i64::from(!absent_passes);
             // In the middle of a large service, no row need be looked at.
-            let column = self.columns.iter().position(|own| own.1 == pairs);
+            let column = self.columns.iter().position(|column| column.1 == pairs);
             let is_everywhere =
-                column.is_some_and(|own| self.column_rows[own] as usize == self.ids.len());
+                column.is_some_and(|column| self.column_rows[column] as usize == self.ids.len());
             passes_all &= passing.len() == pairs.len() && (absent_passes || is_everywhere);
             if passing.is_empty() {
                 return absent_passes;
@@ -331,8 +331,9 @@ impl Dictionary {
             true
         };
         let tenants = self.columns.get(TENANT_COLUMN).map_or(0..0, |column| column.1.clone());
-        let own = tenants.clone().filter(|&pair| self.label(pair).1 == tenant.as_str()).collect();
-        if !apply(tenants, tenant.as_str().is_empty(), own) {
+        let of_tenant =
+            tenants.clone().filter(|&pair| self.label(pair).1 == tenant.as_str()).collect();
+        if !apply(tenants, tenant.as_str().is_empty(), of_tenant) {
             return Vec::new();
         }
         for matcher in matchers {

@@ -22,7 +22,7 @@ const SAME_VALUE: u8 = 1;
 struct ColumnWriter<'a> {
     name: &'a str,
     numbers: HashMap<&'a str, i64>,
-    /// Its last label in packed form, and the number of that value.
+    /// The column's last label in packed form, and the number of that value.
     last: (&'a str, i64),
     values: Vec<u8>,
     codes: Vec<u8>,
@@ -68,7 +68,7 @@ impl<'a> Writer<'a> {
         loop {
             let rest = labels.packed();
             // Most labels are those of the series before, and need not be taken apart.
-            if let Some(column) = self.shape.get(width).map(|&own| &mut self.columns[own])
+            if let Some(column) = self.shape.get(width).map(|&column| &mut self.columns[column])
                 && let Some(after) = rest.strip_prefix(column.last.0)
             {
                 column.codes.push(SAME_VALUE);
@@ -128,7 +128,7 @@ impl<'a> Writer<'a> {
     /// The hash of each distinct label.
     pub fn terms(&self) -> impl Iterator<Item = u64> {
         let columns = self.columns.iter();
-        columns.flat_map(|own| own.numbers.keys().map(|value| label_hash(own.name, value)))
+        columns.flat_map(|column| column.numbers.keys().map(|value| label_hash(column.name, value)))
     }
 
     pub fn finish(self) -> Vec<u8> {
@@ -143,7 +143,7 @@ impl<'a> Writer<'a> {
         plain.put_varint(self.count);
         plain.extend(self.rows);
         plain.extend(self.lives);
-        if self.variants.iter().any(|&own| own != Variant::NONE) {
+        if self.variants.iter().any(|&variant| variant != Variant::NONE) {
             put_hashes(self.variants.iter().map(|variant| variant.form), &mut plain);
         }
         if self.variants.iter().any(|variant| variant.source != Source::AS_SENT) {
