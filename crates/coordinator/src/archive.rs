@@ -83,13 +83,15 @@ impl Archiver {
         let due = self.due(&map);
         let is_swept =
             |(at, filters): &(Duration, _)| *filters == filters_of(&map) && now < *at + SWEEP_EVERY;
-        let is_unused = map.first_epoch() == 0 && map.epochs.iter().all(|own| own.archived_at == 0);
+        let is_unused =
+            map.first_epoch() == 0 && map.epochs.iter().all(|epoch| epoch.archived_at == 0);
         if due.is_empty() && self.swept.as_ref().map_or(is_unused, is_swept) {
             return Ok(());
         }
         let summaries = self.summarize(&map, due).await?;
         let volumes = map.epochs.chunk_by(|a, b| a.shares_a_volume_with(b));
-        let changed = volumes.filter(|own| own.iter().any(|own| summaries.contains_key(&own.id)));
+        let changed =
+            volumes.filter(|volume| volume.iter().any(|epoch| summaries.contains_key(&epoch.id)));
         let writes = changed.map(|epochs| write_volume(&cx, map.generation, epochs, &summaries));
         let offers = try_join_all(Vec::from_iter(writes)).await?.concat();
 
@@ -102,7 +104,7 @@ impl Archiver {
             .view
             .until(|map| is_own && map.coordinator == term && map.generation >= decided)
             .await;
-        while self.backed_up.get().is_none_or(|own| own.generation < map.changed) {
+        while self.backed_up.get().is_none_or(|backup| backup.generation < map.changed) {
             sleep(HEARTBEAT_EVERY).await;
         }
         self.sweep(&map).await
@@ -171,7 +173,7 @@ impl Archiver {
         let cx = self.coordinator.cx.clone();
         let list = async |folder| {
             let objects = cx.data.list(&folder).await?.into_iter();
-            Result::<Listed>::Ok(objects.map(|own| (own.location.clone(), own)).collect())
+            Result::<Listed>::Ok(objects.map(|object| (object.location.clone(), object)).collect())
         };
         let unneeded = |stored: &Listed, named: &BTreeSet<Path>| {
             let is_older = |path: &&Path| {
@@ -187,23 +189,26 @@ impl Archiver {
         let is_clean = cx.delete(unneeded(&stored, &filters)).await;
         let if_lost = |epoch: &SharedEpoch| {
             let size = epoch.summary.as_ref()?.filter.size;
-            filter_of(epoch).filter(|path| stored.get(path).is_none_or(|own| own.size != size))
+            filter_of(epoch)
+                .filter(|path| stored.get(path).is_none_or(|object| object.size != size))
         };
         self.lost = map.epochs.iter().filter_map(if_lost).collect();
 
         let stored = list(layout::archive()).await?;
         let volumes = map.volumes();
-        self.checked.retain(|path, tag| stored.get(path).is_some_and(|own| own.e_tag == *tag));
+        self.checked
+            .retain(|path, tag| stored.get(path).is_some_and(|object| object.e_tag == *tag));
         for &id in &volumes {
             for path in id.paths() {
                 if self.checked.contains_key(&path) {
                     continue;
                 }
-                if cx.data.get(&path).await?.is_some_and(|own| is_sound_volume(&own.bytes)) {
-                    self.checked.extend(stored.get(&path).map(|own| (path, own.e_tag.clone())));
+                if cx.data.get(&path).await?.is_some_and(|object| is_sound_volume(&object.bytes)) {
+                    self.checked
+                        .extend(stored.get(&path).map(|object| (path, object.e_tag.clone())));
                 } else {
-                    let own = map.epochs.iter().filter(|epoch| epoch.volume == Some(id));
-                    store_volume(&cx, id, &Vec::from_iter(own.cloned())).await?;
+                    let members = map.epochs.iter().filter(|epoch| epoch.volume == Some(id));
+                    store_volume(&cx, id, &Vec::from_iter(members.cloned())).await?;
                 }
             }
         }
@@ -233,7 +238,8 @@ async fn write_volume(
         Some(Offer { found: found.clone(), archived: archived.into() })
     };
     let offers = Vec::from_iter(epochs.iter().filter_map(offer));
-    store_volume(cx, id, &Vec::from_iter(offers.iter().map(|own| own.archived.clone()))).await?;
+    store_volume(cx, id, &Vec::from_iter(offers.iter().map(|offer| offer.archived.clone())))
+        .await?;
     Ok(offers)
 }
 

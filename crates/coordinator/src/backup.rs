@@ -48,13 +48,13 @@ impl BackedUp {
     async fn renew(&self, cx: &Arc<Context>, map: &Arc<Map>) -> Result<()> {
         let path = backup::write(&cx.control, map).await?;
         *self.0.lock() = Some(map.clone());
-        let own = cx.clone();
+        let task_cx = cx.clone();
         // Apart, so that a store that is slow to delete holds up no later backup.
         cx.spawn(Lane::Compaction, async move {
-            let bucket = own.data.giving_up_after(RETRY_AFTER);
+            let bucket = task_cx.data.giving_up_after(RETRY_AFTER);
             let backups = bucket.list(&layout::backups()).await.into_iter().flatten();
             let older = backups.map(|backup| backup.location).filter(|other| *other < path);
-            own.delete(older.collect()).await;
+            task_cx.delete(older.collect()).await;
         });
         Ok(())
     }

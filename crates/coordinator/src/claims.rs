@@ -17,7 +17,8 @@ const IN_OFFICE: Duration = Duration::from_secs(60);
 const AT_ONCE: usize = 32;
 
 fn unreported(map: &Map) -> impl Iterator<Item = (DatabaseId, Lease)> {
-    let last = map.awake().filter_map(|own| Some((own.id, own.holding.leases().last()?)));
+    let last =
+        map.awake().filter_map(|database| Some((database.id, database.holding.leases().last()?)));
     last.filter(|&(id, lease)| map.is_unreported(id, lease.token))
 }
 
@@ -37,15 +38,17 @@ impl Coordinator {
                 && new.is_unreported(id, lease.token)
         };
         let ended = Vec::from_iter(unreported(old).filter(has_ended));
-        let own = self.clone();
+        let coordinator = self.clone();
         if ended.is_empty() {
             return;
         }
         self.cx.spawn(Lane::Takeover, async move {
-            let notes = Vec::from_iter(ended.iter().map(|&(id, lease)| own.note_backup(id, lease)));
+            let notes =
+                Vec::from_iter(ended.iter().map(|&(id, lease)| coordinator.note_backup(id, lease)));
             let notes = stream::iter(notes).buffer_unordered(AT_ONCE).count().boxed();
             let is_holder = |member| ended.iter().any(|(_, lease)| lease.member == member);
-            let restore = restore_lost_claims(&own.cx, &new, &ended, is_holder, IN_OFFICE).boxed();
+            let restore =
+                restore_lost_claims(&coordinator.cx, &new, &ended, is_holder, IN_OFFICE).boxed();
             let _ = futures::join!(tokio::time::timeout(IN_OFFICE, notes), restore);
         });
     }

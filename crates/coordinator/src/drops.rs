@@ -42,7 +42,10 @@ impl Coordinator {
         self.with_roster(|roster, _| {
             let may_hold = |lease: Lease| {
                 roster.peers.get(&lease.member).is_none_or(|peer| {
-                    peer.last.leases.first().is_some_and(|own| own.target.database.epoch < epoch)
+                    peer.last
+                        .leases
+                        .first()
+                        .is_some_and(|report| report.target.database.epoch < epoch)
                 })
             };
             map.awake().flat_map(|database| database.holding.leases()).any(may_hold)

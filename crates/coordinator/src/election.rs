@@ -41,7 +41,7 @@ const ABSTAIN_FOR: Duration = Duration::from_secs(6);
 enum Cause {
     /// Nobody holds it, or its holder has stopped writing the map.
     Vacant,
-    /// Its holder does not answer this node.
+    /// The holder of the term does not answer this node.
     Silent,
 }
 
@@ -83,26 +83,28 @@ impl Coordinator {
         }
         // A coordinator that has found its own store too slow may be unable to put that on the map.
         let mut heartbeat = self.membership.describe();
-        heartbeat.member.cordon = self.with_roster(|own, _| own.cordon(self.cx.id)).ok().flatten();
+        heartbeat.member.cordon =
+            self.with_roster(|roster, _| roster.cordon(self.cx.id)).ok().flatten();
         Ballot { heartbeat, is_in_office: self.office.lock().is_some() }
     }
 
     /// The deputy is first in line, then the other members by id, and last those that are leaving.
     fn rank(&self, map: &Map) -> u32 {
-        let own = self.cx.id;
-        let Some(member) = map.members.get(&own) else {
+        let this_member = self.cx.id;
+        let Some(member) = map.members.get(&this_member) else {
             let home = self.home.lock().clone();
-            let before = home.iter().flat_map(|home| home.members.range(..own));
+            let before = home.iter().flat_map(|home| home.members.range(..this_member));
             let ahead = before
                 .filter(|(id, other)| other.roles.coordinator && !map.members.contains_key(id));
-            let drawn = (own.0 % u64::from(LAST_PLACE / 3)) as u32;
+            let drawn = (this_member.0 % u64::from(LAST_PLACE / 3)) as u32;
             return OUTSIDER + if home.is_some() { ahead.count() as u32 } else { drawn };
         };
-        if map.deputy.is_some_and(|deputy| deputy.member == own) {
+        if map.deputy.is_some_and(|deputy| deputy.member == this_member) {
             return 0;
         }
         let candidates = map.members.iter().filter(|(_, other)| other.roles.coordinator);
-        let ahead = candidates.filter(|(id, other)| (other.leaving, **id) < (member.leaving, own));
+        let ahead =
+            candidates.filter(|(id, other)| (other.leaving, **id) < (member.leaving, this_member));
         2 + ahead.count() as u32
     }
 
@@ -119,7 +121,7 @@ impl Coordinator {
                 && map.address(lease.member) == Some(&cx.config.address)
         };
         let is_vacant =
-            map.coordinator.is_none_or(|own| is_predecessor(own) || self.is_invited(own));
+            map.coordinator.is_none_or(|term| is_predecessor(term) || self.is_invited(term));
         let gap = if map.members.is_empty() { Duration::ZERO } else { MAP_WRITE_GAP };
         if seen.damage.is_some() || now >= seen.confirmed_at + FRESH_FOR {
             None
@@ -163,8 +165,10 @@ impl Coordinator {
             let supporters: Vec<_> =
                 supporters.iter().map(|ballot| ballot.heartbeat.from).collect();
             let is_opposed = !opponents.is_empty();
-            let own = self.membership.describe();
-            for heartbeat in ballots.into_iter().map(|ballot| ballot.heartbeat).chain([own]) {
+            let own_heartbeat = self.membership.describe();
+            for heartbeat in
+                ballots.into_iter().map(|ballot| ballot.heartbeat).chain([own_heartbeat])
+            {
                 roster.hear_ballot(heartbeat, cx.now());
             }
 
@@ -232,7 +236,8 @@ impl Coordinator {
         if !base.map.members.contains_key(&self.cx.id) {
             self.check_all_claims(&base.map).await;
         } else {
-            roster.is_failover = base.map.awake().any(|own| own.holding.owner().is_some());
+            roster.is_failover =
+                base.map.awake().any(|database| database.holding.owner().is_some());
         }
         let usual_load = self.cx.config.writer_bytes_per_second;
         *self.office.lock() =

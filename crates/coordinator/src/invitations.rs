@@ -25,7 +25,7 @@ impl Coordinator {
     fn locked_out_by(&self) -> Option<Lease> {
         let cx = &self.cx;
         let map = self.cx.view.map();
-        let term = map.coordinator.filter(|own| map.members.len() == 1 && own.member != cx.id)?;
+        let term = map.coordinator.filter(|term| map.members.len() == 1 && term.member != cx.id)?;
         let is_locked_out = self.membership.silence().0 >= LONGEST_LEASE
             && !self.membership.is_leaving()
             && map.members.get(&term.member)?.roles.are_among([cx.config.roles].into_iter());
@@ -67,7 +67,7 @@ impl Coordinator {
     /// Whether the holder of `term` has made way for this node.
     pub(super) fn is_invited(&self, term: Lease) -> bool {
         let invited = *self.invited.lock();
-        invited.is_some_and(|(own, until)| own == term && self.cx.now() < until)
+        invited.is_some_and(|(invited_term, until)| invited_term == term && self.cx.now() < until)
             && self.locked_out_by().is_some()
     }
 }

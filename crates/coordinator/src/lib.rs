@@ -68,7 +68,7 @@ impl Coordinator {
     }
 
     pub fn hear(self: &Arc<Self>, heartbeat: Heartbeat) -> Result<HeartbeatReply> {
-        if self.office.lock().as_ref().is_none_or(|own| Some(own.term) != heartbeat.to) {
+        if self.office.lock().as_ref().is_none_or(|office| Some(office.term) != heartbeat.to) {
             return Err(not_in_office());
         }
         let is_urgent = !heartbeat.wake.is_empty() || heartbeat.waiting_record.is_some();
@@ -97,8 +97,8 @@ impl Coordinator {
             let usage = stored.manifest.usage();
             let memory_bytes = cx.config.memory_bytes;
             let share = stored.manifest.opening_bytes(cx) as f32 / memory_bytes as f32;
-            _ = this.with_roster(|own, _| own.sleepers.hear_opening_share(id, share));
-            if this.with_roster(|own, _| own.sleepers.hear_usage(id, &usage, memory_bytes))
+            _ = this.with_roster(|roster, _| roster.sleepers.hear_opening_share(id, share));
+            if this.with_roster(|roster, _| roster.sleepers.hear_usage(id, &usage, memory_bytes))
                 == Ok(true)
             {
                 this.news.notify_one();

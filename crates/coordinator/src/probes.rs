@@ -33,19 +33,20 @@ pub async fn time_probe(cx: &Arc<Context>, probe: Probe) -> Duration {
 }
 
 async fn time_once(cx: &Arc<Context>, probe: Probe) -> Duration {
-    let own = cx.clone();
+    let task_cx = cx.clone();
     let path = layout::probe(cx.random());
     let began = cx.now();
     // A cordoned node has no load to blame, so it must also show that its writes get a core.
-    let is_cordoned = cx.view.map().members.get(&cx.id).is_some_and(|own| own.cordon.is_some());
+    let is_cordoned =
+        cx.view.map().members.get(&cx.id).is_some_and(|member| member.cordon.is_some());
     let requests = cx.run(if is_cordoned { Lane::Ingest } else { Lane::Control }, async move {
         if probe == Probe::Listing {
-            return own.data.list(&path).await.map(drop);
+            return task_cx.data.list(&path).await.map(drop);
         }
         let body = Bytes::from(vec![0; PROBE_BYTES]).into();
-        try_join(own.data.swap(&path, None, body), own.control.get(&layout::map())).await?;
-        let bucket = own.control.clone();
-        own.spawn(Lane::Control, async move { _ = bucket.delete(vec![path]).await });
+        try_join(task_cx.data.swap(&path, None, body), task_cx.control.get(&layout::map())).await?;
+        let bucket = task_cx.control.clone();
+        task_cx.spawn(Lane::Control, async move { _ = bucket.delete(vec![path]).await });
         Ok(())
     });
     match timeout(probe.timeout(), requests).await {
@@ -57,7 +58,8 @@ async fn time_once(cx: &Arc<Context>, probe: Probe) -> Duration {
 impl Coordinator {
     /// Ends with the term.
     pub(super) async fn keep_checking_health(self: Arc<Self>) {
-        let [writes, listings] = [Probe::Write, Probe::Listing].map(|own| self.keep_probing(own));
+        let [writes, listings] =
+            [Probe::Write, Probe::Listing].map(|probe| self.keep_probing(probe));
         let _ = try_join4(self.keep_judging(), self.keep_greeting(), writes, listings).await;
     }
 
@@ -114,7 +116,9 @@ impl Coordinator {
         loop {
             while cx.now() < next_at {
                 cx.sleep_until(next_at.min(cx.now() + LOOK_EVERY / 2)).await;
-                if probe == Probe::Write && self.with_roster(|own, now| own.is_probe_urgent(now))? {
+                if probe == Probe::Write
+                    && self.with_roster(|roster, now| roster.is_probe_urgent(now))?
+                {
                     break;
                 }
             }

@@ -85,7 +85,7 @@ impl Coordinator {
             match cx.control.swap(&path, Some(&term.base.version), bytes.clone().into()).await? {
                 // It was stored again as it was, and so only its tag is new.
                 Swap::Lost(found)
-                    if Map::decode(&found.bytes).is_ok_and(|own| own == *term.base.map) =>
+                    if Map::decode(&found.bytes).is_ok_and(|stored| stored == *term.base.map) =>
                 {
                     term.base.version = found.version;
                 }
@@ -117,10 +117,10 @@ impl Coordinator {
         let cx = &self.cx;
         let is_restored = backup::is_restored(&cx.control, &base.map).await;
         loop {
-            let own = self.membership.describe();
+            let heartbeat = self.membership.describe();
             let backed_up = backed_up.get();
             let step = self.with_planner(|planner, now| {
-                planner.roster.hear_ballot(own, now);
+                planner.roster.hear_ballot(heartbeat, now);
                 let store_time = cx.view.store_time().start;
                 let backed_up = backed_up.as_deref();
                 planner.next(&base.map, Facts { now, store_time, backed_up, is_restored })

@@ -134,7 +134,7 @@ impl Database {
         self.tables[Signal::Metrics as usize].seeds(since)
     }
 
-    /// It counts those that have ended too.
+    /// How many series have yet to be seeded into the next epoch, counting those that have ended.
     pub fn unseeded_series(&self) -> u32 {
         let (_, until) = self.seeds(u32::MAX);
         until.saturating_sub(*self.seeded_below.lock())
@@ -145,7 +145,8 @@ impl Database {
         self.state.update(|state| state.is_closing = true);
         self.drain().await;
         self.flush_all().await;
-        let are_sound = self.state.read(|state| state.tables.each_ref().map(|own| !own.is_damaged));
+        let are_sound =
+            self.state.read(|state| state.tables.each_ref().map(|table| !table.is_damaged));
         let end_logs = |next: &mut Manifest| {
             let sound = next.tables.iter_mut().zip(are_sound).filter(|pair| pair.1);
             sound.for_each(|(table, _)| table.replay_from = Position::after(self.target.token));
@@ -205,7 +206,7 @@ impl Database {
     /// What flushes leave in its largest table, as a dictionary of dead series does.
     pub fn resident_bytes(&self) -> u64 {
         self.state
-            .read(|state| state.tables.iter().map(|own| own.resident_bytes).max().unwrap_or(0))
+            .read(|state| state.tables.iter().map(|table| table.resident_bytes).max().unwrap_or(0))
     }
 
     pub fn usage(&self) -> Usage {

@@ -55,13 +55,13 @@ pub async fn summarize(
     let mut terms = Signal::ALL.map(|_| Some(Vec::new()));
     while let Some((own_usage, own_terms)) = reads.try_next().await? {
         usage.add(&own_usage);
-        for (all, own) in terms.iter_mut().zip(own_terms) {
-            *all = all.take().zip(own).and_then(union);
+        for (all, of_database) in terms.iter_mut().zip(own_terms) {
+            *all = all.take().zip(of_database).and_then(union);
         }
     }
     let (file, meta) = build_filter(&usage, terms);
     let filter = filters(cx).writer(stem).put(file, meta).await?;
-    let expires = epoch.holdings.iter().filter_map(|own| own.dormant()?.expires).min();
+    let expires = epoch.holdings.iter().filter_map(|holding| holding.dormant()?.expires).min();
     Ok(Summary { usage, expires, filter })
 }
 

@@ -69,7 +69,9 @@ async fn nodes_that_start_together_close_the_old_databases_and_agree_on_an_early
         }
         assert_eq!(map.volumes(), old.map.volumes(), "{fixture}");
 
-        let owned = Vec::from_iter(old.map.databases().filter(|own| own.holding.owner().is_some()));
+        let owned = Vec::from_iter(
+            old.map.databases().filter(|database| database.holding.owner().is_some()),
+        );
         assert_eq!(owned.len(), if fixture == "format-3" { 3 } else { 2 });
         for database in owned {
             assert_eq!(map.holding(database.id), Some(Holding::Vacant));

@@ -31,7 +31,7 @@ pub struct VolumeId {
 }
 
 impl VolumeId {
-    /// It is stored twice, since no node starts without it.
+    /// A volume is stored twice, since no node starts without it.
     pub fn paths(self) -> [Path; 2] {
         let Self { generation, nonce } = self;
         ["a", "b"].map(|copy| layout::archive().join(format!("{generation}-{nonce:016x}-{copy}")))
@@ -100,7 +100,8 @@ impl Epoch {
     }
 
     pub fn is_dormant(&self) -> bool {
-        self.is_archived() || self.holdings.iter().all(|own| matches!(own, Holding::Dormant(_)))
+        self.is_archived()
+            || self.holdings.iter().all(|holding| matches!(holding, Holding::Dormant(_)))
     }
 
     pub fn shares_a_volume_with(&self, other: &Self) -> bool {
@@ -110,7 +111,8 @@ impl Epoch {
     /// Whether restoring a backup could put it back in the archive, which would hide later writes.
     /// No later map than `backed_up` is known to have one.
     pub fn may_return_to_archive(&self, backed_up: Option<&Map>) -> bool {
-        let is_out = |own: &Self| !own.is_archived() && own.archived_at == self.archived_at;
+        let is_out =
+            |earlier: &Self| !earlier.is_archived() && earlier.archived_at == self.archived_at;
         self.archived_at > 0
             && safeguard::holds(Safeguard::OwnerAwaitsBackup)
             && !backed_up.and_then(|map| map.epoch(self.id)).is_some_and(is_out)
@@ -177,7 +179,7 @@ mod tests {
         {
             let volume = Some(VolumeId { generation: 1, nonce });
             let archived = Vec::from_iter(
-                found.iter().map(|own| Epoch { volume, ..Epoch::clone(own) }.into()),
+                found.iter().map(|epoch| Epoch { volume, ..Epoch::clone(epoch) }.into()),
             );
             volumes.push(encode(&archived));
             found

@@ -39,8 +39,12 @@ impl Map {
         let rest =
             zstd::bulk::compress(&rest, ZSTD_LEVEL).expect("compressing in memory cannot fail");
         let mut head = Vec::new();
-        [generation, nonce, wanted_writers.into()].iter().for_each(|&own| head.put_u64_le(own));
-        [time, horizon, floor, self.policy.aged].iter().for_each(|own| head.put_i64_le(own.0));
+        [generation, nonce, wanted_writers.into()]
+            .iter()
+            .for_each(|&number| head.put_u64_le(number));
+        [time, horizon, floor, self.policy.aged]
+            .iter()
+            .for_each(|moment| head.put_i64_le(moment.0));
         head.put_u128_le(xxh3_128(&rest));
         join(&layout::frame(MAGIC, &head), &rest)
     }
@@ -106,10 +110,11 @@ impl StoredMap {
     /// Takes those of some epochs that are from the volumes which it names.
     pub fn fill<'a>(&mut self, epochs: impl IntoIterator<Item = &'a SharedEpoch>) {
         for epoch in epochs.into_iter().filter(|epoch| epoch.is_archived()) {
-            let own = self.0.index_of(epoch.id).map(|index| &mut self.0.epochs[index]);
-            own.filter(|own| own.volume == epoch.volume)
+            let place = self.0.index_of(epoch.id).map(|index| &mut self.0.epochs[index]);
+            place
+                .filter(|stub| stub.volume == epoch.volume)
                 .into_iter()
-                .for_each(|own| *own = epoch.clone());
+                .for_each(|stub| *stub = epoch.clone());
         }
     }
 

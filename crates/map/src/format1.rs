@@ -12,7 +12,8 @@ use crate::{
 };
 
 pub(crate) const MAGIC: &Magic = b"TRMAP\0\x01\x00";
-/// It delayed every new writer's work, which is why it was so short.
+/// How far ahead format 1 took records by default. That delayed every new writer's work, which is why it was
+/// so short.
 const DEFAULT_MAX_FUTURE: Duration = Duration::from_secs(120);
 
 #[derive(Deserialize)]

@@ -14,7 +14,7 @@ pub enum Cordon {
     Unreachable,
     /// The object store is slow for it, or fails it, and not for others.
     Store,
-    /// Its writes are late, or its process keeps stopping, and not the others'.
+    /// The node's writes are late, or its process keeps stopping, and not the others'.
     Slow,
 }
 
@@ -25,7 +25,7 @@ pub struct Delays {
     pub stall: Duration,
     /// The age of its oldest write of a slot or manifest that is under way.
     pub put: Duration,
-    /// The same for its listings.
+    /// How long the node's listings take.
     pub listing: Duration,
     /// The store is refusing its writes, so it has slowed them down.
     pub is_throttled: bool,

@@ -26,11 +26,11 @@ pub struct Heartbeat {
     /// Since it sent the first heartbeat that has had no reply.
     pub unanswered_for: Duration,
     pub member: Member,
-    /// It holds nothing any more, and wants to be taken off the map.
+    /// The member holds nothing any more, and wants to be taken off the map.
     pub gone: bool,
-    /// It is leaving, but first flushes what its successors would have to replay.
+    /// The member is leaving, but first flushes what its successors would have to replay.
     pub is_flushing: bool,
-    /// It is starting, and has yet to hear that the current epoch is open.
+    /// The member is starting, and has yet to hear that the current epoch is open.
     pub awaits_open_epoch: bool,
     pub wall: Timestamp,
     /// How long ago the bucket last answered it.
@@ -65,7 +65,7 @@ pub struct HeartbeatReply {
     pub changed: u64,
     /// A dormant database has long waited for room, so those that have had their turn should end it.
     pub is_wake_overdue: bool,
-    /// But not these, which are too small to be in its way.
+    /// The databases that the member may keep all the same, since they are too small to be in its way.
     pub light: BTreeSet<DatabaseId>,
     /// For a member that awaits it: no database of the current epoch lacks an owner or is being loaded.
     pub is_epoch_open: bool,

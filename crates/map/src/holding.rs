@@ -26,7 +26,7 @@ pub struct Dormant {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Holding {
     Dormant(Dormant),
-    /// It needs an owner, and no writer can take it.
+    /// The database needs an owner, and no writer can take it.
     Vacant,
     Owned {
         lease: Lease,
@@ -49,7 +49,7 @@ impl Holding {
         if let Self::Dormant(dormant) = self { Some(dormant) } else { None }
     }
 
-    /// Or is about to be.
+    /// Whether the database has ever had an owner, or is about to have one.
     pub fn has_been_opened(self) -> bool {
         self != Self::Dormant(Dormant::default())
     }
@@ -93,7 +93,7 @@ impl Map {
                 .holdings
                 .iter()
                 .enumerate()
-                .filter(|(_, own)| !matches!(own, Holding::Dormant(_)));
+                .filter(|(_, holding)| !matches!(holding, Holding::Dormant(_)));
             awake.map(move |(range, _)| self.placement(index, range))
         })
     }
@@ -134,7 +134,8 @@ impl Map {
     pub fn dismiss(&mut self, id: DatabaseId) {
         let unpublished = Token(self.generation);
         if let Some(Holding::Owned { standby, is_moving, dismissed, .. }) = self.holding_mut(id) {
-            let ended = standby.take().map(|lease| lease.token).filter(|&own| own < unpublished);
+            let ended =
+                standby.take().map(|lease| lease.token).filter(|&token| token < unpublished);
             *is_moving = false;
             *dismissed = ended.or(*dismissed);
         }
@@ -158,13 +159,13 @@ impl Map {
 
     /// Whether this was a standby that is known never to have served.
     pub fn is_fenced(&self, id: DatabaseId, token: Token) -> bool {
-        let is_listed = self.ended.get(&id).into_iter().flatten().any(|own| own.token >= token);
+        let is_listed = self.ended.get(&id).into_iter().flatten().any(|lease| lease.token >= token);
         let owner = self.holding(id).and_then(Holding::lease);
         owner.is_some_and(|owner| owner.token < token) && !self.grants(id, token) && !is_listed
     }
 
     pub fn set_holding(&mut self, id: DatabaseId, holding: Holding) {
-        self.holding_mut(id).into_iter().for_each(|own| *own = holding);
+        self.holding_mut(id).into_iter().for_each(|place| *place = holding);
     }
 
     fn holding_mut(&mut self, id: DatabaseId) -> Option<&mut Holding> {

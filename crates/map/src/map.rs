@@ -81,12 +81,12 @@ impl Roles {
 pub struct Member {
     pub address: String,
     pub roles: Roles,
-    /// It is shutting down or cordoned, and should be given no new work.
+    /// The member is shutting down or cordoned, and should be given no new work.
     pub leaving: bool,
     pub cordon: Option<Cordon>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub zone: Option<String>,
-    /// It is outside the active zone, and so owns databases only if too few writers are inside.
+    /// The member is outside the active zone, and so owns databases only if too few writers are inside.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_reserve: bool,
     /// The highest cluster version that it can run.
@@ -152,7 +152,7 @@ impl Epoch {
 
     /// Whether they differ in no more than versions of manifests, for which no node is waiting.
     pub fn is_held_like(&self, other: &Self) -> bool {
-        let head = |own: &Self| (own.id, own.start, own.announced, own.volume);
+        let head = |epoch: &Self| (epoch.id, epoch.start, epoch.announced, epoch.volume);
         head(self) == head(other)
             && (self.is_archived()
                 || self.firsts == other.firsts && self.holdings == other.holdings)
@@ -172,7 +172,7 @@ impl Epoch {
 /// Who decides the number of ranges.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Scaling {
-    /// It follows the number of writers.
+    /// The number of ranges follows the number of writers.
     Automatic,
     Fixed(u32),
 }
@@ -246,7 +246,7 @@ pub struct Map {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Placement {
     pub id: DatabaseId,
-    /// Its keys, and its epoch's times, whatever the floor and horizon.
+    /// The database's keys, and its epoch's times, whatever the floor and horizon.
     pub bounds: Bounds,
     pub holding: Holding,
 }
@@ -387,7 +387,7 @@ impl Map {
     }
 
     pub fn queriers(&self) -> impl Iterator<Item = (MemberId, &Member)> {
-        self.members.iter().filter(|own| own.1.roles.querier).map(|(&id, member)| (id, member))
+        self.members.iter().filter(|entry| entry.1.roles.querier).map(|(&id, member)| (id, member))
     }
 
     pub fn address(&self, member: MemberId) -> Option<&str> {

@@ -29,7 +29,7 @@ const PREFIX_BYTES: usize = 5;
 pub enum Request {
     /// Parts, and the pieces of each in turn. The parts' bytes follow, in order. Gives [`Written`].
     Write(Vec<PartHead>, Vec<Piece>),
-    /// The same, with the parts in the bucket.
+    /// A write whose parts are in the bucket.
     WriteStaged(Vec<PartHead>, Vec<Piece>, Staged),
     /// Asks for more of a write's outcomes. Gives [`Written`].
     Await { ticket: u64 },
@@ -41,7 +41,7 @@ pub enum Request {
         selection: Selection,
         known_version: Option<u64>,
     },
-    /// The same from a follower, once it has seen this generation.
+    /// A read from a follower, once it has seen this generation.
     ReadFollower {
         database: DatabaseId,
         generation: u64,
@@ -165,7 +165,7 @@ pub enum Standing {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub enum Testimony {
     Alive,
-    /// It has no answer, but has lately seen delays that would explain that.
+    /// The node that was asked has no answer, but has lately seen delays that would explain that.
     Unsure,
     Lost,
 }
@@ -277,7 +277,7 @@ pub struct Compaction {
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct BackedUp {
     pub version: u64,
-    /// It descends from the versions below this, and perhaps not from later ones.
+    /// The manifest descends from the versions below this, and perhaps not from later ones.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub skips_from: Option<u64>,
 }
@@ -301,9 +301,9 @@ pub struct LeaseReport {
     pub is_loading: bool,
     /// What no flush would free, as a share of its writer's memory for tables.
     pub resident_share: f32,
-    /// It would stay open even with no more writes, as for a gap.
+    /// The database would stay open even with no more writes, as for a gap.
     pub cannot_sleep: bool,
-    /// It will become dormant once it has no standby.
+    /// The database will become dormant once it has no standby.
     pub is_idle: bool,
     /// The last dismissed standby that the owner has shown never to have served.
     pub fenced: Option<Token>,
@@ -374,7 +374,7 @@ pub fn split<T: DeserializeOwned>(message: Bytes) -> Result<(T, Bytes)> {
     Ok((wire::decode_tagged(&head).map_err(|_| unreadable())?, tail))
 }
 
-/// The same for a request, with the member that it is for.
+/// Splits a message into its request and its tail, with the member that it is for.
 pub fn split_request(message: Bytes) -> Result<(Request, Option<MemberId>, Bytes)> {
     let (head, tail) = cut(message)?;
     let mut rest = &head[..];

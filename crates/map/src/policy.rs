@@ -30,7 +30,7 @@ pub struct PolicyId {
 }
 
 impl PolicyId {
-    /// It is stored twice, since nothing can be read or written without it.
+    /// A policy is stored twice, since nothing can be read or written without it.
     pub fn paths(self) -> [Path; 2] {
         ["a", "b"]
             .map(|copy| Path::from(format!("{FOLDER}/{}-{:016x}-{copy}", self.version, self.nonce)))
@@ -63,7 +63,7 @@ pub struct PolicyState {
     pub id: PolicyId,
     /// The time from which tenants' retentions count back. Like the floor it never jumps, and it never falls.
     pub aged: Timestamp,
-    /// Those of all retentions that the policy has.
+    /// The periods of all retentions that the policy has.
     pub periods: BTreeSet<Duration>,
     /// By version, the times of the erased records that some database may still have.
     pub unpurged: BTreeMap<u64, TimeRange>,
@@ -85,7 +85,7 @@ pub enum PolicyRequest {
         from: PolicyId,
         to: PolicyId,
         until: Timestamp,
-        /// It also lapses once the horizon has passed this, where the new policy's relabelling starts.
+        /// The proposal also lapses once the horizon has passed this, where the new policy's relabelling starts.
         horizon: Timestamp,
         periods: BTreeSet<Duration>,
         erases: TimeRange,
@@ -106,7 +106,7 @@ impl PolicyState {
     /// Keeps one entry for all of an epoch's databases: that of the opened one which is furthest behind.
     pub(crate) fn merge_epoch(&mut self, epoch: &Epoch) {
         let id = |range| DatabaseId { epoch: epoch.id, range };
-        let opened = (0..).zip(&epoch.holdings).filter(|own| own.1.has_been_opened());
+        let opened = (0..).zip(&epoch.holdings).filter(|entry| entry.1.has_been_opened());
         let least = opened.map(|(range, _)| self.purged(id(range))).min();
         self.purged.extract_if(id(0)..=id(EVERY_RANGE), |_, _| true).for_each(drop);
         let least = least.filter(|&least| least != Purged::default());
@@ -129,7 +129,7 @@ impl PolicyState {
             let time = self.expired_since(purged, period);
             TimeRange::new(time.start.plus_nanos(-LATE_NANOS), time.end)
         });
-        self.unpurged.range(purged.version + 1..).map(|own| *own.1).chain(expired)
+        self.unpurged.range(purged.version + 1..).map(|entry| *entry.1).chain(expired)
     }
 
     fn expired_since(&self, purged: Purged, period: Duration) -> TimeRange {
@@ -144,11 +144,11 @@ impl PolicyState {
         let purged = self.purged(database.id);
         let has_expired = |&period: &Duration| {
             let time = self.expired_since(purged, period);
-            let own = database.bounds.time;
+            let bounds = database.bounds.time;
             let slack = nanos(LEAST_PURGE_GAP.max(period / PURGES_PER_PERIOD));
-            may_have(database, time) && time.start.max(own.start).plus_nanos(slack) <= time.end
+            may_have(database, time) && time.start.max(bounds.start).plus_nanos(slack) <= time.end
         };
-        self.unpurged.range(purged.version + 1..).any(|own| may_have(database, *own.1))
+        self.unpurged.range(purged.version + 1..).any(|span| may_have(database, *span.1))
             || self.periods.iter().any(has_expired)
     }
 }
@@ -184,8 +184,9 @@ impl Map {
         state.purged.retain(|id, _| id.epoch >= self.first_epoch());
         let mut unpurged = std::mem::take(&mut state.unpurged);
         unpurged.retain(|&version, time| {
-            self.databases()
-                .any(|own| may_have(&own, *time) && state.purged(own.id).version < version)
+            self.databases().any(|database| {
+                may_have(&database, *time) && state.purged(database.id).version < version
+            })
         });
         self.policy = PolicyState { unpurged, ..state };
     }

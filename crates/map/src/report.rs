@@ -71,7 +71,7 @@ pub enum DatabaseState {
     Opening,
     Serving,
     HandingOver,
-    /// Its owner did not answer.
+    /// The database's owner did not answer.
     Unreachable,
 }
 

@@ -12,7 +12,7 @@ pub const MAX_RANGES: u32 = 4096;
 pub(crate) const DEFAULT_RETENTION: Duration = Duration::from_secs(30 * 24 * 3600);
 pub(crate) const DEFAULT_MAX_FUTURE: Duration = Duration::from_secs(600);
 pub const DEFAULT_RANGES_PER_WRITER: u32 = 4;
-/// So many writers own databases, or half of all if that is more.
+/// How many writers own databases, or half of all if that is more.
 pub const ALL_OWN_UP_TO: usize = 48;
 const MAX_RANGES_PER_WRITER: u32 = 64;
 
@@ -39,7 +39,7 @@ pub struct SettingsChange {
 impl SettingsChange {
     /// Refuses settings that are out of range, and a shorter retention that lacks consent.
     pub fn check(&self, map: &Map) -> Result<()> {
-        let is_shorter = self.settings.retention.is_some_and(|own| own < map.retention);
+        let is_shorter = self.settings.retention.is_some_and(|retention| retention < map.retention);
         if is_shorter && self.delete_before.is_none() {
             return Err(Error::Invalid("a shorter retention deletes records: confirm it".into()));
         }
@@ -87,17 +87,18 @@ impl Settings {
 
     /// Describes each of these that is given and is not in force, as in `--retention 7d (the cluster has 30d)`.
     pub fn differences(&self, map: &Map) -> Vec<String> {
-        let durations =
-            |own: Option<Duration>, in_force| (own.map(show_duration), show_duration(in_force));
-        let ranges = self.ranges_per_writer.map(|own| own.to_string());
+        let durations = |wanted: Option<Duration>, in_force| {
+            (wanted.map(show_duration), show_duration(in_force))
+        };
+        let ranges = self.ranges_per_writer.map(|count| count.to_string());
         let all = [
             ("retention", durations(self.retention, map.retention)),
             ("max-future", durations(self.max_future, map.max_future)),
             ("ranges-per-writer", (ranges, map.ranges_per_writer.to_string())),
         ];
-        let describe = |(flag, (own, in_force)): (&str, (Option<String>, String))| {
-            let own = own.filter(|own| *own != in_force)?;
-            Some(format!("--{flag} {own} (the cluster has {in_force})"))
+        let describe = |(flag, (wanted, in_force)): (&str, (Option<String>, String))| {
+            let differing = wanted.filter(|value| *value != in_force)?;
+            Some(format!("--{flag} {differing} (the cluster has {in_force})"))
         };
         all.into_iter().filter_map(describe).collect()
     }

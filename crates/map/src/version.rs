@@ -12,7 +12,7 @@ use crate::{Holding, Map, Secret, Token};
 pub const LATEST: u32 = FENCED_UPGRADE;
 /// A bucket enters it by an upgrade that fences out the nodes of every earlier release.
 pub const FENCED_UPGRADE: u32 = 5;
-/// It tells apart records that differ only in things that translation drops, and version 3 ignored.
+/// The version that tells apart records that differ only in things that translation drops, and version 3 ignored.
 pub const FINER_IDENTITY: u32 = 4;
 pub const RELEASE_0_5_0: u32 = 3;
 /// Stands for all releases up to 0.4.0, which knew no versions.

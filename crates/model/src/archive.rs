@@ -12,13 +12,13 @@ const GENERATIONS: u8 = 8;
 enum Safeguard {
     /// An epoch is archived only if it is still as it was when it was summarized.
     Unchanged,
-    /// Its database gets an owner only once a backup has it outside the archive.
+    /// An archived epoch's database gets an owner only once a backup has it outside the archive.
     OwnerAwaitsBackup,
-    /// That backup is from after the epoch was last archived.
+    /// The backup that an owner awaits is from after the epoch was last archived.
     BackupIsRecent,
     /// Only a map that has a backup says which volumes can go.
     DeletionAwaitsBackup,
-    /// It says so only of those that were begun before it.
+    /// A map lets go only of volumes that were begun before it.
     SparesLaterVolumes,
 }
 
@@ -177,7 +177,7 @@ impl Model for Archive {
                 state.map.named_volumes() & !state.volumes == 0
             }),
             Property::sometimes("an archived epoch takes a late record", |_, state: &State| {
-                let is_older = |map: Map| matches!(map.epoch, Epoch::Archived(own) if own.records < state.records);
+                let is_older = |map: Map| matches!(map.epoch, Epoch::Archived(volume) if volume.records < state.records);
                 state.map.named_volumes() != 0 && state.sweeping.is_some_and(is_older)
             }),
         ]

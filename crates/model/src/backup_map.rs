@@ -88,7 +88,7 @@ impl Model for BackupMap {
         let mut state = *last;
         let State { map, backup, stored } = &mut state;
         let is_at_unbacked =
-            map.second != backup.second && map.second.is_some_and(|own| own.0 == map.horizon);
+            map.second != backup.second && map.second.is_some_and(|second| second.0 == map.horizon);
         match step {
             Step::Raise => map.kept_from = 0,
             Step::LowerFloor if holds(Safeguard::FloorAwaitsBackup) => map.floor = backup.floor,

@@ -17,7 +17,7 @@ enum Safeguard {
     ListingKeeps,
     /// A database whose manifest cannot be read keeps the logs that have its sections.
     UnreadableKeeps,
-    /// It also keeps those that have lost slots.
+    /// The collector keeps logs that have lost slots.
     LossKeeps,
 }
 
@@ -30,7 +30,7 @@ enum Database {
     #[default]
     Dormant,
     Granted,
-    /// Its manifest lists the log.
+    /// The database's manifest lists the log.
     Claimed,
     TakenOver,
     Flushed,
@@ -60,7 +60,7 @@ struct State {
     /// The log has a section of the database, which has been acknowledged.
     has_section: bool,
     are_slots_away: bool,
-    /// Its note has gone too, so nothing shows that it had slots.
+    /// The log's note has gone too, so nothing shows that it had slots.
     is_collected: bool,
 }
 
@@ -73,7 +73,7 @@ enum Step {
     PutBack,
     /// The collector's next request is answered.
     Answer,
-    /// It fails for a minute, or meets damage.
+    /// The collector fails for a minute, or meets damage.
     Fail,
 }
 

@@ -17,16 +17,16 @@ const SENDS: u8 = 3;
 enum Safeguard {
     /// An owner refuses a part that passed an earlier policy.
     Fence,
-    /// It waits for the writes that it let in before it knew.
+    /// The owner waits for the writes that it let in before it knew.
     AwaitWrites,
     Flush,
-    /// It checks the list as it then is, until no file is left.
+    /// The owner checks the list as it then is, until no file is left.
     CheckAgain,
     /// A compaction is void if one of its inputs has been replaced.
     VoidCompaction,
-    /// It waits for the compactions that are under way, whose output may be litter.
+    /// The owner waits for the compactions that are under way, whose output may be litter.
     AwaitCompaction,
-    /// It reports only once the files that nothing lists are deleted.
+    /// The owner reports only once the files that nothing lists are deleted.
     AwaitSweep,
 }
 
@@ -52,12 +52,12 @@ struct State {
     /// What the owner has let in, and not yet applied.
     in_flight: u8,
     acknowledged: u8,
-    /// It outlives an owner, in the log.
+    /// The records in no file, which outlive an owner, in the log.
     unflushed: u8,
     /// The records of each object that has been written. A deleted one has none.
     objects: Vec<u8>,
     listed: Vec<usize>,
-    /// Its inputs, and what it has read.
+    /// A running compaction's inputs, and what it has read.
     compaction: Option<(Vec<usize>, u8)>,
     phase: Phase,
     is_taken_over: bool,
@@ -84,11 +84,12 @@ impl State {
     }
 
     fn in_list(&self) -> u8 {
-        self.listed.iter().fold(0, |all, &own| all | self.objects[own])
+        self.listed.iter().fold(0, |all, &object| all | self.objects[object])
     }
 
     fn litter(&self) -> Option<usize> {
-        (0..self.objects.len()).find(|own| self.objects[*own] != 0 && !self.listed.contains(own))
+        (0..self.objects.len())
+            .find(|object| self.objects[*object] != 0 && !self.listed.contains(object))
     }
 }
 
@@ -135,16 +136,16 @@ impl Model for Erasure {
             Step::EndCompaction => {
                 let (inputs, records) = state.compaction.take()?;
                 let output = state.put(records);
-                let is_void = inputs.iter().any(|own| !last.listed.contains(own));
+                let is_void = inputs.iter().any(|input| !last.listed.contains(input));
                 if unless(Safeguard::VoidCompaction, is_void).is_some() {
-                    state.listed.retain(|own| !inputs.contains(own));
+                    state.listed.retain(|object| !inputs.contains(object));
                     state.listed.push(output);
                 }
             }
             Step::Sweep => state.objects[last.litter()?] = 0,
             Step::Rewrite(at) if last.phase == Phase::Rewriting => {
                 let records =
-                    Some(last.objects[last.listed[at]]).filter(|own| own & DELETED != 0)?;
+                    Some(last.objects[last.listed[at]]).filter(|records| records & DELETED != 0)?;
                 state.listed[at] = state.put(records & !DELETED);
             }
             Step::Advance => {
@@ -170,7 +171,7 @@ impl Model for Erasure {
             }
             Step::TakeOver if !last.is_taken_over && last.phase != Phase::Purged => {
                 // The new owner may have an older map. The former one's last output is litter.
-                state.compaction.take().into_iter().for_each(|own| _ = state.put(own.1));
+                state.compaction.take().into_iter().for_each(|job| _ = state.put(job.1));
                 state.is_taken_over = true;
                 state.in_flight = 0;
                 state.phase = Phase::Unaware;
@@ -184,7 +185,7 @@ impl Model for Erasure {
         vec![
             Property::always(GONE, |_, state: &State| {
                 let mut all = state.objects.iter().chain([&state.unflushed]);
-                state.phase != Phase::Purged || all.all(|own| own & DELETED == 0)
+                state.phase != Phase::Purged || all.all(|records| records & DELETED == 0)
             }),
             Property::always(UNTOUCHED, |_, state: &State| {
                 (state.in_list() | state.unflushed) & KEPT == state.acknowledged & KEPT

@@ -48,7 +48,7 @@ struct Job {
     inputs: Files,
     /// By signal, the replay point that it sets.
     replay_from: [usize; SIGNALS],
-    /// It is in the bucket's manifest, but the owner has not had the reply.
+    /// The commit is in the bucket's manifest, but the owner has not had the reply.
     has_landed: bool,
 }
 
@@ -158,7 +158,8 @@ impl FileLife {
             state.files[output] = owner.unfrozen & of_signal(index);
             owner.unfrozen &= !of_signal(index);
         }
-        (owner.jobs[index], owner.files_written) = (Some(job), owner.files_written + 1);
+        owner.jobs[index] = Some(job);
+        owner.files_written += 1;
         (state.files[output] != 0).then_some(())
     }
 

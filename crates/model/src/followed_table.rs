@@ -13,11 +13,12 @@ const DELETED: u8 = 1;
 enum Safeguard {
     /// A follower freezes just the records that its owner did, however far it has come.
     FreezeInPlace,
-    /// It drops them only for the manifest of that very flush. For any other it opens its table anew.
+    /// A follower drops its frozen records only for the manifest of that very flush. For any other it opens
+    /// its table anew.
     SameFlush,
-    /// It answers over a manifest that is at most one commit behind the owner's.
+    /// A follower answers over a manifest that is at most one commit behind the owner's.
     NearlyLatest,
-    /// So an erasure ends with an empty commit, before readers stop hiding its records.
+    /// An erasure ends with an empty commit, before readers stop hiding its records.
     EmptyCommit,
 }
 
@@ -112,7 +113,7 @@ impl Model for FollowedTable {
         let holds = |safeguard| self.removed != Some(safeguard);
         let State { applied_below, frozen_at, manifest, .. } = *last;
         let news = Announcement { applied_below, frozen_at, version: manifest.version };
-        let own = &mut state.follower;
+        let follower = &mut state.follower;
         let version = manifest.version + 1;
         match step {
             Step::Write if applied_below < SLOTS => state.applied_below += 1,
@@ -130,23 +131,23 @@ impl Model for FollowedTable {
                 state.manifest.version += u8::from(holds(Safeguard::EmptyCommit));
                 state.erasure = Erasure::Purged;
             }
-            Step::Hear => own.heard = news,
-            Step::Apply if own.applied_below < own.heard.applied_below => {
-                own.held |= 1 << own.applied_below;
-                own.applied_below += 1;
+            Step::Hear => follower.heard = news,
+            Step::Apply if follower.applied_below < follower.heard.applied_below => {
+                follower.held |= 1 << follower.applied_below;
+                follower.applied_below += 1;
             }
-            Step::FreezeAs if own.frozen.is_none() => {
-                let at = own.heard.frozen_at;
-                let is_due = at == own.applied_below
-                    || at < own.applied_below && !holds(Safeguard::FreezeInPlace);
-                own.frozen =
-                    Some((at, own.held)).filter(|_| is_due && at > own.manifest.replay_from);
+            Step::FreezeAs if follower.frozen.is_none() => {
+                let at = follower.heard.frozen_at;
+                let is_due = at == follower.applied_below
+                    || at < follower.applied_below && !holds(Safeguard::FreezeInPlace);
+                follower.frozen = Some((at, follower.held))
+                    .filter(|_| is_due && at > follower.manifest.replay_from);
             }
             Step::Fetch if last.fetched.is_none() => state.fetched = Some(manifest),
             Step::Adopt => {
                 let new = state.fetched.take()?;
-                if new.replay_from > own.manifest.replay_from {
-                    own.held &= !match own.frozen.take() {
+                if new.replay_from > follower.manifest.replay_from {
+                    follower.held &= !match follower.frozen.take() {
                         Some((at, frozen))
                             if at == new.replay_from || !holds(Safeguard::SameFlush) =>
                         {
@@ -155,18 +156,19 @@ impl Model for FollowedTable {
                         _ => below(new.replay_from),
                     };
                 }
-                (own.manifest, own.applied_below) = (new, own.applied_below.max(new.replay_from));
+                follower.manifest = new;
+                follower.applied_below = follower.applied_below.max(new.replay_from);
             }
             Step::Ask if last.read.is_none() => {
                 state.read = Some((news, last.erasure != Erasure::Purged));
             }
             Step::Answer => {
                 let (position, hides) = last.read?;
-                let is_recent =
-                    own.manifest.version + 1 >= position.version || !holds(Safeguard::NearlyLatest);
-                (own.applied_below >= position.applied_below && is_recent).then_some(())?;
+                let is_recent = follower.manifest.version + 1 >= position.version
+                    || !holds(Safeguard::NearlyLatest);
+                (follower.applied_below >= position.applied_below && is_recent).then_some(())?;
                 let hidden = if hides { DELETED } else { 0 };
-                state.answer = Some((own.held | own.manifest.in_files) & !hidden);
+                state.answer = Some((follower.held | follower.manifest.in_files) & !hidden);
             }
             _ => return None,
         }

@@ -100,7 +100,7 @@ enum Step {
     Poll(u8),
     /// `hand_over` in an owner.
     Stop(u8),
-    /// Its reply reaches a successor.
+    /// A stopped owner's reply reaches a successor.
     HearStopped(u8),
     Open(u8),
     Store(u8),
@@ -171,7 +171,7 @@ impl FreshReads {
         }
     }
 
-    fn own(&self, state: &mut State, token: u8, step: Step) -> Option<()> {
+    fn step_owner(&self, state: &mut State, token: u8, step: Step) -> Option<()> {
         let tenures = state.tenures;
         let tenure = &mut state.tenures[token as usize];
         match (step, tenure.stage) {
@@ -274,8 +274,8 @@ impl Model for FreshReads {
         steps.extend([Grant, Vacate, Promote, MakeDormant, QuerierPolls]);
         steps.extend([Begin, CheckMap, ReadManifest, Snapshot, Answer]);
         for token in 0..state.granted {
-            let own = [Poll, Stop, HearStopped, Open, Store, Acknowledge, Release, Ask];
-            steps.extend(own.map(|step| step(token)));
+            let of_tenure = [Poll, Stop, HearStopped, Open, Store, Acknowledge, Release, Ask];
+            steps.extend(of_tenure.map(|step| step(token)));
         }
     }
 
@@ -285,7 +285,7 @@ impl Model for FreshReads {
         match step {
             Grant | Vacate | Promote | MakeDormant => Self::coordinate(&mut state, step)?,
             Poll(token) | Stop(token) | HearStopped(token) | Open(token) | Store(token)
-            | Acknowledge(token) | Release(token) => self.own(&mut state, token, step)?,
+            | Acknowledge(token) | Release(token) => self.step_owner(&mut state, token, step)?,
             QuerierPolls => {
                 if state.query == Query::Begun {
                     state.confirmed = Some(match state.holding {

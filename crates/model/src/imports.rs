@@ -14,11 +14,11 @@ const SENDS: u8 = 2;
 enum Safeguard {
     /// The owner waits for the map that has the fence.
     AwaitMap,
-    /// It waits for the writes that it let in before.
+    /// The owner waits for the writes that it let in before.
     AwaitPasses,
-    /// It notes that map's generation in the manifest, and no successor takes a part by an earlier one.
+    /// The owner notes the map's generation in the manifest, and no successor takes a part by an earlier one.
     NoteInManifest,
-    /// It waits for a slot that follows those in its queue.
+    /// The owner waits for a slot that follows those in its queue.
     Barrier,
 }
 

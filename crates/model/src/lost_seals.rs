@@ -127,7 +127,7 @@ impl Model for LostSeals {
             Step::Send if next < SLOTS => {
                 let earlier = last.attempt.filter(|_| !self.holds(Safeguard::LookWithEachAttempt));
                 state.attempt = Some(Attempt {
-                    is_proven: earlier.is_some_and(|own| own.is_proven),
+                    is_proven: earlier.is_some_and(|attempt| attempt.is_proven),
                     began_before_takeover: last.replayed().is_none(),
                     ..Attempt::default()
                 });
@@ -140,13 +140,13 @@ impl Model for LostSeals {
                 state.attempt.as_mut()?.is_proven = true;
             }
             Step::Put if last.places[next] != Place::Seal => {
-                let attempt = state.attempt.as_mut().filter(|own| !own.is_stored)?;
+                let attempt = state.attempt.as_mut().filter(|attempt| !attempt.is_stored)?;
                 state.places[next] = Place::Slot;
                 attempt.is_stored = true;
                 attempt.is_proven &= !(attempt.is_slow && self.holds(Safeguard::LookAfterSlowPut));
             }
             Step::Acknowledge => {
-                state.attempt.take_if(|own| own.is_stored && own.is_proven)?;
+                state.attempt.take_if(|attempt| attempt.is_stored && attempt.is_proven)?;
                 state.acknowledged += 1;
             }
             Step::Seal if last.sealed_at.is_none() => {
@@ -165,7 +165,10 @@ impl Model for LostSeals {
             Step::LoseSeals if serves && !last.has_lost_seals => {
                 state.places[last.sealed_at?] = Place::Free;
                 state.has_lost_seals = true;
-                state.attempt.iter_mut().for_each(|own| own.is_slow = own.began_before_takeover);
+                state
+                    .attempt
+                    .iter_mut()
+                    .for_each(|attempt| attempt.is_slow = attempt.began_before_takeover);
             }
             Step::LoseMark => state.mark = Mark::Lost,
             Step::LoseBackup if serves => state.has_lost_backup = true,

@@ -36,7 +36,7 @@ struct Manifest {
     version: u8,
     /// A bit for each version.
     skipped: u16,
-    /// Its files have the record. Otherwise it needs the first owner's slot.
+    /// The manifest's files have the record. Otherwise it needs the first owner's slot.
     is_flushed: bool,
 }
 

@@ -11,7 +11,7 @@ const REQUESTS: usize = 4;
 enum Safeguard {
     /// A repeat waits for all earlier slots, one of which has its record.
     InOrder,
-    /// It also waits for a slot of its own, which a writer that is sealed out cannot store.
+    /// A repeat also waits for a slot of its own, which a writer that is sealed out cannot store.
     OwnSlot,
     /// An owner that accepts a loss forgets what it has logged.
     Forget,
@@ -121,7 +121,7 @@ impl Model for Repeats {
             Step::Flush => {
                 state.is_flushed |= last.slots[..end].contains(&Slot::Record);
                 state.slots[..end].fill(Slot::Empty);
-                let logged = last.requests.iter().rposition(|own| !own.is_repeat);
+                let logged = last.requests.iter().rposition(|request| !request.is_repeat);
                 let forgets = holds(Safeguard::ForgetFlushed) && !last.is_sealed();
                 state.is_recent &= !(forgets && logged.is_some_and(|slot| slot < end));
             }
@@ -144,10 +144,16 @@ impl Model for Repeats {
             Property::always(KEPT, |_, state: &State| {
                 state.is_flushed
                     || state.slots[..state.end()].contains(&Slot::Record)
-                    || !state.requests.iter().any(|own| own.is_acknowledged && own.is_owed)
+                    || !state
+                        .requests
+                        .iter()
+                        .any(|request| request.is_acknowledged && request.is_owed)
             }),
             Property::sometimes("a repeat is acknowledged", |_, state: &State| {
-                state.requests.iter().any(|own| own.is_repeat && own.is_acknowledged && own.is_owed)
+                state
+                    .requests
+                    .iter()
+                    .any(|request| request.is_repeat && request.is_acknowledged && request.is_owed)
             }),
         ]
     }

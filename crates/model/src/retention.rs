@@ -31,7 +31,7 @@ struct Map {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 struct Owner {
     map: Map,
-    /// Its table takes the record for a repeat.
+    /// The owner's table takes the record for a repeat.
     remembers: bool,
     /// A manifest without the record is on its way.
     is_deleting: bool,
@@ -44,7 +44,7 @@ struct State {
     /// The token in the manifest.
     fence: u8,
     is_stored: bool,
-    /// It was sent since the floor last fell. Only then is an acknowledgment a promise.
+    /// The record was sent since the floor last fell. Only then is an acknowledgment a promise.
     is_sent: bool,
     is_owed: bool,
 }

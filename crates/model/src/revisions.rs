@@ -77,7 +77,7 @@ enum Step {
 
 impl State {
     fn value(&self, revisions: usize) -> Option<u8> {
-        self.revisions[..revisions].last().and_then(|own| own.value)
+        self.revisions[..revisions].last().and_then(|revision| revision.value)
     }
 }
 
@@ -113,13 +113,13 @@ impl Model for Revisions {
         steps.extend((state.input + 1 < RESULTS.len()).then_some(Step::LateRecord));
         steps.extend(state.delayed.map(|_| Step::Land));
         for node in [FORMER, OWNER] {
-            let own = state.evaluators[node];
-            match (own.read_back, own.input) {
-                _ if !own.has_started => steps.push(Step::Start(node)),
+            let evaluator = state.evaluators[node];
+            match (evaluator.read_back, evaluator.input) {
+                _ if !evaluator.has_started => steps.push(Step::Start(node)),
                 (None, None) => {
                     steps.push(Step::Survey(node));
-                    steps.extend(own.is_due.then_some(Step::ReadBack(node)));
-                    let may_skip = own.is_due && !self.holds(Safeguard::ReadBackFirst);
+                    steps.extend(evaluator.is_due.then_some(Step::ReadBack(node)));
+                    let may_skip = evaluator.is_due && !self.holds(Safeguard::ReadBackFirst);
                     steps.extend(may_skip.then_some(Step::Evaluate(node)));
                 }
                 (Some(_), None) => steps.push(Step::Evaluate(node)),
@@ -140,15 +140,15 @@ impl Model for Revisions {
                     changes.filter(|_| !self.holds(Safeguard::Distrust));
             }
             Step::Survey(node) => {
-                let own = &mut state.evaluators[node];
-                own.is_due |= std::mem::replace(&mut own.surveyed, changes) != changes;
+                let evaluator = &mut state.evaluators[node];
+                evaluator.is_due |= std::mem::replace(&mut evaluator.surveyed, changes) != changes;
             }
             Step::ReadBack(node) => state.evaluators[node].read_back = Some(last.revisions.len()),
             Step::Evaluate(node) => state.evaluators[node].input = Some(last.input),
             Step::Write(node) | Step::TimeOut(node) => {
-                let own = last.evaluators[node];
-                let place = own.read_back?;
-                let input = own.input?;
+                let evaluator = last.evaluators[node];
+                let place = evaluator.read_back?;
+                let input = evaluator.input?;
                 let value = RESULTS[input];
                 let differs = value != last.value(place)
                     && (value.is_some() || self.holds(Safeguard::Withdraw));
@@ -163,7 +163,7 @@ impl Model for Revisions {
                     };
                 state.evaluators[node] = Evaluator {
                     surveyed: if self.holds(Safeguard::SurveyFirst) {
-                        own.surveyed
+                        evaluator.surveyed
                     } else {
                         self.changes(&state)
                     },
@@ -183,7 +183,7 @@ impl Model for Revisions {
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
             Property::always(ORDERED, |_, state: &State| {
-                state.revisions.is_sorted_by_key(|own| own.input)
+                state.revisions.is_sorted_by_key(|revision| revision.input)
             }),
             Property::always(RIGHT, |model: &Self, state: &State| {
                 let owner = state.evaluators[OWNER];
@@ -192,7 +192,7 @@ impl Model for Revisions {
                     || state.value(state.revisions.len()) == RESULTS[state.input]
             }),
             Property::sometimes("a sample is revised, and then withdrawn", |_, state: &State| {
-                state.revisions.iter().map(|own| own.value).eq([Some(1), Some(2), None])
+                state.revisions.iter().map(|revision| revision.value).eq([Some(1), Some(2), None])
             }),
         ]
     }

@@ -28,7 +28,7 @@ struct SharedConfirmation {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 enum Call {
     Sent,
-    /// It waits for the GET of this number, or a later one.
+    /// The read waits for the GET of this number, or a later one.
     Arrived(usize),
     Answered(u8),
 }

@@ -28,7 +28,7 @@ enum Safeguard {
     Marker,
     /// An old map is refused once the last backup is a new one.
     RefuseOldMap,
-    /// That backup is looked for after the map was read.
+    /// The backup of the old map is looked for after the map was read.
     BackupAfterMap,
     /// A node reads the map again after it has written that backup.
     ReadAgain,

@@ -56,7 +56,11 @@ impl Cluster {
 
     fn reads_in(&self, folder: &str) -> u64 {
         let reads = self.world.store.reads.lock();
-        reads.iter().filter(|(path, _)| path.as_ref().starts_with(folder)).map(|own| own.1).sum()
+        reads
+            .iter()
+            .filter(|(path, _)| path.as_ref().starts_with(folder))
+            .map(|entry| entry.1)
+            .sum()
     }
 
     async fn fsck_problems(&self) -> Vec<String> {
@@ -92,7 +96,7 @@ fn after_400_days_the_map_is_small_and_a_wide_query_opens_only_the_epochs_that_m
         );
         assert!(map_bytes < 20_000 && reads < 800 && query_time.max(status_time) < seconds(2));
         let totals = status.epochs.iter().filter_map(|epoch| epoch.archived.as_ref());
-        assert_eq!(totals.map(|own| own.usage.records[0]).sum::<u64>(), 2);
+        assert_eq!(totals.map(|archived| archived.usage.records[0]).sum::<u64>(), 2);
         assert_eq!((cluster.audit(0).await, cluster.client_errors()), (2, 0));
     });
 }
@@ -323,7 +327,7 @@ fn a_deletion_reaches_archived_epochs_and_leaves_one_note_for_each() {
         let policy = &world.store.map().unwrap().policy;
         assert!(policy.is_done(1) && cluster.is_archived(sent[0]));
         assert_eq!(policy.purged.keys().filter(|id| id.epoch == 5).count(), 1);
-        let deleted = sent.iter().filter(|own| own.key.0 <= u64::MAX / 2).count();
+        let deleted = sent.iter().filter(|record| record.key.0 <= u64::MAX / 2).count();
         assert_eq!(
             erasure::spans(cluster.node(1), false).await.unwrap().len(),
             sent.len() - deleted

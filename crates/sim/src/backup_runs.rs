@@ -41,7 +41,7 @@ fn check_group(bytes: &[u8]) -> Result<()> {
 }
 
 fn is_same(old: &[u8], new: &[u8]) -> bool {
-    let [old, new] = [old, new].map(|own| own.split(|&byte| byte == b',').next());
+    let [old, new] = [old, new].map(|text| text.split(|&byte| byte == b',').next());
     old == new
 }
 
@@ -55,7 +55,7 @@ async fn copy(from: &Arc<World>, to: &Arc<World>) -> Result<Copied> {
         checks: &checks,
         lost: Vec::new(),
     };
-    copy_cluster([from, to].map(|own| Client::new(own, None, false) as _), others, secret).await
+    copy_cluster([from, to].map(|store| Client::new(store, None, false) as _), others, secret).await
 }
 
 pub(super) async fn backup_of(from: &Arc<World>) -> Arc<World> {
@@ -71,7 +71,7 @@ async fn sound_lines(world: &Arc<World>) -> u64 {
     report.records[Signal::Logs as usize]
 }
 
-/// It has flushed 20 lines.
+/// A cluster that has flushed 20 lines.
 async fn source() -> Cluster {
     let config = Config { flush_interval: seconds(5), ..Config::new("") };
     let cluster = Cluster::start(1, 1, config).await;
@@ -114,7 +114,7 @@ fn store_groups(world: &World, edition: u64) {
 }
 
 fn editions(world: &World) -> usize {
-    BTreeSet::from_iter(world.store.find("rules/groups/").into_iter().map(|own| own.1)).len()
+    BTreeSet::from_iter(world.store.find("rules/groups/").into_iter().map(|object| object.1)).len()
 }
 
 #[test]
@@ -204,7 +204,8 @@ fn a_run_deletes_what_the_cluster_has_dropped_and_nothing_of_others() {
         let safe = backup_of(&cluster.world).await;
         let mut foreign = Vec::from(["notes", "db/notes", "rules/notes"].map(String::from));
         for path in objects(&safe).keys() {
-            foreign.extend(["kept/", "db/2027-1/", "spare/"].map(|own| format!("{own}{path}")));
+            foreign
+                .extend(["kept/", "db/2027-1/", "spare/"].map(|prefix| format!("{prefix}{path}")));
             foreign.push(format!("{path}.old"));
         }
         let dropped = ["db/0-0/segments/1-1-0", "policy/1-00000000000000ff-a"].map(String::from);

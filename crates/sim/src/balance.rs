@@ -56,7 +56,7 @@ impl Cluster {
     }
 }
 
-/// So that the toy's thousand records a second count as a real load.
+/// A configuration in which the toy's thousand records a second count as a real load.
 fn busy(ranges_per_writer: u32) -> Config {
     let ranges_per_writer = Some(ranges_per_writer);
     Config { ranges_per_writer, writer_bytes_per_second: 2000, ..Config::new("") }
@@ -93,7 +93,7 @@ fn grow_and_shrink(config: &Config, owners: usize, moved_twice: u64) {
 
                 clients.avoided.lock().extend(12..48);
                 let began = world.elapsed();
-                let moved = cluster.total(|own| own.handoffs);
+                let moved = cluster.total(|counters| counters.handoffs);
                 for _ in 0..36 {
                     world.add_machines(1);
                     sleep(world.millis(0..200)).await;
@@ -106,7 +106,7 @@ fn grow_and_shrink(config: &Config, owners: usize, moved_twice: u64) {
                 sleep(seconds(60)).await;
                 assert_even(4 * owners, 1.25);
                 assert_eq!(
-                    cluster.total(|own| own.handoffs) - moved,
+                    cluster.total(|counters| counters.handoffs) - moved,
                     36,
                     "no database moves twice"
                 );
@@ -119,7 +119,7 @@ fn grow_and_shrink(config: &Config, owners: usize, moved_twice: u64) {
                 world.hosts()[12..].iter().for_each(|host| host.kill());
                 sleep(seconds(30)).await;
                 assert_even(owners, 1.2);
-                let back = cluster.total(|own| own.handoffs) - moved;
+                let back = cluster.total(|counters| counters.handoffs) - moved;
                 assert!((36..=36 + moved_twice).contains(&back), "{back} on the way back");
             };
             cluster.under_skewed_load(story).await;
@@ -238,18 +238,18 @@ fn a_large_names_ranges_mostly_stay_together_as_writers_join_and_leave() {
         let world = &cluster.world;
         let clients = &cluster.clients;
         let mut records = clients.records(8000, 1 << 30, world.now());
-        records.iter_mut().for_each(|own| own.key = Key::named(0, "large", own.key.0));
+        records.iter_mut().for_each(|record| record.key = Key::named(0, "large", record.key.0));
         clients.send(Signal::Logs, records).await;
         cluster.node(0).scale(Scaling::Fixed(64)).await.unwrap();
         // Counts the ranges that lie in the same quarter of the name as most of their owner's.
         let together = || {
             let map = world.store.map().unwrap();
             let mut counts = BTreeMap::<_, [u32; 4]>::new();
-            for own in map.databases_of(map.epochs.len() - 1) {
-                counts.entry(own.holding.owner()).or_default()
-                    [(own.bounds.keys.first.0 >> 62) as usize] += 1;
+            for database in map.databases_of(map.epochs.len() - 1) {
+                counts.entry(database.holding.owner()).or_default()
+                    [(database.bounds.keys.first.0 >> 62) as usize] += 1;
             }
-            (counts.len(), counts.values().flat_map(|own| own.iter().max()).sum::<u32>())
+            (counts.len(), counts.values().flat_map(|of_owner| of_owner.iter().max()).sum::<u32>())
         };
         sleep(seconds(10)).await;
         world.add_machines(12);

@@ -35,11 +35,14 @@ async fn read(host: &Arc<Host>) -> Option<BTreeSet<(DatabaseId, Record)>> {
     let all = selection(Signal::Logs, KeySet::all(), TimeRange::ALL);
     let asked = host.run(async move {
         let snapshots = node.snapshots(&Query::default(), all.clone()).await.ok()?;
-        let records = try_join_all(snapshots.iter().map(|own| toy::read(own, &all))).await.ok()?;
+        let records =
+            try_join_all(snapshots.iter().map(|snapshot| toy::read(snapshot, &all))).await.ok()?;
         let each = snapshots.iter().zip(records);
         Some(
-            each.flat_map(|(own, records)| records.into_iter().map(|r| (own.database, r)))
-                .collect(),
+            each.flat_map(|(snapshot, records)| {
+                records.into_iter().map(|r| (snapshot.database, r))
+            })
+            .collect(),
         )
     });
     timeout(seconds(15), asked).await.ok()??
@@ -79,8 +82,9 @@ fn whatever_a_read_lacks_is_reported_as_changed_since_under_random_faults() {
                 let Some((before, records, after)) = look.await else { continue };
                 for (earlier, known) in kept.iter().rev().step_by(5).take(4) {
                     for (id, record) in records.difference(known) {
-                        let is_reported =
-                            since(earlier, &after, *id).iter().any(|own| own.contains(record.time));
+                        let is_reported = since(earlier, &after, *id)
+                            .iter()
+                            .any(|span| span.contains(record.time));
                         assert!(is_reported, "seed {seed}: {record:?} in {id}");
                         checked += 1;
                     }

@@ -22,7 +22,7 @@ struct Freeze {
     /// The epoch ends only after the writer has frozen.
     is_live: bool,
     has_empty_log: bool,
-    /// It has only just been granted its databases.
+    /// The writer has only just been granted its databases.
     is_opening: bool,
     are_seals_refused: bool,
     /// From the raise until it wakes.
@@ -131,7 +131,7 @@ fn a_raise_takes_seconds_though_the_cluster_has_had_many_writers() {
         node.scale(Scaling::Fixed(1)).await.unwrap();
         sleep(seconds(100)).await;
         let (_, seal) =
-            world.store.find("/log/").into_iter().min_by_key(|own| own.1.len()).unwrap();
+            world.store.find("/log/").into_iter().min_by_key(|object| object.1.len()).unwrap();
         for member in (0..1500).map(MemberId) {
             let path = layout::slot(&LogId { member, number: 0 }.folder(), 0);
             world.store.tamper(&path, Some(seal.clone()));

@@ -44,7 +44,7 @@ pub async fn spans(node: Node, hides: bool) -> Result<Vec<Record>> {
             toy::read(&snapshot, &all)
                 .await?
                 .into_iter()
-                .filter(|own| !own.is_erased(&snapshot.erased)),
+                .filter(|record| !record.is_erased(&snapshot.erased)),
         );
     }
     Ok(found)
@@ -89,7 +89,8 @@ async fn delete_under_faults(seed: u64) {
     let deleted_at = world.pick(10..60);
     let mut is_deleted = false;
     for second in 0.. {
-        is_deleted |= command.try_join_next().is_some_and(|own| matches!(own, Ok(Some(Ok(())))));
+        is_deleted |=
+            command.try_join_next().is_some_and(|joined| matches!(joined, Ok(Some(Ok(())))));
         if second >= 100 && is_deleted {
             break;
         } else if second < 80 && world.chance(0.15) {
@@ -116,7 +117,7 @@ async fn delete_under_faults(seed: u64) {
     let shown =
         Vec::from_iter(reads.join_all().await.into_iter().flatten().flatten().flatten().flatten());
     assert!(
-        shown.iter().all(|own| !DELETED.contains(own.key)),
+        shown.iter().all(|record| !DELETED.contains(record.key)),
         "seed {seed}: a deleted span shows"
     );
     let written = writes.join_all().await;
@@ -129,14 +130,14 @@ async fn delete_under_faults(seed: u64) {
     }
     let stored = spans(cluster.node(0), false).await.unwrap();
     assert!(
-        stored.iter().all(|own| !DELETED.contains(own.key)),
+        stored.iter().all(|record| !DELETED.contains(record.key)),
         "seed {seed}: a deleted span is stored"
     );
     let acknowledged =
-        written.into_iter().flatten().filter(|own| own.0.is_ok()).flat_map(|own| own.1);
-    let owed = Vec::from_iter(acknowledged.filter(|own| !DELETED.contains(own.key)));
+        written.into_iter().flatten().filter(|write| write.0.is_ok()).flat_map(|write| write.1);
+    let owed = Vec::from_iter(acknowledged.filter(|record| !DELETED.contains(record.key)));
     assert!(
-        owed.len() > 20 && owed.iter().all(|own| stored.contains(own)),
+        owed.len() > 20 && owed.iter().all(|record| stored.contains(record)),
         "seed {seed}: a span is lost"
     );
     world.hosts().iter().for_each(|host| host.kill());
@@ -213,7 +214,7 @@ fn files_from_before_a_deletion_are_purged_again_once_a_repair_lists_them() {
         let clients = &cluster.clients;
         let mut kept = clients.records(20, 64, world.now());
         cluster.node(0).write(ToyBatch::new(Signal::Traces, kept.clone())).await.unwrap();
-        kept.retain(|own| !DELETED.contains(own.key));
+        kept.retain(|record| !DELETED.contains(record.key));
         sleep(seconds(450)).await;
         let copy = world.store.find("db/0-0/");
         delete_through(&cluster.node(0)).await.unwrap();
@@ -295,11 +296,14 @@ fn a_signals_retention_empties_dormant_databases_which_then_sleep_for_good() {
         assert_eq!(spans(node.clone(), false).await.unwrap(), []);
         let holdings = || world.store.map().unwrap().epochs[0].holdings.clone();
         let asleep = holdings();
-        assert!(asleep.iter().all(|own| matches!(own, Holding::Dormant(_))));
+        assert!(asleep.iter().all(|holding| matches!(holding, Holding::Dormant(_))));
         sleep(seconds(300)).await;
         assert_eq!(holdings(), asleep);
         keep_for(&node, seconds(3000)).await;
-        assert_eq!(write().await.by_row().filter(|own| own.1 == Reason::TooOld).count(), 50);
+        assert_eq!(
+            write().await.by_row().filter(|refusal| refusal.1 == Reason::TooOld).count(),
+            50
+        );
         assert_eq!(cluster.audit(0).await, 50);
     });
 }
@@ -313,7 +317,7 @@ fn spans_at_a_lagging_follower(seed: u64) -> usize {
         let node = cluster.node(0);
         cluster.call_for_replicas().await;
         let mut records = cluster.clients.records(20, 64, world.now());
-        records.retain(|own| DELETED.contains(own.key));
+        records.retain(|record| DELETED.contains(record.key));
         node.write(ToyBatch::new(Signal::Traces, records.clone())).await.unwrap();
         sleep(seconds(1)).await;
         let count = async || {
@@ -330,7 +334,10 @@ fn spans_at_a_lagging_follower(seed: u64) -> usize {
             };
             follower.run(read).await.unwrap()
         };
-        assert_eq!((count().await, cluster.total(|own| own.follower_reads)), (records.len(), 1));
+        assert_eq!(
+            (count().await, cluster.total(|counters| counters.follower_reads)),
+            (records.len(), 1)
+        );
 
         world.store.faults.lock().unreadable = Some("manifest".into());
         delete_through(&node).await.unwrap();
@@ -357,7 +364,7 @@ fn searches_carry_no_list_of_traces_that_have_been_purged() {
         let is_carried = async || {
             let all = selection(Signal::Traces, KeySet::all(), TimeRange::ALL);
             let found = cluster.node(0).snapshots(&Query::default(), all).await.unwrap();
-            found.iter().any(|own| !own.erased.is_empty())
+            found.iter().any(|snapshot| !snapshot.erased.is_empty())
         };
         delete_through(&cluster.node(0)).await.unwrap();
         assert!(is_carried().await);

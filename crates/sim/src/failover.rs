@@ -86,7 +86,7 @@ fn nor_when_it_is_the_coordinator_and_owns_every_database() {
         world.add_machines(1 + seed as usize % 2);
         sleep(seconds(5)).await;
         let map = world.store.map().unwrap();
-        let mut owners = map.databases().filter_map(|own| own.holding.owner());
+        let mut owners = map.databases().filter_map(|database| database.holding.owner());
         assert!(owners.all(|owner| owner == cluster.node(0).id()));
         let wait = cluster.wait_through(&[0], || world.hosts()[0].kill()).await;
         assert_eq!(cluster.client_errors(), 0, "seed {seed}");
@@ -170,7 +170,13 @@ fn nor_when_it_is_giving_or_taking_databases() {
         cluster.clients.avoided.lock().extend([4, victim]);
         let join_and_crash = async {
             world.add_machines(1);
-            while !world.store.map().unwrap().databases().any(|own| own.holding.is_moving()) {
+            while !world
+                .store
+                .map()
+                .unwrap()
+                .databases()
+                .any(|database| database.holding.is_moving())
+            {
                 sleep(Duration::from_millis(10)).await;
             }
             sleep(world.millis(0..3000)).await;

@@ -70,7 +70,7 @@ fn without_the_manifests_token_it_loses_acknowledged_records() {
     }
 }
 
-/// They may have records that were deleted while it slept.
+/// The files that a paused owner stores on waking may have records that were deleted while it slept.
 fn store_files_on_waking(then: fn(&Host)) {
     simulate(async {
         let cluster = Cluster::start(1, 1, Config::new("")).await;

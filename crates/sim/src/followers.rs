@@ -55,7 +55,9 @@ impl Cluster {
         });
         let began = self.world.elapsed();
         let is_followed = |map: Arc<Map>| {
-            map.databases().all(|own| !own.is_current(&map) || map.replicas.contains_key(&own.id))
+            map.databases().all(|database| {
+                !database.is_current(&map) || map.replicas.contains_key(&database.id)
+            })
         };
         while !self.world.store.map().is_some_and(is_followed) {
             assert!(self.world.elapsed() < began + seconds(20));
@@ -116,12 +118,15 @@ fn a_follower_drops_what_its_owner_flushes() {
         let watch = async {
             for _ in 0..600 {
                 sleep(Duration::from_millis(100)).await;
-                owned = cluster.total(|own| own.memory_bytes.iter().sum()).max(owned);
-                followed = cluster.total(|own| own.followed_bytes).max(followed);
+                owned = cluster.total(|counters| counters.memory_bytes.iter().sum()).max(owned);
+                followed = cluster.total(|counters| counters.followed_bytes).max(followed);
             }
         };
         cluster.longest_wait(watch).await;
-        assert!(cluster.total(|own| own.flushes) > 30 && cluster.total(|own| own.compactions) > 3);
+        assert!(
+            cluster.total(|counters| counters.flushes) > 30
+                && cluster.total(|counters| counters.compactions) > 3
+        );
         assert!((owned / 2..owned * 3 / 2).contains(&followed), "{followed} beside {owned}");
         cluster.audit(0).await;
     });
@@ -151,7 +156,7 @@ fn most_reads_at_a_follower_wait_for_no_get_and_none_for_two() {
         waits.sort_unstable();
         let [p50, p90, p99] = [500, 900, 990].map(|rank| waits[rank].as_millis());
         println!("reads at a follower: p50 {p50} ms, p90 {p90} ms, p99 {p99} ms");
-        assert!(cluster.total(|own| own.follower_reads) >= 1000);
+        assert!(cluster.total(|counters| counters.follower_reads) >= 1000);
         assert!(p50 <= 20 && p99 <= 210);
     });
 }
@@ -167,8 +172,8 @@ fn a_follower_loads_its_series_once_however_often_they_are_flushed() {
         }
         let all = selection(Signal::Metrics, KeySet::all(), TimeRange::ALL);
         assert_eq!(cluster.clients.query(&follower, all).await, Ok(600));
-        assert!(cluster.total(|own| own.flushes) >= 6);
-        assert_eq!(cluster.total(|own| own.follower_reads), 1);
+        assert!(cluster.total(|counters| counters.flushes) >= 6);
+        assert_eq!(cluster.total(|counters| counters.follower_reads), 1);
     });
 }
 
@@ -185,7 +190,7 @@ fn violations_after_a_trim(seed: u64) -> Vec<String> {
         }
         cluster.world.store.faults.lock().cannot_list.clear();
         cluster.keep_querying(&follower, seconds(15)).await;
-        assert!(cluster.total(|own| own.follower_reads) > 0);
+        assert!(cluster.total(|counters| counters.follower_reads) > 0);
         cluster.world.violations()
     })
 }
@@ -208,7 +213,7 @@ fn a_follower_shows_no_slot_before_its_owner_knows_it_to_be_stored() {
         let hosts = cluster.world.hosts();
         let reads = cluster.keep_reading(&hosts, KeySet::all(), TimeRange::ALL);
         cluster.under_load(Duration::from_millis(97), 1, reads).await;
-        assert!(cluster.total(|own| own.follower_reads) > 50);
+        assert!(cluster.total(|counters| counters.follower_reads) > 50);
         cluster
     });
 }

@@ -168,8 +168,9 @@ fn an_owner_that_is_cut_off_gives_no_answer_that_lacks_its_new_owners_records() 
             sleep(Duration::from_millis(1400)).await;
             world.store.faults.lock().cut_off.extend(island.iter().map(|&at| (at, true)));
         };
-        let own = map.databases().find(|d| d.holding.owner() == Some(cluster.node(island[0]).id()));
-        let keys = own.unwrap().bounds.keys;
+        let isolated =
+            map.databases().find(|d| d.holding.owner() == Some(cluster.node(island[0]).id()));
+        let keys = isolated.unwrap().bounds.keys;
         let clients = &cluster.clients;
         let mut records = cluster.clients.records(1, 1, world.now());
         records[0].key = keys.first;

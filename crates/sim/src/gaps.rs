@@ -271,7 +271,7 @@ fn a_log_whose_note_is_damaged_is_not_taken_to_be_whole() {
     }
 }
 
-/// Its last slots were stored after its end was noted, and perhaps after a flush.
+/// The lost log's last slots were stored after its end was noted, and perhaps after a flush.
 async fn lose_a_busy_log(seed: u64, config: Config) -> (Cluster, Vec<(Path, Bytes)>) {
     let cluster = Cluster::start(seed, 1, config).await;
     cluster.under_load(seconds(1) / 10, 5, sleep(seconds(14 + seed))).await;
@@ -289,7 +289,7 @@ fn a_busy_log_that_is_lost_whole_hides_nothing_and_can_be_restored() {
         simulate(async {
             let (cluster, slots) = lose_a_busy_log(seed, config).await;
             for (signal, ago) in
-                Signal::ALL.into_iter().flat_map(|own| (195..215).map(move |ago| (own, ago)))
+                Signal::ALL.into_iter().flat_map(|signal| (195..215).map(move |ago| (signal, ago)))
             {
                 let since = cluster.world.now().plus_nanos(-ago * 1_000_000_000);
                 let recent =
@@ -369,7 +369,7 @@ async fn restore_in_part(seed: u64) -> (Cluster, Vec<(Path, Bytes)>) {
     let (cluster, mut slots) = lose_a_busy_log(seed, Config::new("")).await;
     let manifest = cluster.manifest(FIRST).await;
     let known = Vec::from_iter(manifest.gaps().flat_map(|gap| gap.slots(FIRST)));
-    let last = slots.iter().rposition(|own| known.iter().any(|slot| slot.path() == own.0));
+    let last = slots.iter().rposition(|object| known.iter().any(|slot| slot.path() == object.0));
     let rest = slots.split_off(last.unwrap() + 1);
     cluster.put_back(slots);
     (cluster, rest)
@@ -460,7 +460,7 @@ fn so_is_a_whole_log_but_no_slot_of_another() {
         let log = slots[0].0.as_ref().rsplit_once('/').unwrap().0;
         cluster.send_now(Signal::Logs, 4).await;
         let mut later = cluster.world.store.find("/log/");
-        later.retain(|own| !own.0.as_ref().starts_with(log));
+        later.retain(|object| !object.0.as_ref().starts_with(log));
         let other = later.remove(later.len() - 3);
         cluster.restart_with(&other.0, None).await;
         cluster.node(0).accept_loss(&format!("{log}/all")).await.unwrap();

@@ -149,7 +149,7 @@ async fn until_they_serve(cluster: &Cluster, lone: usize, newcomers: &[usize]) -
     // One newcomer cannot tell whose fault it is, unless the lone node cannot call itself either.
     let is_blamed = newcomers.len() > 1 || world.firewalled.lock().contains(&lone);
     let ready = cluster.node(lone).ready();
-    assert_eq!(ready.is_err_and(|own| own.to_string().contains("--advertise")), is_blamed);
+    assert_eq!(ready.is_err_and(|error| error.to_string().contains("--advertise")), is_blamed);
     assert_eq!(cluster.audit(lone).await, 10);
     sleep(seconds(60)).await;
     assert_eq!(world.store.map().unwrap().coordinator, map.coordinator, "they take turns");

@@ -49,7 +49,8 @@ fn and_it_returns_only_once_it_can_list() {
             let cluster = Cluster::usual(seed, 3).await;
             let map = cluster.world.store.map().unwrap();
             let at = |lease: Option<Lease>| map.address(lease?.member)?.parse::<usize>().ok();
-            let followed = map.awake().find(|own| at(own.holding.standby()) == Some(0)).unwrap();
+            let followed =
+                map.awake().find(|database| at(database.holding.standby()) == Some(0)).unwrap();
             cluster.world.store.faults.lock().cannot_list.insert(0);
             cluster.world.hosts()[at(followed.holding.lease()).unwrap()].kill();
             sleep(cluster.world.config.delete_after + seconds(20)).await;

@@ -296,7 +296,7 @@ fn ride_throttling(seed: u64, tick: Duration, puts_per_second: f64) {
     assert!(ratio < 2.0 && p99 < seconds(10), "some writers get too few PUTs");
 }
 
-/// It takes about a third of the PUTs that the four writers want.
+/// The store takes about a third of the PUTs that the four writers want.
 #[test]
 fn a_store_that_throttles_gets_fewer_slots_and_under_twice_the_usual_bytes() {
     let tick = Config::new("").log_interval;
@@ -424,8 +424,8 @@ fn a_gateway_says_where_acknowledgments_waited_and_for_which_writer() {
 
         let all = Vec::from_iter((0..3).map(|machine| cluster.node(machine).ack_times()));
         let stage = |name| {
-            let at = AckTimes::STAGES.iter().position(|&own| own == name).unwrap();
-            all.iter().map(|own| own.stages[at]).sum::<Duration>() / waits.len() as u32
+            let at = AckTimes::STAGES.iter().position(|&stage| stage == name).unwrap();
+            all.iter().map(|times| times.stages[at]).sum::<Duration>() / waits.len() as u32
         };
         let mean = waits.iter().sum::<Duration>() / waits.len() as u32;
         let sum: Duration = AckTimes::STAGES.map(stage).iter().sum();
@@ -433,9 +433,9 @@ fn a_gateway_says_where_acknowledgments_waited_and_for_which_writer() {
         // A PUT takes 420 to 600 ms, and a part waits for half a tick, at either end.
         assert!((420..620).contains(&stage("store").as_millis()), "{all:?}");
         assert!((60..220).contains(&(stage("hold") + stage("tick")).as_millis()), "{all:?}");
-        let writers = || all.iter().flat_map(|own| &own.writers);
+        let writers = || all.iter().flat_map(|times| &times.writers);
         assert!(writers().all(|(writer, _)| *writer == slow.to_string()), "{all:?}");
-        assert_eq!(writers().map(|(_, own)| own.requests).sum::<u64>(), waits.len() as u64);
-        assert!(writers().all(|(_, own)| own.late_requests > own.requests / 2), "{all:?}");
+        assert_eq!(writers().map(|(_, waits)| waits.requests).sum::<u64>(), waits.len() as u64);
+        assert!(writers().all(|(_, waits)| waits.late_requests > waits.requests / 2), "{all:?}");
     });
 }

@@ -48,7 +48,7 @@ impl Cluster {
         self.assert_only_queries_failed();
     }
 
-    /// It is named only if the map knows of a later version.
+    /// The manifest is named only if the map knows of a later version.
     async fn assert_a_start_has_all_or_names_the_manifest(&self, machine: usize, records: u64) {
         let is_known = self.problems().await.contains(manifest().as_ref());
         self.world.boot(machine);
@@ -218,7 +218,8 @@ fn an_owner_that_slept_through_the_command_acknowledges_nothing_after_it() {
         let sleeper = cluster.other_than_coordinator();
         let map = world.store.map().unwrap();
         let member = sleeper.node().unwrap().id();
-        let database = map.databases().find(|own| own.holding.owner() == Some(member)).unwrap();
+        let database =
+            map.databases().find(|database| database.holding.owner() == Some(member)).unwrap();
         let mut records = clients.records(1, 1, world.now());
         records[0].key = map.epochs[0].firsts[database.id.range as usize];
         clients.send(Signal::Logs, records.clone()).await;
@@ -361,7 +362,7 @@ fn so_does_one_whose_election_could_not_read_the_logs() {
     }
 }
 
-/// It has never seen the lease in force, and the coordinator cannot find what that was used for.
+/// The node has never seen the lease in force, and the coordinator cannot find what that was used for.
 #[test]
 fn so_does_one_that_starts_after_the_failover() {
     for (seed, unreadable_for) in (0..SEEDS).zip([10, 90].into_iter().cycle()) {
@@ -513,7 +514,9 @@ fn nor_is_the_log_of_the_last_writer_to_stop_deleted() {
             sleep(seconds(30)).await;
             assert_eq!(cluster.audit(0).await, 10);
             sleep(seconds(400)).await;
-            assert!(cluster.world.store.find(&log).iter().all(|own| own.1.starts_with(b"TRSEAL")));
+            assert!(
+                cluster.world.store.find(&log).iter().all(|object| object.1.starts_with(b"TRSEAL"))
+            );
         });
     }
 }
@@ -604,7 +607,8 @@ fn giving_up_a_manifest_prints_the_records_whose_files_its_older_copy_no_longer_
         let cluster = Cluster::start(42, 1, hurried(DAY)).await;
         cluster.send_now(Signal::Logs, 4).await;
         while cluster.manifest(DatabaseId { epoch: 0, range: 0 }).await.files().count() == 0 {}
-        let [older, files] = ["0-0/manifest", "segments"].map(|own| cluster.world.store.find(own));
+        let [older, files] =
+            ["0-0/manifest", "segments"].map(|pattern| cluster.world.store.find(pattern));
         while cluster.objects_with(files[0].0.as_ref()) > 0 {
             cluster.send_now(Signal::Logs, 1).await;
         }

@@ -51,7 +51,11 @@ impl Cluster {
 
     fn looks(&self) -> u64 {
         let reads = self.world.store.reads.lock();
-        reads.iter().filter(|own| own.0.as_ref().starts_with("sealed/")).map(|own| own.1).sum()
+        reads
+            .iter()
+            .filter(|entry| entry.0.as_ref().starts_with("sealed/"))
+            .map(|entry| entry.1)
+            .sum()
     }
 }
 

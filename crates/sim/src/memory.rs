@@ -52,7 +52,7 @@ fn a_writer_that_is_short_of_memory_flushes_only_its_largest_tables() {
             let send = |signal| clients.send(signal, clients.records(100, 4096, world.now()));
             join_all(Signal::ALL.map(send)).await;
         }
-        let flushes = cluster.total(|own| own.flushes);
+        let flushes = cluster.total(|counters| counters.flushes);
         assert!((100..190).contains(&flushes), "{flushes} flushes for 300 MB");
         assert_eq!(cluster.audit(0).await, 30_000);
     });
@@ -95,7 +95,10 @@ fn series_open_an_epoch_only_if_they_fill_half_of_their_writer_and_then_only_one
             let mut keys = (0..series).cycle();
             for _ in 0..3 * series / 100 {
                 let mut records = clients.records(100, 1, world.now());
-                records.iter_mut().zip(&mut keys).for_each(|(own, key)| own.key.0 = key << 40);
+                records
+                    .iter_mut()
+                    .zip(&mut keys)
+                    .for_each(|(record, key)| record.key.0 = key << 40);
                 clients.send(Signal::Metrics, records).await;
             }
             assert_eq!(world.store.map().unwrap().epochs.len(), epochs);
@@ -110,7 +113,7 @@ fn a_node_of_1_gib_that_stays_at_three_quarters_of_it_compacts() {
 }
 
 #[test]
-#[should_panic = "own.compactions"]
+#[should_panic = "counters.compactions"]
 fn known_issue_so_does_one_that_stays_at_83_percent() {
     expect_compactions(20 << 20);
 }
@@ -122,7 +125,7 @@ fn expect_compactions(headroom_bytes: u64) {
         let flush_interval = config.flush_interval;
         let cluster = Cluster::start(1, 1, config).await;
         cluster.under_load(seconds(20), 10, sleep(flush_interval * 6)).await;
-        assert!(cluster.total(|own| own.compactions) > 0);
+        assert!(cluster.total(|counters| counters.compactions) > 0);
         cluster.audit(0).await;
     });
 }

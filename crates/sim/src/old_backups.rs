@@ -194,7 +194,7 @@ fn a_database_opens_whose_owner_closed_it_and_died_before_the_map_knew() {
     });
 }
 
-/// Its owner has logged nothing. The `edit` stands for what that owner has committed.
+/// The new owner has logged nothing. The `edit` stands for what that owner has committed.
 fn put_back_a_copy_from_after_a_takeover(edit: fn(&mut Manifest)) {
     simulate(async {
         let cluster = Cluster::start(3, 1, Config::new("")).await;

@@ -84,7 +84,7 @@ struct Aftermath {
 }
 
 /// The standby still holds the manifest that comes back, and has not seen the map that notes a later one.
-/// So its claim succeeds, and that map still names it.
+/// The standby's claim succeeds, and its map still names it.
 async fn promote_a_lagging_standby(seed: u64, keeps_the_backup: bool) -> Aftermath {
     let cluster = trio_with(seed, Config { flush_interval: seconds(4), ..Config::new("") }).await;
     let world = &cluster.world;

@@ -75,7 +75,7 @@ fn join_on_a_slow_store(seed: u64, others: usize, load_seconds: u64) -> (u64, u6
         cluster.node(0).scale(Scaling::Fixed(12)).await.unwrap();
         sleep(seconds(400)).await;
         let world = &cluster.world;
-        let takeovers = || cluster.total(|own| own.takeovers);
+        let takeovers = || cluster.total(|counters| counters.takeovers);
         let before = takeovers();
         let join = async {
             toy::LOAD_SECONDS.set(load_seconds);
@@ -96,7 +96,7 @@ fn join_on_a_slow_store(seed: u64, others: usize, load_seconds: u64) -> (u64, u6
         cluster.under_load(seconds(1), 30, join).await;
         cluster.audit(0).await;
         assert!(cluster.node(others + 1).counters().databases_owned > 0, "seed {seed}");
-        (takeovers() - before, cluster.total(|own| own.databases_failed))
+        (takeovers() - before, cluster.total(|counters| counters.databases_failed))
     })
 }
 
@@ -183,7 +183,10 @@ fn the_wait_for_an_opening_is_not_taken_for_a_want_of_cores() {
                 .map(|keys| clients.send(Signal::Metrics, record(keys))),
         )
         .await;
-        assert_eq!((cluster.client_errors(), cluster.total(|own| own.overload_refusals)), (0, 0));
+        assert_eq!(
+            (cluster.client_errors(), cluster.total(|counters| counters.overload_refusals)),
+            (0, 0)
+        );
         assert_eq!(cluster.audit(0).await, 21);
     });
 }

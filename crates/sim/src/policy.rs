@@ -36,11 +36,11 @@ async fn tenants(node: Node) -> Vec<String> {
 fn hundreds_of_changes_at_once_take_few_versions_and_one_that_fails_leaves_nothing() {
     simulate(async {
         let cluster = Cluster::start(1, 3, Config::new("")).await;
-        let names = Vec::from_iter((100..300).map(|own| own.to_string()));
+        let names = Vec::from_iter((100..300).map(|number| number.to_string()));
         let add = |at: usize| add_tenant(cluster.node(at % 3), names[at].clone());
         let outcomes = join_all((0..names.len()).map(add)).await;
         let stored = Vec::from_iter(
-            names.into_iter().zip(outcomes).filter_map(|own| own.1.ok().and(Some(own.0))),
+            names.into_iter().zip(outcomes).filter_map(|pair| pair.1.ok().and(Some(pair.0))),
         );
         assert_eq!(stored.len(), 180);
         assert_eq!(tenants(cluster.node(0)).await, stored);

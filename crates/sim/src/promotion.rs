@@ -33,10 +33,12 @@ impl World {
     /// The machines of an owner and of its standby. In every other seed the owner coordinates, if one does.
     fn pair(&self, seed: u64) -> (usize, usize) {
         let map = self.store.map().unwrap();
-        let pairs = map.databases().map(|own| (own.holding.owner(), own.holding.standby()));
+        let pairs =
+            map.databases().map(|database| (database.holding.owner(), database.holding.standby()));
         let pairs =
             Vec::from_iter(pairs.map(|(owner, standby)| (owner.unwrap(), standby.unwrap().member)));
-        let coordinator = map.coordinator.filter(|_| seed.is_multiple_of(2)).map(|own| own.member);
+        let coordinator =
+            map.coordinator.filter(|_| seed.is_multiple_of(2)).map(|term| term.member);
         let chosen = pairs.iter().find(|pair| Some(pair.0) == coordinator);
         let (owner, standby) = *chosen.unwrap_or(&pairs[self.pick(0..pairs.len() as u64) as usize]);
         (self.machine_of(owner), self.machine_of(standby))
@@ -81,7 +83,9 @@ impl Host {
 
 fn has_standbys(map: &Map) -> bool {
     !map.epochs.is_empty()
-        && map.databases().all(|own| own.holding.standby().is_some() && !own.holding.is_moving())
+        && map
+            .databases()
+            .all(|database| database.holding.standby().is_some() && !database.holding.is_moving())
 }
 
 impl Cluster {

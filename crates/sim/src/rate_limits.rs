@@ -39,7 +39,8 @@ fn incident(paces_before_conditions: bool) -> (Duration, Duration, BTreeMap<Stri
             sleep(seconds(30)).await;
             cluster.node(0).scale(Scaling::Fixed(48)).await.unwrap();
             sleep(seconds(70)).await;
-            let owner = (3..12).find(|&own| cluster.node(own).counters().databases_owned > 0);
+            let owner =
+                (3..12).find(|&machine| cluster.node(machine).counters().databases_owned > 0);
             world.hosts()[owner.expect("a newcomer owns")].kill();
             sleep(seconds(30)).await;
             for host in &world.hosts()[3..] {

@@ -119,7 +119,7 @@ async fn leave_together(seed: u64, leaving: usize, load_seconds: u64) -> Duratio
     let cluster = Cluster::start(seed, 8, config).await;
     let leavers = &cluster.world.hosts()[8 - leaving..];
     let first_openings: u64 =
-        (0..8 - leaving).map(|own| cluster.node(own).counters().takeovers).sum();
+        (0..8 - leaving).map(|machine| cluster.node(machine).counters().takeovers).sum();
     let action = async {
         sleep(seconds(10)).await;
         toy::LOAD_SECONDS.set(load_seconds);

@@ -36,16 +36,19 @@ thread_local! {
 }
 
 pub fn measured(table: Arc<dyn Table>) -> Arc<dyn Table> {
-    PROCESS.with_borrow_mut(|own| own.tables.extend(own.is_alone.then(|| Arc::downgrade(&table))));
+    PROCESS.with_borrow_mut(|process| {
+        process.tables.extend(process.is_alone.then(|| Arc::downgrade(&table)))
+    });
     measure();
     table
 }
 
 pub fn measure() {
-    PROCESS.with_borrow_mut(|own| {
-        let held = own.tables.iter().filter_map(Weak::upgrade).map(|own| own.memory_bytes()).sum();
-        own.headroom.set(USABLE_BYTES.saturating_sub(held) as u64);
-        own.peak_bytes = own.peak_bytes.max(held);
+    PROCESS.with_borrow_mut(|process| {
+        let held =
+            process.tables.iter().filter_map(Weak::upgrade).map(|table| table.memory_bytes()).sum();
+        process.headroom.set(USABLE_BYTES.saturating_sub(held) as u64);
+        process.peak_bytes = process.peak_bytes.max(held);
     });
 }
 
@@ -73,10 +76,10 @@ async fn restart_one_of_four() -> Cluster {
     cluster
 }
 
-/// The same, within its memory.
+/// Restarts one of four writers, and checks that it stays within its memory.
 async fn one_of_four_comes_back() -> Cluster {
     let cluster = restart_one_of_four().await;
-    let peak_bytes = PROCESS.with_borrow(|own| own.peak_bytes);
+    let peak_bytes = PROCESS.with_borrow(|process| process.peak_bytes);
     assert!(peak_bytes <= MOST_BYTES, "it held {} MiB", peak_bytes >> 20);
     cluster
 }
@@ -101,7 +104,7 @@ fn and_leaves_to_later_nodes_the_series_that_it_cannot_hold() {
     toy::RECORD_BYTES.set(200 << 10);
     simulate(async {
         let cluster = one_of_four_comes_back().await;
-        PROCESS.with_borrow_mut(|own| own.is_alone = false);
+        PROCESS.with_borrow_mut(|process| process.is_alone = false);
         (1..4).for_each(|machine| drop(cluster.world.boot(machine)));
         expect_writes_within(&cluster, seconds(30)).await;
     });
@@ -132,7 +135,7 @@ fn the_replays_of_a_log_that_is_too_long_to_hold_share_their_requests() {
         for _ in 0..40 {
             clients.send(Signal::Metrics, clients.records(10_000, 1024, world.now())).await;
         }
-        let log_bytes: usize = world.store.find("/log/").iter().map(|own| own.1.len()).sum();
+        let log_bytes: usize = world.store.find("/log/").iter().map(|object| object.1.len()).sum();
         assert!(log_bytes > 8 << 20, "{log_bytes}");
         world.store.reads.lock().clear();
         world.boot(0);
@@ -168,8 +171,8 @@ fn an_unreadable_manifest_keeps_only_the_logs_that_have_its_records() {
             cluster.under_load(Duration::from_millis(250), 100, sleep(seconds(20))).await;
             let map = world.store.map().unwrap();
             let member = victim.node().unwrap().id();
-            let is_meant = |own: &treering_map::Placement| {
-                (own.holding.owner() == Some(member)) == is_the_victims
+            let is_meant = |database: &treering_map::Placement| {
+                (database.holding.owner() == Some(member)) == is_the_victims
             };
             let manifest = layout::manifest(map.awake().find(is_meant).unwrap().id);
             victim.kill();
@@ -178,8 +181,9 @@ fn an_unreadable_manifest_keeps_only_the_logs_that_have_its_records() {
             // A round of the collector, and less than the database takes to close.
             sleep(seconds(250)).await;
             let objects = world.store.find(&format!("{member}-"));
-            let slots =
-                objects.iter().filter(|own| own.0.as_ref().contains("/log/") && own.1.len() > 100);
+            let slots = objects
+                .iter()
+                .filter(|object| object.0.as_ref().contains("/log/") && object.1.len() > 100);
             assert_eq!(slots.count() > 0, is_the_victims);
         });
     }

@@ -136,7 +136,7 @@ fn a_large_cluster_hears_of_a_takeover_before_its_map_does() {
         let map = cluster.world.store.map().unwrap();
         let victim = cluster.other_than_coordinator();
         let owner = victim.node().map(|node| node.id());
-        let lost = map.awake().find(|own| own.holding.owner() == owner).unwrap();
+        let lost = map.awake().find(|database| database.holding.owner() == owner).unwrap();
         victim.kill();
         sleep(Duration::from_millis(600)).await;
         for node in cluster.world.hosts().iter().filter_map(|host| host.node()) {
@@ -201,13 +201,14 @@ fn writers_grow_to_480_lose_a_third_and_shrink() {
             let is_settled = || {
                 let map = world.store.map().unwrap();
                 let live = Vec::from_iter(map.databases_of(map.epochs.len() - 1));
-                let owners = BTreeSet::from_iter(live.iter().map(|own| own.holding.owner()));
+                let owners =
+                    BTreeSet::from_iter(live.iter().map(|database| database.holding.owner()));
                 map.members.len() == nodes
                     && owners.len() >= nodes / 2
                     && live[0].bounds.time.start < map.time
-                    && live
-                        .iter()
-                        .all(|own| own.holding.standby().is_some() && !own.holding.is_moving())
+                    && live.iter().all(|database| {
+                        database.holding.standby().is_some() && !database.holding.is_moving()
+                    })
             };
             let began = world.elapsed();
             let wait = async {

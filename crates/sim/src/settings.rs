@@ -122,7 +122,8 @@ fn a_command_that_repeats_the_retention_in_force_also_ends_the_flags_say() {
         (0..2).for_each(|machine| _ = cluster.world.boot_with(machine, keeping(400)));
         sleep(seconds(20)).await;
         let status = cluster.node(0).status().await.unwrap();
-        let flags = Vec::from_iter(status.members.into_iter().flat_map(|own| own.ignored_flags));
+        let flags =
+            Vec::from_iter(status.members.into_iter().flat_map(|member| member.ignored_flags));
         assert_eq!(flags, ["--retention 400d (the cluster has 7d)"; 2]);
     });
 }

@@ -21,19 +21,21 @@ impl Cluster {
     pub fn cordons(&self) -> Vec<(usize, Cordon)> {
         let map = self.world.store.map().unwrap();
         let members = map.members.values();
-        members.filter_map(|own| Some((own.address.parse().unwrap(), own.cordon?))).collect()
+        members
+            .filter_map(|member| Some((member.address.parse().unwrap(), member.cordon?)))
+            .collect()
     }
 
     pub fn owners(&self) -> Vec<Arc<Host>> {
         let owns =
-            |host: &Arc<Host>| host.node().is_some_and(|own| own.counters().databases_owned > 0);
+            |host: &Arc<Host>| host.node().is_some_and(|node| node.counters().databases_owned > 0);
         self.world.hosts().into_iter().filter(owns).collect()
     }
 
     fn standby_of(&self, owner: &Host) -> Arc<Host> {
         let map = self.world.store.map().unwrap();
-        let owner = owner.node().map(|own| own.id());
-        let database = map.awake().find(|own| own.holding.owner() == owner).unwrap();
+        let owner = owner.node().map(|node| node.id());
+        let database = map.awake().find(|database| database.holding.owner() == owner).unwrap();
         let address = map.address(database.holding.standby().unwrap().member).unwrap();
         self.world.hosts()[address.parse::<usize>().unwrap()].clone()
     }

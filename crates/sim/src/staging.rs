@@ -35,7 +35,8 @@ fn under_load(least_staged_bytes: Option<usize>, fault: impl Fn(&Cluster)) -> (D
 
 #[test]
 fn they_take_under_a_second_and_hardly_any_bytes_cross() {
-    let [direct, light, staged] = [None, Some(250_000), Some(0)].map(|own| under_load(own, |_| ()));
+    let [direct, light, staged] =
+        [None, Some(250_000), Some(0)].map(|threshold| under_load(threshold, |_| ()));
     println!("p99 and bytes: {direct:?} direct, {light:?} too light to stage, {staged:?} staged");
     assert!(staged.0 < seconds(1) && staged.1 * 8 < direct.1);
     assert!(light.0 < Duration::from_millis(500));

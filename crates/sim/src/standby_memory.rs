@@ -17,7 +17,7 @@ const MEMORY_BYTES: u64 = 20_000_000;
 const RANGES_PER_WRITER: u32 = 4;
 const WRITERS: u32 = 3;
 
-/// Its writers share one headroom, so all run out of resident memory together.
+/// The cluster's writers share one headroom, so all run out of resident memory together.
 async fn settled_cluster(config: Config) -> Cluster {
     toy::RECORD_BYTES.set(10_000);
     let ranges_per_writer = Some(RANGES_PER_WRITER);

@@ -40,7 +40,7 @@ pub struct Faults {
     pub slow: BTreeMap<usize, (Range<u64>, bool)>,
     /// Every write fails, while reads work.
     pub is_read_only: bool,
-    /// So does every write of a path that holds the text.
+    /// Every write of a path that holds the text fails.
     pub unwritable: Option<&'static str>,
     /// Machines whose listings fail.
     pub cannot_list: BTreeSet<usize>,
@@ -54,7 +54,8 @@ pub struct Faults {
     pub paces_the_map: bool,
     /// What these machines write takes effect in the usual time, and they hear so a second later.
     pub late_replies: BTreeSet<usize>,
-    /// So does every object. It has when each was last written, and how many writes failed only for coming too soon.
+    /// Limits how often each object may be written. Holds when each was last written, and how many writes
+    /// failed only for coming too soon.
     pub paced: Option<BTreeMap<Path, (Duration, u64)>>,
     /// With `paced`, a write that comes too soon gets 429 even if its condition does not hold.
     pub paces_before_conditions: bool,
@@ -62,10 +63,10 @@ pub struct Faults {
     pub next_slot_stalls_for: Option<Duration>,
     pub stalled_slot: Option<Path>,
     pub clock_skew_nanos: i64,
-    /// Their folders are listed, as by MinIO with versioning.
+    /// Deleted objects whose folders are listed, as by MinIO with versioning.
     pub delete_markers: Vec<Path>,
     pub ignores_conditions: bool,
-    /// That an object is absent is checked when a write is sent, and not again when it lands.
+    /// The absence of an object is checked when a write is sent, and not again when it lands.
     pub checks_conditions_early: bool,
     pub refuses_if_match: bool,
     /// `If-Match` creates an object that is missing, as on MinIO.
@@ -267,9 +268,9 @@ fn describe(path: &Path, bytes: &[u8], seconds: i64) -> ObjectMeta {
 /// Each member's state, and for how many databases it is the owner and the standby.
 fn summarize(map: &Map) -> String {
     let members = map.members.iter().map(|(&id, member)| {
-        let owned = map.awake().filter(|own| own.holding.owner() == Some(id)).count();
-        let standbys = map.awake().filter_map(|own| own.holding.standby());
-        let followed = standbys.filter(|own| own.member == id).count();
+        let owned = map.awake().filter(|database| database.holding.owner() == Some(id)).count();
+        let standbys = map.awake().filter_map(|database| database.holding.standby());
+        let followed = standbys.filter(|lease| lease.member == id).count();
         let state = match (member.cordon, member.leaving) {
             (Some(cordon), _) => format!(" {cordon:?}"),
             (None, true) => " leaving".into(),
@@ -504,7 +505,9 @@ impl ObjectStore for Client {
         let prefix = prefix.cloned().unwrap_or_default();
         let machine = self.host.as_ref().map(|host| host.machine);
         let answer = move |world: &World| {
-            if machine.is_some_and(|own| world.store.faults.lock().cannot_list.contains(&own)) {
+            if machine
+                .is_some_and(|machine| world.store.faults.lock().cannot_list.contains(&machine))
+            {
                 return Err(Error::Generic { store: "simulated", source: "500".into() });
             }
             Ok(world.store.list(&prefix))
@@ -537,7 +540,7 @@ impl ObjectStore for Client {
         let (objects, deeper): (Vec<_>, Vec<_>) =
             all.into_iter().partition(|object| object.location.parts().count() == depth);
         let mut paths = self.world.store.faults.lock().delete_markers.clone();
-        paths.retain(|path| prefix.is_none_or(|own| path.prefix_matches(own)));
+        paths.retain(|path| prefix.is_none_or(|prefix| path.prefix_matches(prefix)));
         paths.retain(|path| path.parts().count() > depth);
         paths.extend(deeper.into_iter().map(|object| object.location));
         let folders: BTreeSet<Path> =

@@ -14,7 +14,7 @@ use super::{
 /// Log-normal times, as in the local store's profile, and the shares of requests that fare worse.
 #[derive(Clone, Copy, Debug)]
 pub struct LikeS3 {
-    /// They take 1 to 3 s.
+    /// The share of requests that take 1 to 3 s.
     stalled: f64,
     pub throttled: f64,
 }
@@ -40,8 +40,12 @@ fn under(store: Option<LikeS3>, nodes: usize, config: Config, length: Duration) 
         let cluster = Cluster::start(0, nodes, config).await;
         cluster.world.store.faults.lock().like_s3 = store;
         let load = |length| cluster.under_load(Duration::from_millis(47), 400, sleep(length));
-        let counts =
-            || (cluster.total(|own| own.log_slots), cluster.world.store.traffic.lock().slot_puts);
+        let counts = || {
+            (
+                cluster.total(|counters| counters.log_slots),
+                cluster.world.store.traffic.lock().slot_puts,
+            )
+        };
         load(seconds(15)).await;
         let before = counts();
         let waits = load(length).await;

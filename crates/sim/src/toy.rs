@@ -61,7 +61,7 @@ pub struct Record {
 }
 
 impl Record {
-    /// Its key stands for a trace.
+    /// A record's key stands for a trace.
     pub fn is_erased(&self, erased: &Erased) -> bool {
         self.time < erased.floor || erased.traces().contains(self.key)
     }
@@ -253,7 +253,7 @@ impl Engine for ToyEngine {
         let erased = erased(&Tenant::default());
         let mut jobs = Vec::new();
         for inputs in unchecked.chunks(1) {
-            if read_files(files, inputs).await?.iter().any(|own| own.is_erased(&erased)) {
+            if read_files(files, inputs).await?.iter().any(|record| record.is_erased(&erased)) {
                 jobs.push(Job { inputs: inputs.to_vec(), detail: wire::encode(&erased) });
             }
         }

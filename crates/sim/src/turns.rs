@@ -56,7 +56,7 @@ impl History {
     /// The cluster's first epoch comes before these.
     fn is_dormant(&self, index: usize) -> bool {
         let map = self.cluster.world.store.map().unwrap();
-        map.epochs[index + 1].holdings.iter().all(|own| matches!(own, Holding::Dormant(_)))
+        map.epochs[index + 1].holdings.iter().all(|holding| matches!(holding, Holding::Dormant(_)))
     }
 
     /// With a coordinator that knows no sizes.

@@ -54,8 +54,8 @@ impl Cluster {
     async fn end_logs_of_restored_notes(&self) {
         for _ in 0..4 {
             let problems = self.problems().await;
-            let mut notes = problems.split("object ends/").filter_map(|own| own.split_once(' '));
-            let Some((log, _)) = notes.find(|own| own.1.starts_with("is back")) else { return };
+            let mut notes = problems.split("object ends/").filter_map(|line| line.split_once(' '));
+            let Some((log, _)) = notes.find(|note| note.1.starts_with("is back")) else { return };
             let said = self.node(0).accept_loss(&format!("writer/{log}/log")).await.unwrap();
             assert!(said.iter().all(|line| line.starts_with("nothing: ")), "{said:?}");
             sleep(seconds(30)).await;

@@ -62,7 +62,7 @@ pub struct World {
     pub cuts: Mutex<BTreeSet<(usize, usize)>>,
     /// Machines to which requests vanish, although their own are answered.
     pub firewalled: Mutex<BTreeSet<usize>>,
-    /// The same, but for the requests that they send to themselves.
+    /// Machines that are cut off from all others, but for the requests that they send to themselves.
     pub fenced: Mutex<BTreeSet<usize>>,
     /// Machines whose requests vanish, although they answer others'.
     pub mute: Mutex<BTreeSet<usize>>,
@@ -309,24 +309,26 @@ impl World {
             None => hosts.push(host.clone()),
         }
         let world = self.clone();
-        let own = host.clone();
+        let task_host = host.clone();
         drop(host.run(async move {
             let config = Config {
                 address: machine.to_string(),
-                zone: config.zone.map(|own| own.replace(ONE_OF_THREE, &(machine % 3).to_string())),
+                zone: config
+                    .zone
+                    .map(|zone| zone.replace(ONE_OF_THREE, &(machine % 3).to_string())),
                 // Most scenarios follow one database on each node.
                 ranges_per_writer: config.ranges_per_writer.or(Some(1)),
                 ..config
             };
             // As a supervisor would, if the store is down.
             let node = loop {
-                match Node::start(config.clone(), world.env(&own)).await {
+                match Node::start(config.clone(), world.env(&task_host)).await {
                     Ok(node) => break node,
                     Err(Error::Unavailable(_)) => {}
                     Err(error) => return world.violate(format!("a node cannot start: {error}")),
                 }
             };
-            *own.node.lock() = Some(node);
+            *task_host.node.lock() = Some(node);
         }));
         host
     }
@@ -380,7 +382,7 @@ impl Link {
         let request = Bytes::from(request.concat());
         Work::Message(request.len()).charge();
         let is_meant =
-            |holds: &mut Matches| split_request(request.clone()).is_ok_and(|own| holds(&own.0));
+            |holds: &mut Matches| split_request(request.clone()).is_ok_and(|parts| holds(&parts.0));
         if self.world.loses_next.lock().take_if(is_meant).is_some() {
             return pending().await;
         }

@@ -134,7 +134,7 @@ async fn newest_token(bucket: &Bucket) -> Result<Token> {
     };
     let ids = Vec::from_iter(folders.iter().filter_map(layout::parse_database));
     let tokens = stream::iter(ids).map(token).buffered(MANIFESTS_AT_ONCE);
-    tokens.try_fold(Token::default(), async |newest, own| Ok(newest.max(own))).await
+    tokens.try_fold(Token::default(), async |newest, token| Ok(newest.max(token))).await
 }
 
 /// Reads the map, after creating it if the prefix is empty, or upgrading it if it is an old version's.
@@ -204,9 +204,9 @@ pub async fn prove_conditions(bucket: &Bucket, random: &mut StdRng) -> Result<Ti
             bucket.swap(&path, expected.as_ref(), Bytes::from([writer, header].concat()).into())
         };
         match futures::try_join!(write("a"), write("b"))? {
-            (Swap::Done(own), Swap::Lost(read)) | (Swap::Lost(read), Swap::Done(own)) => {
+            (Swap::Done(written), Swap::Lost(read)) | (Swap::Lost(read), Swap::Done(written)) => {
                 // Maps and manifests are replaced by the version of a read as well as of a write.
-                let is_alike = is_same(&own, &read.version);
+                let is_alike = is_same(&written, &read.version);
                 is_alike.then_some(read).ok_or_else(|| unfit("gives one object two ETags"))
             }
             _ => Err(unfit(&format!(

@@ -79,7 +79,11 @@ pub(crate) async fn step(
     Ok(())
 }
 
-async fn may_convert(bucket: &Bucket, (object, map): (&Object, &Map), own: Roles) -> Result<bool> {
+async fn may_convert(
+    bucket: &Bucket,
+    (object, map): (&Object, &Map),
+    roles: Roles,
+) -> Result<bool> {
     let is_unchanged = async || {
         let found = bucket.get(&layout::map()).await?;
         Result::<_>::Ok(found.is_some_and(|found| is_same(&found.version, &object.version)))
@@ -89,7 +93,7 @@ async fn may_convert(bucket: &Bucket, (object, map): (&Object, &Map), own: Roles
         return Err(layout::map_from_before_upgrade());
     }
     let mut members = map.members.values();
-    if members.all(|old| own.coordinator && old.roles.are_among([own].into_iter())) {
+    if members.all(|old| roles.coordinator && old.roles.are_among([roles].into_iter())) {
         return Ok(true);
     }
     tracing::warn!(
@@ -168,7 +172,7 @@ async fn stop_old_writers(bucket: &Bucket, map: &Map) -> Result<Timestamp> {
         }
     };
     let sealed = stream::iter(logs.into_values()).map(seal).buffer_unordered(AT_ONCE);
-    sealed.try_fold(newest, async |newest, own| Ok(newest.max(own))).await
+    sealed.try_fold(newest, async |newest, token| Ok(newest.max(token))).await
 }
 
 /// Stores a manifest again as it is, in the format that no old node can claim or commit to.

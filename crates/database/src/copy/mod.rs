@@ -38,7 +38,7 @@ pub struct Copied {
     pub files: usize,
     pub new_files: usize,
     pub new_bytes: u64,
-    /// These may have had records that were only in a log.
+    /// How many databases were open, and so may have had records that were only in a log.
     pub open_databases: usize,
 }
 
@@ -82,7 +82,8 @@ pub async fn copy_cluster(
     let copier = Copier::new(&from, &target, others.lost.clone());
 
     let small = copier.small_objects(&first, &others).await?;
-    let ids = first.databases().map(|own| own.id).filter(|&id| !is_outside_copy(&first, id));
+    let ids =
+        first.databases().map(|database| database.id).filter(|&id| !is_outside_copy(&first, id));
     let all = each(ids, async |id| Ok((id, copier.database(id, &first).await?))).await?;
     // A copy of this copy knows its source by the secret.
     let secret = target.earlier.as_ref().map_or(secret, |earlier| earlier.secret.clone());
@@ -99,17 +100,19 @@ pub async fn copy_cluster(
 
     moment::write(&target, &small, &others.linked.into()).await?;
     let mut kept = BTreeSet::from_iter(small.into_iter().flatten().map(|(path, _)| path));
-    let manifests = all.iter().filter_map(|(&id, own)| Some((id, own.as_ref()?)));
-    let manifests = BTreeMap::from_iter(manifests.filter(|(_, own)| own.version > 0));
+    let manifests = all.iter().filter_map(|(&id, manifest)| Some((id, manifest.as_ref()?)));
+    let manifests = BTreeMap::from_iter(manifests.filter(|(_, manifest)| manifest.version > 0));
     // Queries of a database without a manifest must fail, and not find it empty.
     let lost = Dormant { manifest_version: 1, expires: None };
     let dormant = |id| {
-        all.get(&id).map_or(Dormant::default(), |own| own.as_ref().map_or(lost, Manifest::dormant))
+        all.get(&id).map_or(Dormant::default(), |manifest| {
+            manifest.as_ref().map_or(lost, Manifest::dormant)
+        })
     };
     if let Some(earlier) = &target.earlier {
         // This one accepts both the earlier manifests and the new ones.
         let of_both = |id| {
-            let expires = earlier.holding(id).and_then(|own| own.dormant()?.expires);
+            let expires = earlier.holding(id).and_then(|holding| holding.dormant()?.expires);
             Dormant {
                 manifest_version: earlier.least_version(id).min(dormant(id).manifest_version),
                 expires: expires.into_iter().chain(dormant(id).expires).min(),
@@ -118,7 +121,8 @@ pub async fn copy_cluster(
         let between = Map { policy: earlier.policy.clone(), ..last.clone() };
         target.commit(&at_rest(between, of_both)).await?;
     }
-    let stored = each(&manifests, async |(&id, own)| target.store_manifest(id, own).await).await?;
+    let stored =
+        each(&manifests, async |(&id, manifest)| target.store_manifest(id, manifest).await).await?;
     kept.extend(stored.into_iter().flatten());
     let map = at_rest(last, dormant);
     // The spare that is there may have the same name. It goes first, so that no map is without one.
@@ -131,7 +135,7 @@ pub async fn copy_cluster(
     if !damage.is_empty() {
         return Err(damaged("the target has everything but what depends on these"));
     }
-    let files = manifests.values().map(|own| own.needed_files().count()).sum();
+    let files = manifests.values().map(|manifest| manifest.needed_files().count()).sum();
     Ok(Copied { files, ..copied })
 }
 
@@ -145,8 +149,8 @@ async fn each<I, T>(
 /// The map with no members and no archive, in which every database is dormant.
 fn at_rest(mut map: Map, dormant: impl Fn(DatabaseId) -> Dormant) -> Map {
     for epoch in map.epochs.iter_mut().map(|epoch| &mut **epoch) {
-        for (range, own) in (0..).zip(&mut epoch.holdings) {
-            *own = Holding::Dormant(dormant(DatabaseId { epoch: epoch.id, range }));
+        for (range, holding) in (0..).zip(&mut epoch.holdings) {
+            *holding = Holding::Dormant(dormant(DatabaseId { epoch: epoch.id, range }));
         }
         epoch.woken_from.fill(0);
     }

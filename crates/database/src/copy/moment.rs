@@ -29,15 +29,16 @@ pub async fn read(
     others: &OtherObjects<'_>,
     mut paths: BTreeSet<Path>,
 ) -> Result<BTreeMap<Path, Option<Bytes>>> {
-    let get =
-        async |path: Path| bucket.get(&path).await.map(|own| (path, own.map(|own| own.bytes)));
+    let get = async |path: Path| {
+        bucket.get(&path).await.map(|found| (path, found.map(|object| object.bytes)))
+    };
     let mut all = BTreeMap::<_, Option<Bytes>>::new();
     'folders: for folder in folders {
         let mut last = BTreeSet::new();
         for _ in 0..MOST_LISTINGS {
             let listed = bucket.list(folder).await?.into_iter();
-            let listed = BTreeSet::from_iter(listed.map(|own| (own.location, own.e_tag)));
-            let changed = Vec::from_iter(listed.difference(&last).map(|own| own.0.clone()));
+            let listed = BTreeSet::from_iter(listed.map(|object| (object.location, object.e_tag)));
+            let changed = Vec::from_iter(listed.difference(&last).map(|entry| entry.0.clone()));
             let mut is_same = true;
             for (path, new) in each(changed, get).await? {
                 let both = all.insert(path, new.clone()).flatten().zip(new);
@@ -52,15 +53,15 @@ pub async fn read(
             format!("{folder}/ changes too often to be copied: try again when it is quieter");
         return Err(Error::Unavailable(cause));
     }
-    paths.retain(|own| !all.contains_key(own));
+    paths.retain(|path| !all.contains_key(path));
     all.extend(each(paths, get).await?);
     Ok(all)
 }
 
 /// Writes one stage after another. If it stops, [`unfinished`] has all of the `linked` folder.
 pub async fn write(target: &Target, stages: &[Objects], linked: &Path) -> Result<()> {
-    let all = stages.iter().flatten().filter(|own| own.0.prefix_matches(linked));
-    let all = Vec::from_iter(all.map(|own| (own.0.as_ref(), &own.1)));
+    let all = stages.iter().flatten().filter(|object| object.0.prefix_matches(linked));
+    let all = Vec::from_iter(all.map(|object| (object.0.as_ref(), &object.1)));
     let replaces = target.has_a_copy && !all.is_empty();
     if replaces {
         target.replace(&pending_path(), layout::encode(MAGIC, &all)).await?;

@@ -50,24 +50,32 @@ impl<'a> Copier<'a> {
             let bytes: Bytes = read_either(self.from, map.policy.id.paths(), checked).await?;
             objects.extend(map.policy.id.paths().map(|path| (path, bytes.clone())));
         }
-        let folders = Vec::from_iter(others.folders.iter().map(|&own| Path::from(own)));
-        let copied = folders.iter().flat_map(|own| self.to.paths_in(own));
+        let folders = Vec::from_iter(others.folders.iter().map(|&folder| Path::from(folder)));
+        let copied = folders.iter().flat_map(|folder| self.to.paths_in(folder));
         let paths = copied.chain([layout::upgrade_marker()]).collect();
         let mut all = moment::read(self.from, &folders, others, paths).await?;
         if is_unused_copy(map) {
             all.extend(
-                moment::unfinished(self.from).await?.into_iter().map(|own| (own.0, Some(own.1))),
+                moment::unfinished(self.from)
+                    .await?
+                    .into_iter()
+                    .map(|object| (object.0, Some(object.1))),
             );
         }
         for (path, found) in all {
-            let check = others.checks.iter().find(|own| path.prefix_matches(&own.0.into()));
-            match (found, check.map(|own| own.1)) {
+            let check = others.checks.iter().find(|checker| path.prefix_matches(&checker.0.into()));
+            match (found, check.map(|checker| checker.1)) {
                 (Some(found), Some(check)) => match check(&found) {
                     Ok(()) => objects.push((path, found)),
                     Err(error) => self.damage.lock().push(as_damage(error.in_object(path))?),
                 },
                 (None, Some(check)) => {
-                    if self.to.bucket.get(&path).await?.is_some_and(|own| check(&own.bytes).is_ok())
+                    if self
+                        .to
+                        .bucket
+                        .get(&path)
+                        .await?
+                        .is_some_and(|object| check(&object.bytes).is_ok())
                     {
                         let cure = "put it back from the target, or delete it there too";
                         self.damage.lock().push(format!("object {path} is missing: {cure}"));
@@ -82,7 +90,7 @@ impl<'a> Copier<'a> {
     /// Copies a database's sound files, and returns its manifest for the target, unless that is lost.
     pub async fn database(&self, id: DatabaseId, map: &Map) -> Result<Option<Manifest>> {
         // One that has been copied cannot turn out never to have been written.
-        let copied = self.to.earlier.as_ref().map_or(0, |own| own.least_version(id).min(1));
+        let copied = self.to.earlier.as_ref().map_or(0, |earlier| earlier.least_version(id).min(1));
         let mut least_version = map.least_version(id);
         let mut failed = None;
         loop {
@@ -94,7 +102,7 @@ impl<'a> Copier<'a> {
             // A compaction may have replaced a file meanwhile, or the epoch may have expired.
             if !damage.is_empty() {
                 let map = read_map(self.from).await?;
-                let version = manifest.as_ref().map(|own| own.version);
+                let version = manifest.as_ref().map(|manifest| manifest.version);
                 if map.holding(id).is_none() {
                     return Ok(None);
                 }
@@ -104,7 +112,7 @@ impl<'a> Copier<'a> {
                 }
             }
             self.damage.lock().extend(damage);
-            return Ok(manifest.map(|own| self.without_logs(Manifest::clone(&own))));
+            return Ok(manifest.map(|manifest| self.without_logs(Manifest::clone(&manifest))));
         }
     }
 
@@ -150,7 +158,7 @@ impl<'a> Copier<'a> {
             for path in &copies {
                 let checked = |bytes: &[u8]| check_base(bytes).map(|()| bytes.to_vec().into());
                 let read = read_either(self.from, copies.clone(), checked);
-                damage.extend(self.file(path, 0, |own| check_base(own).is_ok(), read).await?);
+                damage.extend(self.file(path, 0, |bytes| check_base(bytes).is_ok(), read).await?);
             }
         }
         Ok(damage)

@@ -20,10 +20,11 @@ pub(super) struct Target {
     pub bucket: Bucket,
     /// The map that the last run left.
     pub earlier: Option<Map>,
-    /// This holds even if that copy has lost its map.
+    /// Whether the target holds an earlier copy, even one that has lost its map.
     pub has_a_copy: bool,
     map_version: Mutex<Option<UpdateVersion>>,
-    /// Its name says whose copy this is. It holds the [`receipt`] of each file that a run found sound.
+    /// An object whose name says whose copy this is, and which holds the [`receipt`] of each file that a run
+    /// found sound.
     mark: Path,
     earlier_receipts: BTreeSet<u64>,
     receipts: Mutex<BTreeSet<u64>>,
@@ -35,11 +36,13 @@ impl Target {
     /// Fails unless it is empty, or an unused copy of `source` as that is now or once was.
     pub async fn open(bucket: Bucket, source: &Map) -> Result<Self> {
         let (earlier, map_version) = match bucket.get(&layout::map()).await? {
-            Some(own) => (Some(decode_map(&bucket, &own.bytes, None).await?), Some(own.version)),
+            Some(object) => {
+                (Some(decode_map(&bucket, &object.bytes, None).await?), Some(object.version))
+            }
             None => (None, None),
         };
         let listed = bucket.list(&Path::default()).await?.into_iter();
-        let present = BTreeMap::from_iter(listed.map(|own| (own.location, own.e_tag)));
+        let present = BTreeMap::from_iter(listed.map(|object| (object.location, object.e_tag)));
         let mark = layout::scratch().join(format!("backup-of-{:016x}", xxh3_64(&source.secret.0)));
         let is_own = present.is_empty() || present.contains_key(&mark);
         if !(is_own && earlier.as_ref().is_none_or(is_unused_copy)) {
@@ -48,7 +51,7 @@ impl Target {
                     .into(),
             ));
         }
-        let copied = earlier.as_ref().map_or(0, |own| own.generation);
+        let copied = earlier.as_ref().map_or(0, |earlier| earlier.generation);
         if source.generation < copied && !is_leap(source.generation, copied) {
             return Err(Error::Invalid(
                 "the source is older than the backup in the target: use another target".into(),
@@ -61,7 +64,7 @@ impl Target {
             Swap::Done(_) => BTreeSet::new(),
         };
         let has_a_copy =
-            earlier.is_some() || present.keys().any(|own| own.prefix_matches(&layout::backups()));
+            earlier.is_some() || present.keys().any(|path| path.prefix_matches(&layout::backups()));
         let map_version = Mutex::new(map_version);
         let present = Mutex::new(present);
         let receipts = Mutex::default();
@@ -122,8 +125,8 @@ impl Target {
 
     pub async fn replace(&self, path: &Path, bytes: Bytes) -> Result<()> {
         let found = self.bucket.get(path).await?;
-        if found.as_ref().is_none_or(|own| own.bytes != bytes) {
-            let over = found.as_ref().map(|own| &own.version);
+        if found.as_ref().is_none_or(|object| object.bytes != bytes) {
+            let over = found.as_ref().map(|object| &object.version);
             unless_lost(self.bucket.swap(path, over, bytes.into()).await?)?;
         }
         Ok(())

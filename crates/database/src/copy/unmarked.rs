@@ -23,8 +23,10 @@ pub(crate) async fn mark_losses(bucket: &Bucket, map: &Map) -> Result<()> {
         return Ok(());
     }
     let since = map.time.plus_nanos(-nanos(REVISED_FOR));
-    let recent = map.databases().filter(|own| own.bounds.time.end > since);
-    let marks = Vec::from_iter(recent.map(|own| mark(bucket, own.id, map.least_version(own.id))));
+    let recent = map.databases().filter(|database| database.bounds.time.end > since);
+    let marks = Vec::from_iter(
+        recent.map(|database| mark(bucket, database.id, map.least_version(database.id))),
+    );
     stream::iter(marks).buffer_unordered(MANIFESTS_AT_ONCE).try_collect().await
 }
 
@@ -37,8 +39,8 @@ async fn mark(bucket: &Bucket, id: DatabaseId, version: u64) -> Result<()> {
         found => found?,
     };
     let mut next = Manifest::clone(&stored.manifest);
-    let unmarked = next.tables.iter_mut().filter(|own| own.changes.last_loss().is_none());
-    unmarked.for_each(|own| own.changes.mark_loss());
+    let unmarked = next.tables.iter_mut().filter(|table| table.changes.last_loss().is_none());
+    unmarked.for_each(|table| table.changes.mark_loss());
     if next.version == version && next != *stored.manifest {
         // Whoever has written it meanwhile has marked it too.
         bucket.swap(&layout::manifest(id), stored.version.as_ref(), next.encode().into()).await?;

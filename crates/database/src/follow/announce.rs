@@ -12,7 +12,7 @@ use crate::{Database, State, manifest::Position};
 
 /// A follower that is further behind finds its slots by listing the log, which costs it far more.
 const LISTED_SLOTS: usize = 64;
-/// So many slots' records are kept for a successor: what is stored during its claim and the release.
+/// How many slots' records are kept for a successor: what is stored during its claim and the release.
 const KEPT_SLOTS: usize = 6;
 /// A follower is sent [`Handed`] once in so many slots, since it takes some kilobytes.
 const HANDED_EVERY: u64 = 16;
@@ -20,7 +20,7 @@ const HANDED_EVERY: u64 = 16;
 /// How far an owner has come. No field ever falls under one token.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Watermark {
-    /// It shows every record before this, and no other.
+    /// The owner shows every record before this, and no other.
     pub(crate) position: Position,
     pub(crate) manifest_version: u64,
     pub(crate) backup_version: u64,
@@ -61,7 +61,8 @@ pub struct Announcement {
 impl Announcement {
     /// Takes what its owner has left out for having sent it in an `earlier` one.
     pub(crate) fn complete(&mut self, earlier: &Self) {
-        (self.bytes, self.handed) = (earlier.bytes, self.handed.take().or(earlier.handed.clone()));
+        self.bytes = earlier.bytes;
+        self.handed = self.handed.take().or(earlier.handed.clone());
         let known = earlier.watermark.position;
         let from = self.listed_from;
         if known.token == self.watermark.position.token
@@ -72,10 +73,11 @@ impl Announcement {
                 self.slots.drain(..self.slots.len().saturating_sub(LISTED_SLOTS)).next_back();
             self.listed_from = dropped.map_or(earlier.listed_from, |slot| slot + 1);
         }
-        for (index, freeze) in self.freezes.iter_mut().enumerate().filter(|own| own.1.is_none()) {
+        for (index, freeze) in self.freezes.iter_mut().enumerate().filter(|entry| entry.1.is_none())
+        {
             *freeze = earlier.freezes[index]
                 .clone()
-                .filter(|own| own.to == self.watermark.frozen_at[index]);
+                .filter(|known| known.to == self.watermark.frozen_at[index]);
         }
     }
 }
@@ -83,10 +85,10 @@ impl Announcement {
 /// What the next owner cannot learn from the bucket.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Handed {
-    /// So that cached results outlive the owner. They cover every record before `position`.
+    /// The owner's change marks, so that cached results outlive it. They cover every record before `position`.
     pub changes: [Changes; 3],
     pub position: Position,
-    /// So that the coordinator does not take a database that has just moved for an idle one.
+    /// The owner's load, so that the coordinator does not take a database that has just moved for an idle one.
     pub load_bytes_per_second: u64,
     pub weighted_load: u64,
     pub seeded_below: u32,
@@ -143,9 +145,10 @@ impl Applied {
             self.sections.pop_front();
         }
         self.slots.push_back(*slot);
-        let ends = self.records_below.iter_mut().zip(records).filter(|own| !own.1.is_empty());
+        let ends = self.records_below.iter_mut().zip(records).filter(|pair| !pair.1.is_empty());
         ends.for_each(|(end, _)| *end = slot + 1);
-        let records = records.each_ref().map(|all| all.iter().map(|own| own.record()).collect());
+        let records =
+            records.each_ref().map(|all| all.iter().map(|record| record.record()).collect());
         self.sections.push_back((*slot, records));
     }
 }
@@ -160,8 +163,8 @@ impl Database {
             self.state.update(|state| {
                 let tables = state.tables.iter_mut().zip(heard.lost_before);
                 tables
-                    .filter(|(own, lost)| own.frozen_at < *lost)
-                    .for_each(|own| own.0.flush_now());
+                    .filter(|(table, lost)| table.frozen_at < *lost)
+                    .for_each(|pair| pair.0.flush_now());
             });
         }
         let is_further = |state: &State| {
@@ -178,7 +181,8 @@ impl Database {
 
     /// The slots after those that a follower has `heard` of, if they have only other databases' records.
     pub fn quiet_since(&self, heard: &Heard) -> Option<Quiet> {
-        let from = Some(heard.watermark.position).filter(|own| own.token == self.target.token)?;
+        let from = Some(heard.watermark.position)
+            .filter(|position| position.token == self.target.token)?;
         Some(Quiet { from, until: self.stream.quiet_from(from.slot)? })
     }
 
@@ -203,9 +207,10 @@ impl Database {
         let period = |Position { token, slot }| (token, slot / HANDED_EVERY);
         let is_due = period(watermark.position) != period(heard.watermark.position);
         let usage = (heard.watermark == Watermark::default()).then(|| self.usage());
-        let known = Some(heard.watermark.position).filter(|own| own.token == self.target.token);
+        let known =
+            Some(heard.watermark.position).filter(|position| position.token == self.target.token);
         let manifest = self.manifest();
-        let listed_from = applied.listed_from.max(known.map_or(0, |own| own.slot));
+        let listed_from = applied.listed_from.max(known.map_or(0, |position| position.slot));
         Announcement {
             watermark,
             slots: applied.slots.iter().copied().filter(|&slot| slot >= listed_from).collect(),
@@ -214,7 +219,7 @@ impl Database {
             is_last: applied.is_released,
             freezes,
             seals: manifest.seals_of(&manifest.logs).collect(),
-            bytes: usage.map_or(0, |own| own.bytes.iter().sum::<u64>() + own.unflushed_bytes),
+            bytes: usage.map_or(0, |usage| usage.bytes.iter().sum::<u64>() + usage.unflushed_bytes),
             handed: is_due.then(|| Handed {
                 changes: Signal::ALL.map(|signal| self.changes(signal)),
                 position: watermark.position,

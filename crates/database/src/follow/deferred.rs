@@ -24,7 +24,7 @@ use treering_engine::{Bounds, Log, Outcome, Table, View};
 use treering_files::FileWriter;
 use treering_wal::{Packed, Record};
 
-/// So much is unpacked before the table may pack it, which bounds the memory that preheating takes.
+/// How much is unpacked before the table may pack it, which bounds the memory that preheating takes.
 const PREHEAT_STEP_BYTES: usize = 2 << 20;
 /// Compressed. Less is packed as promptly as on an owner, since each read of unpacked records costs more.
 const LARGE_BACKLOG_BYTES: usize = 4 << 20;
@@ -81,7 +81,8 @@ impl Deferred {
         self.0.push(&mut self.0.backlog.lock(), record);
     }
 
-    /// Its node has become the owner. Until the next flush the deferred records count at their size in the
+    /// Called when the follower's node has become the owner. Until the next flush the deferred records count
+    /// at their size in the
     /// log, or unpacking them would use up the room for new writes.
     pub fn inherit(&self) {
         self.0.uncounted_bytes.store(self.0.growth_bytes.load(Relaxed), Relaxed);

@@ -48,11 +48,11 @@ pub struct Follower {
     id: DatabaseId,
     /// The furthest announcement, with a count of those that were the furthest in their time.
     latest: Watched<Option<(u64, Arc<Announcement>)>>,
-    /// That of the present replay.
+    /// The tables that the present replay shows.
     showing: Watched<Arc<Showing>>,
     /// Held by the task that follows.
     replay: tokio::sync::Mutex<Option<Replay>>,
-    /// It is waiting for other databases to load first.
+    /// Whether the follower is waiting for other databases to load first.
     is_queued: Watched<bool>,
     /// By signal, held by the task that tidies its table.
     tidying: [Arc<tokio::sync::Mutex<()>>; 3],
@@ -64,7 +64,7 @@ pub struct Follower {
 }
 
 impl Follower {
-    /// It loads nothing until it hears from an owner, and runs until [`Self::stop`].
+    /// Starts a follower, which loads nothing until it hears from an owner, and runs until [`Self::stop`].
     pub fn start(shared: Arc<Shared>, id: DatabaseId) -> Arc<Self> {
         let cx = shared.cx.clone();
         let (latest, showing, replay, is_queued, tidying, quiet, shed, has_declined) =
@@ -117,7 +117,7 @@ impl Follower {
     }
 
     pub fn heard(&self) -> Heard {
-        let latest = self.latest().map(|own| own.watermark);
+        let latest = self.latest().map(|news| news.watermark);
         Heard { watermark: latest.unwrap_or_default(), lost_before: self.showing().lost_before() }
     }
 
@@ -134,7 +134,7 @@ impl Follower {
     }
 
     fn count(&self) -> u64 {
-        self.latest.read(|latest| latest.as_ref().map_or(0, |own| own.0))
+        self.latest.read(|latest| latest.as_ref().map_or(0, |counted| counted.0))
     }
 
     fn showing(&self) -> Arc<Showing> {
@@ -157,7 +157,8 @@ impl Follower {
         }
     }
 
-    /// The same, but it fails once it is stopped or has waited that long, other than for its turn to load.
+    /// Waits until the follower is warm, but fails once it is stopped or has waited that long, other than for
+    /// its turn to load.
     pub async fn warm_within(&self, limit: Duration) -> Result<()> {
         let is_late = async {
             while timeout(limit, self.is_queued.until(|is_queued| *is_queued)).await.is_ok() {
@@ -219,7 +220,9 @@ impl Follower {
     pub async fn preheat(&self) -> bool {
         let news = self.latest().filter(|_| self.is_warm());
         let mut has_more = false;
-        let Some(handed) = news.as_ref().and_then(|own| own.handed.as_ref()) else { return false };
+        let Some(handed) = news.as_ref().and_then(|news| news.handed.as_ref()) else {
+            return false;
+        };
         for (signal, hints) in Signal::ALL.into_iter().zip(&handed.read_hints) {
             if let Some(hints) = hints
                 && let Some(Shown { table, .. }) = self.showing().table(signal, 0).await
@@ -270,7 +273,7 @@ impl Follower {
                     false
                 }
             };
-            let has_run_out = replay.take().is_some_and(|own| own.allowance.has_run_out());
+            let has_run_out = replay.take().is_some_and(|ended| ended.allowance.has_run_out());
             let mut pause = Duration::ZERO;
             if is_shed || has_run_out {
                 self.warn_of_memory();
@@ -302,8 +305,9 @@ impl Follower {
     /// Loads ahead of queries while a handoff or a shutdown waits. It never returns.
     async fn keep_hurrying<T>(&self) -> T {
         let is_awaited = |map: &Map| {
-            let owner = map.holding(self.id).and_then(|own| map.members.get(&own.owner()?));
-            self.is_coming(map) || owner.is_some_and(|own| own.leaving || own.cordon.is_some())
+            let owner = map.holding(self.id).and_then(|holding| map.members.get(&holding.owner()?));
+            self.is_coming(map)
+                || owner.is_some_and(|member| member.leaving || member.cordon.is_some())
         };
         loop {
             self.shared.cx.view.until(is_awaited).await;
@@ -314,7 +318,7 @@ impl Follower {
     }
 
     async fn after(&self, count: u64) -> (u64, Arc<Announcement>) {
-        self.latest.find(|latest| latest.clone().filter(|own| own.0 > count)).await
+        self.latest.find(|latest| latest.clone().filter(|counted| counted.0 > count)).await
     }
 
     async fn load_manifest(&self, news: &Announcement) -> Result<Stored> {

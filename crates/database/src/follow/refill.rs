@@ -37,7 +37,7 @@ struct Running {
 pub(crate) struct Refill {
     fill: Fill,
     newest: Running,
-    /// It answers reads until the newest has caught up.
+    /// The fill before the newest, which answers reads until the newest has caught up.
     previous: Option<Running>,
     keep_from: Position,
     kept: VecDeque<Feed>,
@@ -122,11 +122,13 @@ impl Refill {
                 // One that is still loading would only take the link from the new one.
                 let is_shown = self.fill.showing.shows(self.fill.signal, self.fill.opening);
                 let has_same_owner = manifest.token == self.fill.manifest.token;
-                (self.fill.manifest, self.fill.opening) = (manifest, self.fill.opening + 1);
+                self.fill.manifest = manifest;
+                self.fill.opening += 1;
                 let newest = Running::start(self.fill.clone());
                 // A freeze that is still to be committed is the new table's too.
                 let from = self.fill.manifest.table(self.fill.signal).replay_from;
-                let freeze = self.freeze.clone().filter(|own| own.from == from).map(Feed::Freeze);
+                let freeze =
+                    self.freeze.clone().filter(|freeze| freeze.from == from).map(Feed::Freeze);
                 let feeds = freeze.into_iter().chain(self.kept.iter().cloned());
                 feeds.chain(self.reached.map(Feed::Reached)).for_each(|feed| newest.give(feed));
                 // A table with a freeze that was never committed would misread a later owner's records.

@@ -74,12 +74,12 @@ impl Tables {
     /// Whether a follower is loading samples that nothing waits for.
     fn may_wait(&self, signal: Signal, opening: u64) -> bool {
         let is_loading =
-            self.entries[signal as usize].as_ref().is_none_or(|own| own.opening < opening);
+            self.entries[signal as usize].as_ref().is_none_or(|entry| entry.opening < opening);
         is_loading && is_sequential(signal) && !self.is_awaited
     }
 
     fn has_reached(&self, count: u64) -> bool {
-        let has_reached = |own: &Entry| own.count >= count && own.lost_before.is_none();
+        let has_reached = |entry: &Entry| entry.count >= count && entry.lost_before.is_none();
         self.entries.iter().all(|entry| entry.as_ref().is_some_and(has_reached))
     }
 }
@@ -162,7 +162,9 @@ impl Showing {
     /// Waits only for a table that is loaded and sound.
     pub async fn table(&self, signal: Signal, count: u64) -> Option<Shown> {
         let look = |tables: &Tables| match &tables.entries[signal as usize] {
-            Some(own) if own.is_sound() => (own.count >= count).then(|| Some(own.shown.clone())),
+            Some(entry) if entry.is_sound() => {
+                (entry.count >= count).then(|| Some(entry.shown.clone()))
+            }
             _ => Some(None),
         };
         self.0.find(look).await
@@ -173,11 +175,13 @@ impl Showing {
     }
 
     pub fn lost_before(&self) -> [Position; 3] {
-        let of = |entry: &Option<Entry>| entry.as_ref().and_then(|own| own.lost_before);
-        self.0.read(|tables| tables.entries.each_ref().map(|own| of(own).unwrap_or_default()))
+        let of = |entry: &Option<Entry>| entry.as_ref().and_then(|entry| entry.lost_before);
+        self.0.read(|tables| tables.entries.each_ref().map(|entry| of(entry).unwrap_or_default()))
     }
 
     pub fn tables(&self) -> Vec<Arc<dyn Table>> {
-        self.0.read(|all| all.entries.iter().flatten().map(|own| own.shown.table.clone()).collect())
+        self.0.read(|all| {
+            all.entries.iter().flatten().map(|entry| entry.shown.table.clone()).collect()
+        })
     }
 }

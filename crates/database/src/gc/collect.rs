@@ -115,7 +115,8 @@ async fn seal_logs(
     let map = cx.view.refreshed().await;
     let holdings = || map.awake().map(|database| database.holding);
     let owners = BTreeSet::from_iter(holdings().filter_map(Holding::owner));
-    let standbys = BTreeSet::from_iter(holdings().filter_map(|own| Some(own.standby()?.member)));
+    let standbys =
+        BTreeSet::from_iter(holdings().filter_map(|holding| Some(holding.standby()?.member)));
     let is_last =
         |log: &LogId| logs.range(log..).nth(1).is_none_or(|next| next.member != log.member);
     emptied.retain(|log, seals_expire| {
@@ -184,8 +185,7 @@ async fn collect(cx: &Context, emptied: &mut BTreeMap<LogId, Timestamp>) -> Resu
 
     // Only now: any database with a section before a seal was by then on the map, and listed the log.
     let map = cx.view.refreshed().await;
-    let is_flushed =
-        |holding| matches!(holding, Holding::Dormant(own) if own.expires != Some(Timestamp::MIN));
+    let is_flushed = |holding| matches!(holding, Holding::Dormant(dormant) if dormant.expires != Some(Timestamp::MIN));
     let awake = map.databases().filter(|database| !is_flushed(database.holding));
     let list = async |id| (id, listed_logs(&bucket(cx), id, map.least_version(id)).await);
     let mut manifests = stream::iter(Vec::from_iter(awake.map(|database| database.id)))
@@ -195,14 +195,14 @@ async fn collect(cx: &Context, emptied: &mut BTreeMap<LogId, Timestamp>) -> Resu
     let mut unreadable = BTreeSet::new();
     while let Some((id, read)) = manifests.next().await {
         match read {
-            Ok(own) => _ = listed.insert(id, own),
+            Ok(manifest) => _ = listed.insert(id, manifest),
             Err(error) => {
                 unreadable.insert(id);
                 outcome = outcome.and(Err(error));
             }
         }
     }
-    let entries = listed.values().flat_map(|own| &own.logs);
+    let entries = listed.values().flat_map(|manifest| &manifest.logs);
     let needed: BTreeSet<_> = entries.filter_map(|entry| entry.source.log()).collect();
     let is_behind = |map: &Map, id| {
         map.holding(id).is_some()

@@ -54,7 +54,7 @@ impl Database {
             self.cx.view.poll_soon();
             return Err(Error::Stale("the new owner's map is older than the last one's".into()));
         }
-        if fence.queriers.is_some_and(|own| own < map.queriers_changed) {
+        if fence.queriers.is_some_and(|generation| generation < map.queriers_changed) {
             return Err(Error::Invalid("the rule may have moved to another node".into()));
         }
         // A seed has no record.
@@ -92,7 +92,7 @@ impl Database {
     }
 
     pub(crate) fn must_purge(&self, map: &Map) -> bool {
-        map.database(self.target.database).is_some_and(|own| map.policy.is_due(&own))
+        map.database(self.target.database).is_some_and(|database| map.policy.is_due(&database))
     }
 
     pub(crate) async fn keep_erasing(self: Arc<Self>) -> Result<()> {
@@ -145,7 +145,7 @@ impl Database {
         });
         self.state
             .until(|state| {
-                state.tables.iter().zip(goals).all(|(own, goal)| own.flushed_bytes >= goal)
+                state.tables.iter().zip(goals).all(|(table, goal)| table.flushed_bytes >= goal)
             })
             .await;
         let times = Vec::from_iter(map.policy.pending(self.target.database));
@@ -166,7 +166,7 @@ impl Database {
     ) -> Result<bool> {
         let id = self.target.database;
         let mut clean = BTreeSet::new();
-        let is_pending = |time: TimeRange| times.iter().any(|own| own.overlaps(time));
+        let is_pending = |time: TimeRange| times.iter().any(|pending| pending.overlaps(time));
         loop {
             let manifest = self.manifest();
             let table = manifest.table(signal);
@@ -178,7 +178,7 @@ impl Database {
             }
             let list = table.files.list().clone();
             let unchecked =
-                list.iter().filter(|own| is_pending(own.time) && !clean.contains(&own.name));
+                list.iter().filter(|file| is_pending(file.time) && !clean.contains(&file.name));
             let unchecked: Arc<[FileMeta]> = unchecked.take(FILES_PER_PLAN).cloned().collect();
             if unchecked.is_empty() {
                 let stems = self.state.read(|state| state.stems_in_use.clone());
@@ -205,11 +205,11 @@ impl Database {
             };
             // What is to be done with some files depends on the others.
             if jobs.is_empty() {
-                clean.extend(unchecked.iter().map(|own| own.name.clone()));
+                clean.extend(unchecked.iter().map(|file| file.name.clone()));
             }
             for job in jobs {
                 let list = self.manifest().table(signal).files.list().clone();
-                if job.inputs.iter().all(|own| list.contains(own))
+                if job.inputs.iter().all(|input| list.contains(input))
                     && !self.compact(signal, job).await?.1.is_empty()
                 {
                     return Ok(false);

@@ -31,9 +31,10 @@ async fn delete_unlisted(cx: &Context, target: Target, stems: &BTreeSet<String>)
         .await;
     let listed = BTreeSet::from_iter(manifest.needed_files());
     let is_stray = |name: &str| {
-        !listed.contains(name) && name.rsplit_once('-').is_some_and(|own| stems.contains(own.0))
+        !listed.contains(name) && name.rsplit_once('-').is_some_and(|split| stems.contains(split.0))
     };
-    let paths = cx.data.list(&layout::segments(id)).await?.into_iter().map(|own| own.location);
+    let paths =
+        cx.data.list(&layout::segments(id)).await?.into_iter().map(|object| object.location);
     cx.delete(paths.filter(|path| path.filename().is_some_and(is_stray)).collect()).await;
     Ok(())
 }

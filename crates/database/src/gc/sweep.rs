@@ -92,7 +92,8 @@ impl Database {
 
     /// Deletes the files that have been dead for long enough, unless the backup still lists them.
     ///
-    /// This is safe even in a node that was fenced out long ago. Later manifests list only files
+    /// Deletes the files that have been dead long enough, which is safe even in a node that was fenced out
+    /// long ago. Later manifests list only files
     /// of the one in hand, of its backup, of stems in use, or of higher tokens.
     async fn delete_dead(&self) {
         let due_from = self.cx.now().saturating_sub(self.cx.config.delete_after);
@@ -101,7 +102,7 @@ impl Database {
                 .dead
                 .iter()
                 .filter(|(_, since)| **since <= due_from)
-                .map(|own| own.0.clone())
+                .map(|dead| dead.0.clone())
                 .collect()
         });
         if due.is_empty() {
@@ -125,21 +126,25 @@ impl Database {
             self.state.read(|state| (state.manifest.clone(), state.stems_in_use.clone()));
         let listed = BTreeSet::from_iter(manifest.needed_files());
         let segments = layout::segments(id);
-        let files =
-            objects.iter().map(|own| &own.location).filter(|path| path.prefix_matches(&segments));
-        let own = files
+        let files = objects
+            .iter()
+            .map(|object| &object.location)
+            .filter(|path| path.prefix_matches(&segments));
+        let unlisted = files
             .filter(|path| layout::leading_number(path).is_some_and(|n| n <= self.target.token.0));
         let is_dead = |name: &&str| {
             !listed.contains(name)
                 && name.rsplit_once('-').is_some_and(|(stem, _)| !stems.contains(stem))
         };
-        let dead = Vec::from_iter(own.filter_map(|path| path.filename()).filter(is_dead));
+        let dead = Vec::from_iter(unlisted.filter_map(|path| path.filename()).filter(is_dead));
         let now = self.cx.now();
 
-        let slots = objects.iter().filter(|own| layout::parse_slot(&own.location).is_some());
+        let slots = objects.iter().filter(|object| layout::parse_slot(&object.location).is_some());
         // The seals stay, or a paused writer could wake and acknowledge into their place.
         let slots = Vec::from_iter(
-            slots.filter(|own| !treering_wal::is_seal(own)).map(|own| own.location.clone()),
+            slots
+                .filter(|object| !treering_wal::is_seal(object))
+                .map(|object| object.location.clone()),
         );
         let backup = self.backup.lock().await.manifest.clone();
         let are_needed = backup.needed_logs().any(|log| log.source.log().is_none());

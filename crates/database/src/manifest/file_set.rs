@@ -110,7 +110,8 @@ impl FileSet {
             }
         };
         try_join_all(paths.iter().map(write)).await?;
-        (self.base_names, self.base) = (names.into(), self.list.clone());
+        self.base_names = names.into();
+        self.base = self.list.clone();
         self.set(self.list.clone());
         Ok(())
     }

@@ -46,7 +46,8 @@ impl Gap {
     pub fn add(&mut self, slot: &Slot, time: TimeRange, bytes: u64) {
         let number = slot.number | slot.cut_at.map_or(0, |_| AND_THE_REST);
         self.slots.push((LogEntry { token: slot.owner.token, source: slot.source }, number));
-        (self.time, self.bytes) = (self.time.hull(time), MOST_BYTES.min(self.bytes + bytes));
+        self.time = self.time.hull(time);
+        self.bytes = MOST_BYTES.min(self.bytes + bytes);
     }
 
     /// Whether a lost slot of these times is part of the same loss. Nothing tells the slots of a long run
@@ -65,7 +66,8 @@ impl Gap {
     }
 
     /// What it waits for once no slot is known to be lost: an operator's word that a log is whole.
-    /// This is `None` if the ends of all its logs are known, since it then closes by itself.
+    /// The gap as an operator must accept it. `None` if the ends of all its logs are known, since it then
+    /// closes by itself.
     pub fn awaiting_command(&self) -> Option<Self> {
         let log = self.open_ends().next()?;
         let object = log.folder().to_string();

@@ -34,9 +34,9 @@ use treering_wal::{Scanner, Source};
 
 /// No node of an earlier release claims a manifest of this number, or commits to it.
 const MAGIC: &layout::Magic = b"TRMANI\x05\x00";
-/// Its body may end before any of the trailing fields.
+/// Marks a manifest whose body may end before any of the trailing fields.
 const FORMAT_3_MAGIC: &layout::Magic = b"TRMANI\x03\x00";
-/// Its body lacks [`Manifest::lost_samples`].
+/// Marks a manifest whose body lacks [`Manifest::lost_samples`].
 const FORMAT_2_MAGIC: &layout::Magic = b"TRMANI\x02\x00";
 
 /// A place in the chain of a database's logs.
@@ -113,7 +113,7 @@ pub struct Manifest {
     #[serde(skip)]
     pub seals: BTreeMap<Token, u64>,
     /// No owner takes a part while its map is of an earlier generation: see [`crate::Database::settle`].
-    /// It is a trailing field too.
+    /// The oldest generation of the map by which an owner may take a part. Stored as a trailing field.
     #[serde(skip)]
     pub least_generation: u64,
     /// The versions that claims have jumped over, lowest first. One of them was written only if the claim
@@ -141,7 +141,7 @@ impl Manifest {
         Ok(Self { lost_samples, seals, least_generation, skipped, ..manifest })
     }
 
-    /// Its lists of files are left for [`FileSet::resolve`].
+    /// Decodes a manifest, and leaves its lists of files for [`FileSet::resolve`].
     pub fn decode(bytes: &[u8], at: &Path) -> Result<Self> {
         let mut manifest: Self = match bytes.first_chunk() {
             Some(format1::MAGIC) => format1::decode(bytes, at),

@@ -81,7 +81,7 @@ pub(crate) async fn listed_logs(
     Ok(Listed { logs, version: backup.unwrap_or(manifest).version })
 }
 
-/// Its lists of files are left for [`FileSet::resolve`](super::FileSet::resolve).
+/// Reads the backup of a manifest, and leaves its lists of files for [`FileSet::resolve`](super::FileSet::resolve).
 pub async fn read_backup(bucket: &Bucket, id: DatabaseId) -> Result<Option<Manifest>> {
     read(bucket, layout::backup_manifest(id)).await?.map(|(backup, _)| backup).transpose()
 }
@@ -142,12 +142,12 @@ impl Stored {
         Ok(Self { manifest, ..found })
     }
 
-    /// The same, with its lists of files left for [`FileSet::resolve`](super::FileSet::resolve).
+    /// Reads the manifest, with its lists of files left for [`FileSet::resolve`](super::FileSet::resolve).
     pub async fn unresolved(bucket: &Bucket, id: DatabaseId) -> Result<Self> {
-        let (own, backup) = read_both(bucket, id).await?;
-        let (own, version) = own.unzip();
+        let (primary, backup) = read_both(bucket, id).await?;
+        let (primary, version) = primary.unzip();
         let (backup, backup_version) = backup.unzip();
-        let (manifest, damage) = match (own, backup) {
+        let (manifest, damage) = match (primary, backup) {
             (Some(Err(newer @ Error::Newer(_))), _) => return Err(newer),
             (Some(Ok(mut manifest)), Some(Ok(backup)))
                 if manifest.descends_from(backup.version)
@@ -156,10 +156,10 @@ impl Stored {
                 manifest.seals.extend(backup.seals_of(&manifest.logs));
                 (manifest, None)
             }
-            (own, Some(Ok(backup))) => {
-                (backup, Some(own.and_then(Result::err).unwrap_or_else(|| out_of_date(id))))
+            (primary, Some(Ok(backup))) => {
+                (backup, Some(primary.and_then(Result::err).unwrap_or_else(|| out_of_date(id))))
             }
-            (Some(own), _) => (own?, None),
+            (Some(primary), _) => (primary?, None),
             (None, Some(Err(_))) => return Err(out_of_date(id)),
             (None, None) => Default::default(),
         };
@@ -169,7 +169,9 @@ impl Stored {
     /// A manifest of at least this version, in one request unless it is damaged.
     pub async fn at_least(bucket: &Bucket, id: DatabaseId, version: u64) -> Result<Arc<Manifest>> {
         match read(bucket, layout::manifest(id)).await? {
-            Some((Ok(own), _)) if own.version >= version => resolve(own, bucket, id).await,
+            Some((Ok(manifest), _)) if manifest.version >= version => {
+                resolve(manifest, bucket, id).await
+            }
             None if version == 0 => Ok(Arc::default()),
             _ => Ok(Self::load(bucket, id, version).await?.manifest),
         }

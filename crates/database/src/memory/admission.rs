@@ -57,7 +57,7 @@ struct Entry {
 pub(crate) enum Stage {
     Queued,
     Replaying,
-    /// It cannot read a file, so no other waits for it.
+    /// The opening cannot read a file, so no other waits for it.
     Stuck,
     Flushing,
 }
@@ -210,21 +210,24 @@ impl Reservation {
         }
     }
 
-    /// It must have begun.
+    /// Moves an opening that has begun to a later stage.
     pub fn set_stage(&self, stage: Stage) {
         self.admission.queue.lock().set_stage(self.number, stage);
     }
 }
 
 /// Whether a writer that could take more has under half as many databases as `own`.
-fn has_idler_writer(map: &Map, own: MemberId) -> bool {
+fn has_idler_writer(map: &Map, writer: MemberId) -> bool {
     let mut counts = BTreeMap::<_, usize>::new();
     map.awake()
         .filter_map(|database| database.holding.owner())
         .for_each(|owner| *counts.entry(owner).or_default() += 1);
     let count = |id| counts.get(&id).copied().unwrap_or(0);
     map.members.iter().any(|(&id, member)| {
-        member.roles.writer && !member.leaving && !member.is_reserve && 2 * count(id) < count(own)
+        member.roles.writer
+            && !member.leaving
+            && !member.is_reserve
+            && 2 * count(id) < count(writer)
     })
 }
 
@@ -245,7 +248,7 @@ impl Drop for Reservation {
 /// What a replay asks before it takes more memory.
 #[derive(Clone)]
 pub(crate) enum Allowance {
-    /// It has nothing to load.
+    /// The opening has nothing to load.
     Free,
     Reserved(Arc<Reservation>),
     /// Once its tables are loaded it asks no more, since it can then be shed.

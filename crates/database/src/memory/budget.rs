@@ -63,8 +63,8 @@ pub struct Admitted {
 
 impl Tenants {
     fn leeway(&self, seed: u64, now: Duration) -> f64 {
-        let own = self.by_seed.get(&seed).map_or(0.0, |rate| rate.decayed(now));
-        1.0 - (own / self.highest.decayed(now).max(f64::MIN_POSITIVE)).min(1.0)
+        let tenant_rate = self.by_seed.get(&seed).map_or(0.0, |rate| rate.decayed(now));
+        1.0 - (tenant_rate / self.highest.decayed(now).max(f64::MIN_POSITIVE)).min(1.0)
     }
 
     fn add(&mut self, seed: u64, bytes: u64, now: Duration) {
@@ -210,7 +210,8 @@ impl Budget {
     /// How full the writer is, by whichever runs out first: the share for records, that for series, or the
     /// process's memory. At 1, it refuses writes or sheds standbys.
     ///
-    /// Its series count for all their `copies`, so that the sum over writers does not fall when a standby is shed.
+    /// The share of the limit that is in use. Series count for all their `copies`, so that the sum over
+    /// writers does not fall when a standby is shed.
     pub fn fullness(&self, copies: usize) -> f64 {
         let limit = self.limit_bytes.max(1) as f64;
         let records = self.counted_bytes() as f64 / limit;
@@ -311,7 +312,9 @@ mod tests {
         let budget = Arc::new(Budget::new(80_000, Headroom::default()));
         let now = Duration::ZERO;
         let admit = |tenant| budget.admit(Signal::Logs, false, tenant, 50, now).ok();
-        let pair = || Some((admit(1).inspect(|own| budget.note_backlog(own, 1, now))?, admit(2)?));
+        let pair = || {
+            Some((admit(1).inspect(|admitted| budget.note_backlog(admitted, 1, now))?, admit(2)?))
+        };
         let _held = Vec::from_iter(std::iter::from_fn(pair));
         assert!(fill(&budget, Signal::Logs, 2).len() > 80);
     }

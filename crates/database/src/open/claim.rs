@@ -38,7 +38,7 @@ pub struct Opening {
     pub(crate) shared: Arc<Shared>,
     pub(crate) target: Target,
     pub(crate) replay: Option<Replay>,
-    /// It has stopped, but still hears from the owner.
+    /// The follower whose tables are taken over. It has stopped, but still hears from the owner.
     pub(crate) follower: Option<Arc<Follower>>,
     stream: Option<(Stream, Landings)>,
     pub(crate) claimed: Option<Stored>,
@@ -81,8 +81,11 @@ impl Opening {
                 replay.end_with(last_slots, &claimed.manifest);
             }
             // An owner that still serves may have frozen a table, and flushed it, before the claim.
-            let news =
-                self.follower.as_ref().and_then(|own| own.latest()).filter(|_| seal.is_none());
+            let news = self
+                .follower
+                .as_ref()
+                .and_then(|follower| follower.latest())
+                .filter(|_| seal.is_none());
             let has_failed = match news {
                 Some(news) => replay.read_announced(&news, Vec::new()).await.is_err(),
                 None => false,
@@ -158,24 +161,29 @@ impl Opening {
             gaps.for_each(|gap| replayed.table.skip_ids(gap.bytes));
             let mut times = std::mem::take(&mut replayed.times);
             if let Some(handed) =
-                handed.as_ref().filter(|own| own.changes[index].includes(&changes[index]))
+                handed.as_ref().filter(|handed| handed.changes[index].includes(&changes[index]))
             {
                 changes[index] = handed.changes[index].clone();
                 times.retain(|(position, _)| *position >= handed.position);
             }
-            mark(&mut changes[index], target.token, times.into_iter().map(|own| own.1).collect());
+            mark(
+                &mut changes[index],
+                target.token,
+                times.into_iter().map(|entry| entry.1).collect(),
+            );
             changes[index].publish();
         }
         let phases = describe(&tables, self.started_at.unwrap_or_default());
         tracing::info!(database = %target.database, token = target.token.0, %phases, "opened");
 
-        let loads = handed.as_ref().map(|own| [own.load_bytes_per_second, own.weighted_load]);
-        let [load, weighted_load] = loads.unwrap_or_default().map(|own| Rate::of(own, cx.now()));
+        let loads =
+            handed.as_ref().map(|handed| [handed.load_bytes_per_second, handed.weighted_load]);
+        let [load, weighted_load] = loads.unwrap_or_default().map(|rate| Rate::of(rate, cx.now()));
         // A copy of the prefix that is put back repeats tokens, and the files that were made after it may remain.
         let next_stem = cx.view.map().time.millis().unsigned_abs();
         // A follower's flushes take turns, after the writes and queries that have waited. Otherwise they are
         // due at once, or a run of crashes would leave ever more logs to replay.
-        let may_wait = tables.iter().any(|own| own.deferred.is_some())
+        let may_wait = tables.iter().any(|table| table.deferred.is_some())
             && stored.manifest.logs.len() <= MOST_UNFLUSHED_LOGS;
         let flush_at = if may_wait {
             cx.now() + cx.config.flush_interval / FIRST_FLUSH_SHARE
@@ -198,7 +206,7 @@ impl Opening {
             series_bytes: Default::default(),
             load: load.into(),
             weighted_load: weighted_load.into(),
-            seeded_below: handed.as_ref().map_or(0, |own| own.seeded_below).into(),
+            seeded_below: handed.as_ref().map_or(0, |handed| handed.seeded_below).into(),
             opened_at: cx.now(),
             cx,
             shared,
@@ -300,7 +308,8 @@ fn describe(tables: &[Replayed], started_at: Duration) -> String {
     text
 }
 
-/// So that a database is not taken for new if its manifest and backup are lost before the map knows of them.
+/// Leaves an object behind, so that a database is not taken for new if its manifest and backup are lost
+/// before the map knows of them.
 async fn leave_trace(cx: &Context, id: DatabaseId) -> Result<()> {
     match cx.view.map().least_version(id) {
         0 => cx.data.put_if_absent(&layout::opened(id), "opened".into()).await,

@@ -31,7 +31,7 @@ const WARN_EVERY: Duration = Duration::from_secs(10);
 pub(crate) enum Feed<R = Vec<Record>> {
     Records(Arc<Slot>, R),
     Lost(Arc<Slot>, Error),
-    /// It comes before the first record that follows it, and is made when that comes.
+    /// A freeze comes before the first record that follows it, and is made when that comes.
     Freeze(Freeze),
     /// A later one, whose files have no more of the log than was frozen.
     Manifest(Arc<Manifest>),
@@ -61,7 +61,7 @@ type Steps = Vec<(Replay, u64, TimeRange)>;
 
 pub(crate) struct Replayed {
     pub table: Arc<dyn Table>,
-    /// The same table, if it defers its records.
+    /// `table` again, if it defers its records.
     pub deferred: Option<Deferred>,
     pub bytes: u64,
     pub times: Vec<(Position, TimeRange)>,
@@ -103,7 +103,7 @@ impl Replayed {
     /// due, or the table would take its flush for a compaction, and go on without those records.
     fn freeze_before(&mut self, position: Position) -> Result<()> {
         let is_whole = self.gaps.is_empty() && self.damage.is_none();
-        if let Some(freeze) = self.next_freeze.take_if(|own| is_whole && own.to <= position) {
+        if let Some(freeze) = self.next_freeze.take_if(|freeze| is_whole && freeze.to <= position) {
             self.table.freeze_as(freeze.notes)?;
             self.frozen = Some((freeze.to, self.bytes));
         }
@@ -176,13 +176,13 @@ impl Fill {
             tokio::select! {
                 biased;
                 opened = &mut opening => {
-                    self.allowance.reservation().iter().filter(|_| is_stuck).for_each(|own| own.set_stage(Stage::Replaying));
+                    self.allowance.reservation().iter().filter(|_| is_stuck).for_each(|reservation| reservation.set_stage(Stage::Replaying));
                     return opened;
                 }
                 () = failing.notified(), if !is_stuck => {
                     is_stuck = true;
                     self.stuck.cancel();
-                    self.allowance.reservation().iter().for_each(|own| own.set_stage(Stage::Stuck));
+                    self.allowance.reservation().iter().for_each(|reservation| reservation.set_stage(Stage::Stuck));
                 }
                 () = tokio::time::sleep(WARN_EVERY) => {
                     tracing::warn!(database = %self.id, "a table's files are slow to load");
@@ -230,7 +230,7 @@ impl Fill {
             None => self.manifest.table(signal).replay_from,
             Some(_) => Position::END,
         };
-        let is_needed = |feed: &Feed| feed.position().is_none_or(|own| own >= first);
+        let is_needed = |feed: &Feed| feed.position().is_none_or(|position| position >= first);
         let feeds = stream::poll_fn(|waker| feeds.poll_recv(waker));
         let feeds = feeds.filter(|feed| std::future::ready(is_needed(feed)));
         let feeds = feeds.then(|feed| self.admit(feed)).boxed();
@@ -253,7 +253,7 @@ impl Fill {
                 }
                 Feed::Lost(slot, cause) => replayed.leave_out(&slot, signal, Some(cause)),
                 Feed::Records(slot, steps) => {
-                    match steps.and_then(|own| replayed.apply(&slot, own)) {
+                    match steps.and_then(|steps| replayed.apply(&slot, steps)) {
                         Err(cause @ Error::Corrupt(_)) => {
                             replayed.leave_out(&slot, signal, Some(cause.in_object(slot.path())));
                         }
@@ -270,7 +270,8 @@ impl Fill {
     async fn admit(&self, feed: Feed) -> Result<Feed> {
         let is_deferred = self.is_follower && !is_sequential(self.signal);
         if let (Feed::Records(_, records), false) = (&feed, is_deferred) {
-            let bytes: u64 = records.iter().map(|own| weight(own.packed.plain_length())).sum();
+            let bytes: u64 =
+                records.iter().map(|record| weight(record.packed.plain_length())).sum();
             self.allowance.take(bytes * MEMORY_PER_LOG_BYTE).await?;
         }
         Ok(feed)
@@ -283,7 +284,8 @@ impl Fill {
         manifest: Arc<Manifest>,
     ) -> Result<()> {
         let entry = manifest.table(self.signal);
-        let due = replayed.next_freeze.as_ref().map(|own| own.to).or(replayed.frozen.unzip().0);
+        let due =
+            replayed.next_freeze.as_ref().map(|freeze| freeze.to).or(replayed.frozen.unzip().0);
         let is_flushed = due.is_some_and(|due| due <= entry.replay_from);
         replayed.freeze_before(entry.replay_from)?;
         let has_new_files = entry.files.list() != shown.manifest().table(self.signal).files.list();
@@ -298,7 +300,7 @@ impl Fill {
         }
         if let Some((position, bytes)) = replayed.frozen.take_if(|_| is_flushed) {
             replayed.bytes -= bytes;
-            replayed.times.retain(|own| own.0 >= position);
+            replayed.times.retain(|entry| entry.0 >= position);
         }
         // A trimmed slot counts as lost for every signal, until the manifest shows that this one had nothing there.
         if replayed.lost.take_if(|lost| lost.1 < entry.replay_from).is_some() {

@@ -105,8 +105,13 @@ impl Replay {
     }
 
     /// Leaves out the log of `own`.
-    pub fn over(shared: &Arc<Shared>, id: DatabaseId, stored: Stored, own: Option<Token>) -> Self {
-        Self::new(shared, id, stored, own, false)
+    pub fn over(
+        shared: &Arc<Shared>,
+        id: DatabaseId,
+        stored: Stored,
+        left_out: Option<Token>,
+    ) -> Self {
+        Self::new(shared, id, stored, left_out, false)
     }
 
     pub fn of_follower(shared: &Arc<Shared>, id: DatabaseId, stored: Stored) -> Self {
@@ -117,7 +122,7 @@ impl Replay {
         shared: &Arc<Shared>,
         id: DatabaseId,
         stored: Stored,
-        own: Option<Token>,
+        left_out: Option<Token>,
         is_follower: bool,
     ) -> Self {
         let cx = shared.cx.clone();
@@ -125,7 +130,8 @@ impl Replay {
         let showing = Arc::new(Showing::live(!is_follower));
         let stuck = CancellationToken::new();
         let file_bytes = manifest.opening_bytes(&cx);
-        let is_empty = file_bytes == 0 && manifest.needed_logs().all(|log| Some(log.token) == own);
+        let is_empty =
+            file_bytes == 0 && manifest.needed_logs().all(|log| Some(log.token) == left_out);
         let allowance = if is_follower {
             let refused = CancellationToken::new();
             Allowance::Follower { cx: cx.clone(), showing: showing.clone(), refused }
@@ -190,16 +196,16 @@ impl Replay {
             stuck,
             allowance,
         };
-        replay.list_logs(own);
+        replay.list_logs(left_out);
         replay
     }
 
     /// Takes the manifest's logs, and keeps its place in those that it knows.
-    fn list_logs(&mut self, own: Option<Token>) {
+    fn list_logs(&mut self, left_out: Option<Token>) {
         let shared = &self.shared;
         let manifest = &self.stored.manifest;
         self.logs.retain(|known| manifest.logs.contains(&known.log));
-        let listed = manifest.logs.iter().filter(|log| Some(log.token) != own);
+        let listed = manifest.logs.iter().filter(|log| Some(log.token) != left_out);
         for &log in listed.skip(self.logs.len()) {
             let mut scanner = manifest.scanner(shared.cx.data.clone(), self.id, log);
             scanner.replayer =
@@ -215,7 +221,7 @@ impl Replay {
 
     /// Goes on as the replay of a later manifest, which `own` may have claimed. It fails if that
     /// takes records which it has not kept.
-    pub fn adopt(&mut self, stored: Stored, own: Option<Token>) -> Result<()> {
+    pub fn adopt(&mut self, stored: Stored, left_out: Option<Token>) -> Result<()> {
         let old = &self.stored.manifest;
         let new = &stored.manifest;
         let step = |signal: Signal| {
@@ -242,9 +248,9 @@ impl Replay {
         };
         // Another owner need not flush what the last one froze, nor end the same series.
         let is_frozen = self.freezes.iter().zip(&new.tables).any(|(freeze, table)| {
-            freeze.as_ref().is_some_and(|own| own.from == table.replay_from)
+            freeze.as_ref().is_some_and(|freeze| freeze.from == table.replay_from)
         });
-        let may_add = |token| token > old.token && (!is_frozen || Some(token) == own);
+        let may_add = |token| token > old.token && (!is_frozen || Some(token) == left_out);
         let is_in_order = new.version >= old.version
             && new.logs.iter().all(|log| old.logs.contains(log) || may_add(log.token));
         let ends_alike = self.logs.iter_mut().all(|Reading { log, scanner, .. }| {
@@ -257,19 +263,20 @@ impl Replay {
         };
         let _ = self.planned.send(Planned::Ready([metrics, logs, traces]));
         for (freeze, table) in self.freezes.iter_mut().zip(&new.tables) {
-            freeze.take_if(|own| own.from != table.replay_from);
+            freeze.take_if(|freeze| freeze.from != table.replay_from);
         }
         self.stored = stored;
         self.may_have_skipped = false;
-        self.list_logs(own);
+        self.list_logs(left_out);
         Ok(())
     }
 
     /// Whether the `news` has a freeze that follows a flush which the manifest lacks.
     pub fn lacks_flush_before(&self, news: &Announcement) -> bool {
         let mut tables = news.freezes.iter().zip(&self.stored.manifest.tables);
-        tables
-            .any(|(freeze, table)| freeze.as_ref().is_some_and(|own| own.from > table.replay_from))
+        tables.any(|(freeze, table)| {
+            freeze.as_ref().is_some_and(|freeze| freeze.from > table.replay_from)
+        })
     }
 
     /// Has the tables freeze where their owner's did. It comes before any record that follows.
@@ -277,7 +284,7 @@ impl Replay {
         let steps = [0, 1, 2].map(|index| {
             let from = self.stored.manifest.tables[index].replay_from;
             let token = self.stored.manifest.token;
-            let fits = |own: &Freeze| own.from == from && own.to.token == token;
+            let fits = |freeze: &Freeze| freeze.from == from && freeze.to.token == token;
             match (&self.freezes[index], news.freezes[index].clone().filter(fits)) {
                 (None, Some(new)) => {
                     Step::Feed(Feed::Freeze(self.freezes[index].insert(new).clone()))
@@ -289,11 +296,12 @@ impl Replay {
     }
 
     /// Keeps, from now on, just the records that follow a flush which the manifest does not have yet.
-    /// That manifest must be no older than the `news`.
+    /// Keeps the slots that the owner's flushes under way may leave out. The manifest in hand must be no
+    /// older than the `news`.
     pub fn keep_for_flushes(&mut self, news: &Announcement) {
         let tables = news.watermark.frozen_at.iter().zip(&self.stored.manifest.tables);
         let under_way = tables.filter(|(frozen, table)| **frozen > table.replay_from);
-        let first = under_way.map(|own| *own.0).fold(news.watermark.position, Position::min);
+        let first = under_way.map(|pair| *pair.0).fold(news.watermark.position, Position::min);
         if self.kept_from == Position::END || first > self.kept_from {
             self.kept_from = first;
             self.tell_tables(Step::KeepFrom(first));
@@ -348,14 +356,17 @@ impl Replay {
             let owner = Target { database: self.id, token };
             for &number in news.slots.iter().filter(|&&number| number >= scanner.next) {
                 let slot = Slot::at(log.source, owner, number);
-                let _ = self.planned.send(match sent.iter().position(|own| own.0 == number) {
-                    None => Planned::Slot(slot, tail.clone()),
-                    Some(at) => {
-                        let slot = Arc::new(slot);
-                        let records = sent.swap_remove(at).1;
-                        Planned::Ready(records.map(|r| Step::Feed(Feed::Records(slot.clone(), r))))
-                    }
-                });
+                let _ =
+                    self.planned.send(match sent.iter().position(|section| section.0 == number) {
+                        None => Planned::Slot(slot, tail.clone()),
+                        Some(at) => {
+                            let slot = Arc::new(slot);
+                            let records = sent.swap_remove(at).1;
+                            Planned::Ready(
+                                records.map(|r| Step::Feed(Feed::Records(slot.clone(), r))),
+                            )
+                        }
+                    });
             }
             scanner.skip_to(end);
             scanner.has_ended |= news.is_last;
@@ -364,7 +375,10 @@ impl Replay {
             }
         }
         // Or what the listings brought would be kept for as long as the database is followed.
-        self.logs.iter().flat_map(|own| &own.scanner.replayer).for_each(|own| own.forget());
+        self.logs
+            .iter()
+            .flat_map(|log| &log.scanner.replayer)
+            .for_each(|replayer| replayer.forget());
         self.announced = news.watermark.position;
         self.records_below = news.records_below;
         Ok(has_listed)
@@ -373,7 +387,7 @@ impl Replay {
     /// Returns whether every log has then ended without a listing.
     pub async fn read_to_release(&mut self, Release { last, sections }: Release) -> Result<bool> {
         self.read_announced(&last, sections).await?;
-        Ok(!self.may_have_skipped && self.logs.iter().all(|own| own.scanner.has_ended))
+        Ok(!self.may_have_skipped && self.logs.iter().all(|log| log.scanner.has_ended))
     }
 
     pub fn pass_over(&mut self, Quiet { from, until }: Quiet) {
@@ -421,7 +435,7 @@ impl Replay {
     /// Adds the seals that it has found to a manifest that is about to be the backup.
     pub fn note_seals(&self, claimed: &mut Stored) {
         let found =
-            self.logs.iter().filter_map(|own| Some((own.log.token, own.scanner.sealed_at()?)));
+            self.logs.iter().filter_map(|log| Some((log.log.token, log.scanner.sealed_at()?)));
         Arc::make_mut(&mut claimed.manifest).seals.extend(found);
     }
 
@@ -488,7 +502,7 @@ impl Replay {
 async fn ask_for_release(cx: &Context, writer: MemberId, address: &str, target: Target) {
     let is_well = || async {
         cx.exchange::<()>(address, &Request::Ping, None).await.is_ok()
-            && cx.view.map().members.get(&writer).is_some_and(|own| !own.leaving)
+            && cx.view.map().members.get(&writer).is_some_and(|member| !member.leaving)
     };
     let request = Request::Release(target);
     // Pings do not show that an earlier request, or its reply, got through.
@@ -508,8 +522,8 @@ fn plan(planned: &UnboundedSender<Planned>, slots: Vec<Slot>) {
 fn stored_bytes(manifest: &Manifest, planned: &Planned) -> u64 {
     let Planned::Slot(slot, _) = planned else { return 0 };
     let each = Signal::ALL.into_iter().zip(manifest.first_needed(slot.owner.token));
-    let needed = each.filter(|own| slot.reaches(own.1) && slot.is_described());
-    needed.filter_map(|own| slot.extent(own.0)).map(|own| own.1).sum()
+    let needed = each.filter(|need| slot.reaches(need.1) && slot.is_described());
+    needed.filter_map(|need| slot.extent(need.0)).map(|extent| extent.1).sum()
 }
 
 async fn fetch(cx: &Context, manifest: &Manifest, planned: Planned) -> Result<[Step; 3]> {

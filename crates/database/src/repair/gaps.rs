@@ -71,13 +71,15 @@ impl Database {
 
     async fn fetch(&self, signal: Signal, slot: &Slot) -> Result<Result<Vec<Record>>> {
         let found =
-            treering_wal::fetch(&self.cx.data, slot, Signal::ALL.map(|own| own == signal)).await?;
+            treering_wal::fetch(&self.cx.data, slot, Signal::ALL.map(|other| other == signal))
+                .await?;
         Ok(found[signal as usize].clone())
     }
 
     /// Returns the files that take a gap's place, or the gap with what it now waits for.
     ///
-    /// It replays nothing while the object that the gap names is still lost, so that a look is cheap.
+    /// Tries to recover a gap's records. Replays nothing while the object that the gap names is still lost,
+    /// so that a look is cheap.
     async fn look_into(&self, signal: Signal, gap: &Gap) -> Result<Result<Written, Gap>> {
         let open = gap.awaiting_command();
         if open.as_ref() == Some(gap) {
@@ -144,7 +146,7 @@ impl Database {
         }
         let rename = |next: &mut Manifest| {
             let mut gaps = next.tables[signal as usize].gaps.iter_mut();
-            if let Some(old) = gaps.find(|own| own.object == gap.object) {
+            if let Some(old) = gaps.find(|listed| listed.object == gap.object) {
                 *old = renamed;
             }
         };
@@ -163,7 +165,7 @@ impl Database {
 
     /// Puts what was salvaged in each gap's place.
     pub(crate) async fn close_gaps(&self, signal: Signal, gaps: Vec<(Gap, Written)>) -> Result<()> {
-        let Some(end) = gaps.iter().map(|own| own.0.time.end).max() else { return Ok(()) };
+        let Some(end) = gaps.iter().map(|pair| pair.0.time.end).max() else { return Ok(()) };
         let next_sequence = self.state.read(|state| state.next_sequence);
         let change = |next: &mut Manifest| {
             let table = &mut next.tables[signal as usize];

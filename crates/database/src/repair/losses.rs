@@ -32,11 +32,11 @@ enum Verdict {
         was_missed: bool,
     },
     GivenUp(TimeRange),
-    /// It is given up, and had no record.
+    /// The object is given up, and had no record.
     Spare,
-    /// It is sound, but needed another that was given up earlier.
+    /// The object is sound, but needed another that was given up earlier.
     Mended,
-    /// It is a log that had lost its end, and is now taken to be whole.
+    /// The object is a log that had lost its end, and is now taken to be whole.
     Ended(Path),
 }
 
@@ -61,7 +61,10 @@ impl Database {
                     verdicts.extend(self.give_up_file(signal, object).await?);
                 }
                 is_needed |= !verdicts.is_empty();
-                if verdicts.iter().all(|own| matches!(own, Verdict::Sound { was_missed: false })) {
+                if verdicts
+                    .iter()
+                    .all(|verdict| matches!(verdict, Verdict::Sound { was_missed: false }))
+                {
                     continue;
                 }
                 let name = signal.as_str();
@@ -120,7 +123,8 @@ impl Database {
     async fn give_up_slots(&self, signal: Signal, object: &Path) -> Result<Vec<Verdict>> {
         let manifest = self.manifest();
         let database = self.target.database;
-        let all_of = object.as_ref().strip_suffix(ALL_SLOTS).filter(|own| own.ends_with("/log"));
+        let all_of =
+            object.as_ref().strip_suffix(ALL_SLOTS).filter(|folder| folder.ends_with("/log"));
         let is_named =
             |path: &str| all_of.map_or(path == object.as_ref(), |log| path.starts_with(log));
         let ended =
@@ -178,7 +182,9 @@ impl Database {
         let table = manifest.table(signal);
         let sets = [&table.files].into_iter().chain(table.gaps.iter().map(|gap| &gap.files));
         let mut listed = sets.flat_map(|set| set.list().iter());
-        let Some(file) = listed.find(|own| own.size > 0 && files.path(own) == *object) else {
+        let Some(file) =
+            listed.find(|candidate| candidate.size > 0 && files.path(candidate) == *object)
+        else {
             return Ok(None);
         };
         match files.verify(file).await {
@@ -186,9 +192,9 @@ impl Database {
             Err(Error::Stale(_) | Error::Corrupt(_)) => {}
             Err(error) => return Err(error),
         }
-        let keep = |own: &FileMeta| match own.name == file.name {
-            true => self.cx.engine(signal).tombstone(own),
-            false => Some(own.clone()),
+        let keep = |other: &FileMeta| match other.name == file.name {
+            true => self.cx.engine(signal).tombstone(other),
+            false => Some(other.clone()),
         };
         let drop_from = |set: &mut FileSet| set.set(set.list().iter().filter_map(keep).collect());
         let let_go = |next: &mut Manifest| {
@@ -203,7 +209,7 @@ impl Database {
         // Its own times end with the records that could be read, and a gap's may need it too.
         let needs_it = |gap: &&Gap| {
             self.cx.engine(signal).is_dictionary(file)
-                && gap.files.list().iter().any(|own| own.name == file.name)
+                && gap.files.list().iter().any(|other| other.name == file.name)
         };
         let gaps = table.gaps.iter().filter(needs_it);
         let time = gaps.fold(file.time, |all, gap| all.hull(gap.time));
@@ -263,7 +269,7 @@ impl Database {
 pub fn gather_losses(answers: Vec<Result<Vec<String>>>) -> Result<Vec<String>> {
     let (losses, errors): (Vec<_>, Vec<_>) = answers.into_iter().partition_result();
     let losses = losses.concat();
-    let is_refusal = |own: &Error| matches!(own, Error::Invalid(_));
+    let is_refusal = |error: &Error| matches!(error, Error::Invalid(_));
     let (mut refusals, failures): (Vec<_>, Vec<_>) = errors.into_iter().partition(is_refusal);
     match (&failures[..], losses.is_empty()) {
         ([], true) => refusals.pop().map_or(Ok(losses), Err),
@@ -296,7 +302,7 @@ mod tests {
     #[test]
     fn one_owners_failure_hides_nothing_that_others_gave_up() {
         let busy = Error::Stale("it is opening".into());
-        let lost = |own: &str| Ok(vec![own.into()]);
+        let lost = |text: &str| Ok(vec![text.into()]);
         let of_one = gather_losses(vec![lost("the first"), Err(busy.clone())]);
         let error = gather_losses(vec![of_one, lost("the second")]).unwrap_err();
         let says = |text| error.to_string().contains(text);

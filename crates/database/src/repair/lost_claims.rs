@@ -32,7 +32,8 @@ fn suspects(cx: &Context, id: DatabaseId, manifest: &Manifest, below: Token) -> 
     let seen = seen.range((id, Token(0))..(id, below));
     let seen = seen.map(|(&(_, token), &member)| Lease { member, token });
     let leases = map.ended.get(&id).into_iter().flatten().copied().chain(seen);
-    let unclaimed = leases.filter(|own| own.token < below && !manifest.follows_claim_of(own.token));
+    let unclaimed =
+        leases.filter(|lease| lease.token < below && !manifest.follows_claim_of(lease.token));
     unclaimed.map(|lease| lease.member).collect()
 }
 
@@ -66,7 +67,9 @@ pub async fn lacks_a_claim(cx: &Context, id: DatabaseId, manifest: &Manifest) ->
         return Ok(false);
     }
     let logged = logged_owners(cx, |member| suspects.contains(&member)).await?;
-    Ok(logged.iter().any(|(own, _)| own.database == id && !manifest.follows_claim_of(own.token)))
+    Ok(logged
+        .iter()
+        .any(|(owner, _)| owner.database == id && !manifest.follows_claim_of(owner.token)))
 }
 
 /// Restores what a new owner's own claim would hide for good. It costs no request unless an earlier lease

@@ -95,10 +95,10 @@ async fn describe_replaced_files(
 ) -> Result<Vec<String>> {
     let files = cx.files(id);
     let listed = cx.data.list(&layout::segments(id)).await?;
-    let present = BTreeSet::from_iter(listed.into_iter().map(|own| own.location));
+    let present = BTreeSet::from_iter(listed.into_iter().map(|object| object.location));
     let describe = |signal| {
-        let stored = older.table(signal).files.list().iter().filter(|own| own.size > 0);
-        let gone = Vec::from_iter(stored.filter(|own| !present.contains(&files.path(own))));
+        let stored = older.table(signal).files.list().iter().filter(|file| file.size > 0);
+        let gone = Vec::from_iter(stored.filter(|file| !present.contains(&files.path(file))));
         let time = gone.iter().map(|file| file.time).reduce(TimeRange::hull)?;
         Some(format!(
             "{}, unless you restore the {} missing files that `treering fsck` names, such as {}",
@@ -118,12 +118,12 @@ async fn drop_lost_lists(
     lost: &Path,
     next: &mut Manifest,
 ) -> Result<Vec<String>> {
-    let is_lost =
-        async |set: &mut FileSet| match set.resolve(&cx.data, &layout::segments(id)).await {
-            Err(Error::Corrupt(_) | Error::Stale(_)) => Ok(*lost == layout::manifest(id)
-                || set.objects().any(|own| Some(own) == lost.filename())),
-            resolved => resolved.map(|()| false),
-        };
+    let is_lost = async |set: &mut FileSet| match set.resolve(&cx.data, &layout::segments(id)).await
+    {
+        Err(Error::Corrupt(_) | Error::Stale(_)) => Ok(*lost == layout::manifest(id)
+            || set.objects().any(|name| Some(name) == lost.filename())),
+        resolved => resolved.map(|()| false),
+    };
     let mut losses = Vec::new();
     let mut loses_samples = false;
     for (table, signal) in next.tables.iter_mut().zip(Signal::ALL) {

@@ -48,7 +48,7 @@ pub(super) async fn refuse_old_copy(cx: &Context, id: DatabaseId, stored: &Store
     ];
     for (path, version) in copies {
         // The other may be sound, and then stands in.
-        if cx.data.get(&path).await?.is_some_and(|own| lists_no_log(&own.bytes, &path)) {
+        if cx.data.get(&path).await?.is_some_and(|object| lists_no_log(&object.bytes, &path)) {
             cx.data.swap(&path, version.as_ref(), body.clone().into()).await?;
         }
     }
@@ -56,5 +56,5 @@ pub(super) async fn refuse_old_copy(cx: &Context, id: DatabaseId, stored: &Store
 }
 
 fn lists_no_log(bytes: &[u8], at: &object_store::path::Path) -> bool {
-    Manifest::decode(bytes, at).is_ok_and(|own| own.logs.is_empty())
+    Manifest::decode(bytes, at).is_ok_and(|manifest| manifest.logs.is_empty())
 }

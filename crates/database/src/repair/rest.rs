@@ -60,9 +60,9 @@ impl Opening {
 /// Whether this is the owner's lease, on a database of an epoch that has ended.
 fn owns_ended(cx: &Context, Target { database, token }: Target) -> bool {
     let map = cx.view.map();
-    map.database(database).is_some_and(|own| {
-        matches!(own.holding, Holding::Owned { lease, .. } if lease.token == token)
-            && own.bounds.time.end <= map.time
+    map.database(database).is_some_and(|placement| {
+        matches!(placement.holding, Holding::Owned { lease, .. } if lease.token == token)
+            && placement.bounds.time.end <= map.time
     })
 }
 

@@ -22,7 +22,7 @@ const KEPT_DELTAS: usize = 256;
 impl Database {
     fn is_moving(&self, map: &Map) -> bool {
         let holding = map.holding(self.target.database).filter(|holding| holding.is_moving());
-        holding.and_then(Holding::lease).is_some_and(|own| own.token == self.target.token)
+        holding.and_then(Holding::lease).is_some_and(|lease| lease.token == self.target.token)
     }
 
     /// A successor claims the manifest before it asks for the release, and the owner serves until then.

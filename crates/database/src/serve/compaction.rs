@@ -252,7 +252,7 @@ impl Database {
             let (version, phase) = planned;
             let now = self.cx.now();
             let is_withheld =
-                |file: &FileMeta| withheld.get(&file.name).is_some_and(|own| now < own.0);
+                |file: &FileMeta| withheld.get(&file.name).is_some_and(|hold| now < hold.0);
             let list = manifest.table(signal).files.list();
             let jobs = plan_around(
                 &**self.cx.engine(signal),
@@ -267,10 +267,11 @@ impl Database {
                 state.tables[index].settled_version = is_settled.then_some(version);
             });
             for job in jobs {
-                let is_input = |file: &FileMeta| job.inputs.iter().any(|own| own.name == file.name);
+                let is_input =
+                    |file: &FileMeta| job.inputs.iter().any(|input| input.name == file.name);
                 // A job may have no inputs.
                 let is_free =
-                    taken.iter().all(|own| *own != job && !own.inputs.iter().any(is_input));
+                    taken.iter().all(|other| *other != job && !other.inputs.iter().any(is_input));
                 if is_free && running.len() < JOBS_PER_TABLE {
                     taken.push(job.clone());
                     running.push(self.compact(signal, job));
@@ -280,7 +281,7 @@ impl Database {
                 biased;
                 Some(done) = running.next() => {
                     let (job, damaged) = done?;
-                    taken.retain(|own| *own != job);
+                    taken.retain(|other| *other != job);
                     for name in damaged {
                         let period = withheld.get(&name).map_or(WITHHOLD_FOR, |last| last.1 * 2);
                         withheld.insert(name, (self.cx.now() + period, period));

@@ -42,7 +42,7 @@ impl State {
         std::mem::take(&mut self.tables[index].has_inherited_freeze).then_some(())?;
         self.next_sequence += 1;
         let position = self.tables[index].frozen_at;
-        let caught_up = [0, 1, 2].map(|own| own == index);
+        let caught_up = [0, 1, 2].map(|other| other == index);
         Some(Frozen { position, sequence: self.next_sequence - 1, has_records: true, caught_up })
     }
 }
@@ -130,7 +130,7 @@ impl Database {
             logged >= bytes || (logged > 0 && has_grown && !is_flushing)
         };
         self.state.update(|state| {
-            state.tables.iter_mut().zip(held).filter(is_large).for_each(|own| own.0.flush_now());
+            state.tables.iter_mut().zip(held).filter(is_large).for_each(|pair| pair.0.flush_now());
         });
     }
 
@@ -241,7 +241,7 @@ impl Database {
             let out = self.cx.files(self.target.database).writer(stem.clone());
             let flush = async move { table.flush(sequence, &out).await };
             let is_late = self.state.until(|state| self.is_flush_late(state));
-            let flushed = escalating(flush, is_late, |lane, own| self.cx.run(lane, own)).await;
+            let flushed = escalating(flush, is_late, |lane, work| self.cx.run(lane, work)).await;
             match flushed {
                 Ok(files) => return Ok((stem, files)),
                 Err(error) if error.is_transient() => {
@@ -295,10 +295,10 @@ mod tests {
             has_polled.recv().unwrap();
             Poll::Pending
         });
-        let run = |_, mut own: BoxFuture<'static, ()>| {
+        let run = |_, mut work: BoxFuture<'static, ()>| {
             let polled = polled.clone();
-            let own = poll_fn(move |context| (own.poll_unpin(context), polled.send(())).0);
-            let (task, result) = own.remote_handle();
+            let watched = poll_fn(move |context| (work.poll_unpin(context), polled.send(())).0);
+            let (task, result) = watched.remote_handle();
             tokio::spawn(task);
             result
         };

@@ -26,12 +26,12 @@ pub(crate) struct State {
     pub is_confirmed: bool,
     /// Every record in a slot before this is applied, and no other.
     pub applied_below: u64,
-    /// It is on its way to having no owner.
+    /// The database is on its way to having no owner.
     pub is_closing: bool,
-    /// Its release is stored, and every record before it applied.
+    /// The database's release is stored, and every record before it applied.
     pub is_drained: bool,
     pub is_abandoned: bool,
-    /// Its epoch has ended, and every table has gone quiet.
+    /// The database's epoch has ended, and every table has gone quiet.
     pub is_closed: bool,
     pub next_stem: u64,
     pub next_sequence: u64,
@@ -39,7 +39,7 @@ pub(crate) struct State {
     pub stems_in_use: BTreeSet<String>,
     /// The files that no manifest will list again, with when each was first found so.
     pub dead: BTreeMap<String, Duration>,
-    /// Its folder may have garbage that only a listing can find.
+    /// The database's folder may have garbage that only a listing can find.
     pub is_littered: bool,
     /// Why the database gave up, or that it has nothing left to do.
     pub end: Option<Result<()>>,
@@ -53,10 +53,10 @@ pub(crate) struct TableState {
     pub flushed_bytes: u64,
     pub frozen_at: Position,
     pub last_freeze: Option<Freeze>,
-    /// It was frozen as a follower, and its last owner never committed that flush.
+    /// The table was frozen as a follower, and its last owner never committed that flush.
     pub has_inherited_freeze: bool,
     pub last_write: Duration,
-    /// It has had no write for `quiet_after`.
+    /// The table has had no write for `quiet_after`.
     pub is_quiet: bool,
     /// Set while there are records that are not frozen.
     pub flush_at: Option<Duration>,
@@ -65,7 +65,7 @@ pub(crate) struct TableState {
     pub resident_bytes: u64,
     /// The version of the file list for which no compaction was due, in the closed phase.
     pub settled_version: Option<u64>,
-    /// It lacks records that are in no gap of the manifest, so its replay point must stay.
+    /// The table lacks records that are in no gap of the manifest, so its replay point must stay.
     pub is_damaged: bool,
     /// Why its files cannot be loaded.
     pub closed_by: Option<Error>,

@@ -83,7 +83,7 @@ pub(crate) fn weight(length: usize) -> u64 {
 /// A byte of labels costs little more than one of lines. At a sample's weight, a wave of new series would
 /// leave all lines and spans to the owners that have no large metric.
 fn load_of_part(signal: Signal, bytes: usize, pieces: &[Piece]) -> u64 {
-    let dense = bytes.min(pieces.iter().map(|own| own.rows as usize * SAMPLE_ROW_BYTES).sum());
+    let dense = bytes.min(pieces.iter().map(|piece| piece.rows as usize * SAMPLE_ROW_BYTES).sum());
     load_of(signal, dense) + (bytes - dense) as u64
 }
 
@@ -120,7 +120,9 @@ impl Database {
     /// The positions of the pieces that were lately stored whole, and need only a [`Self::barrier`].
     /// A table of samples would have to read its files to tell. For the others a repeat costs no more.
     pub fn repeats_among(&self, signal: Signal, pieces: &[Piece]) -> Vec<usize> {
-        self.names_of(signal, pieces).map(|own| self.stream.recall(signal, own)).unwrap_or_default()
+        self.names_of(signal, pieces)
+            .map(|names| self.stream.recall(signal, names))
+            .unwrap_or_default()
     }
 
     /// Digests that change whenever records are taken away.
@@ -192,7 +194,9 @@ impl Database {
     /// Makes one slot's records visible.
     fn apply(&self, landing @ Landing { slot, records, .. }: &Landing) -> Result<()> {
         let mut applied = self.applied.lock();
-        for (index, records) in records.iter().enumerate().filter(|(_, own)| !own.is_empty()) {
+        for (index, records) in
+            records.iter().enumerate().filter(|(_, of_signal)| !of_signal.is_empty())
+        {
             let times = records.iter().map(|record| record.time).collect();
             mark(&mut self.changes[index].lock(), self.target.token, times);
             records.iter().try_for_each(|record| self.tables[index].apply(record.plain.clone()))?;
@@ -200,8 +204,9 @@ impl Database {
         }
         applied.note(landing);
         let now = self.cx.now();
-        let weights =
-            records.each_ref().map(|own| own.iter().map(|r| weight(r.plain.len())).sum::<u64>());
+        let weights = records
+            .each_ref()
+            .map(|of_signal| of_signal.iter().map(|r| weight(r.plain.len())).sum::<u64>());
         // A database has about twenty tasks that wait on its state, and few slots matter to any of them.
         let step = (self.cx.config.flush_bytes / WAKES_PER_FLUSH).max(1);
         self.state.update_quietly_unless(|state| {

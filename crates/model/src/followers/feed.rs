@@ -5,11 +5,11 @@ use crate::shared_log::bucket::*;
 
 #[derive(Clone, Copy, Debug, PartialEq, Hash)]
 pub(super) enum Step {
-    /// That owner says how far it has applied its log.
+    /// The owner with this token says how far it has applied its log.
     Hear(u8),
-    /// It reads the manifest, and takes its files for the records that they cover.
+    /// The follower reads the manifest, and takes its files for the records that they cover.
     Adopt,
-    /// It reads the next slot.
+    /// The follower reads the next slot.
     Fetch,
     /// A standby takes its owner for dead, or is told to take over.
     Promote,

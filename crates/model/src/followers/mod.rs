@@ -25,7 +25,7 @@ enum Safeguard {
     Generation,
     /// After a read has arrived, the owner has its standby's word or stores a slot.
     Proof,
-    /// That slot was sent after the read arrived.
+    /// The slot that proves a read was sent after the read arrived.
     SlotSentAfter,
     /// A slot proves nothing for a database that the log has released.
     StopAtRelease,
@@ -33,7 +33,7 @@ enum Safeguard {
     OnlyFollowerVouches,
     /// A promoted standby serves only if the map still names it.
     StillNamed,
-    /// It reads that map after it has claimed the manifest and read every log to its end.
+    /// A promoted standby reads the map after it has claimed the manifest and read every log to its end.
     LookAfterSeal,
     /// An owner that learns of a dismissed standby answers no read until it has stored a slot.
     Fence,
@@ -95,7 +95,7 @@ enum Role {
         has_backup: bool,
     },
     Serving,
-    /// It has flushed everything, and has asked for the database to become dormant.
+    /// The owner has flushed everything, and has asked for the database to become dormant.
     Resting,
     Gone,
 }
@@ -108,7 +108,7 @@ struct Node {
     manifest: Manifest,
     /// Every record that it would answer a read with.
     visible: Records,
-    /// It has applied everything before this.
+    /// The follower has applied everything before this.
     next: Position,
     /// The furthest position that an owner has told it of.
     announced: Position,
@@ -250,7 +250,7 @@ impl Model for Followers {
                 (std::mem::take(&mut standby.role) == Role::Following).then_some(())?;
             }
             Step::Follow(node, step) => self.follow(&mut state, node, step)?,
-            Step::Own(token, step) => self.own(&mut state, token, step)?,
+            Step::Own(token, step) => self.step_owner(&mut state, token, step)?,
             Step::Read(step) => state.read = self.read(last, step)?,
             _ => self.change_map(&mut state, step)?,
         }

@@ -33,7 +33,7 @@ impl Followers {
         slots.map(Land).chain([Send, Apply]).chain(of_flushes.filter(move |_| flushes))
     }
 
-    pub(super) fn own(&self, state: &mut State, token: u8, step: Step) -> Option<()> {
+    pub(super) fn step_owner(&self, state: &mut State, token: u8, step: Step) -> Option<()> {
         let bucket = &mut state.bucket;
         let node = &mut state.nodes[usize::from(token)];
         let applied_below = node.next.1;

@@ -17,7 +17,7 @@ pub(super) enum Read {
         standbys: [Option<u8>; 2],
         /// The first slot whose storing would prove that the owner had not been replaced.
         slot: u8,
-        /// The same for its fence against dismissed standbys, if one was pending.
+        /// The slot of the owner's fence against dismissed standbys, if one was pending.
         fence: Option<u8>,
     },
     AtFollower(Records, Position),
@@ -95,8 +95,8 @@ impl Followers {
                     false => owner.next.1,
                 };
                 let unheard_of = map.standby.filter(|_| heeds && map.standby > heard_of);
-                let standbys =
-                    [owner.map.standby, unheard_of].map(|own| own.filter(|&own| own != token));
+                let standbys = [owner.map.standby, unheard_of]
+                    .map(|standby| standby.filter(|&other| other != token));
                 Read::AtOwner { owed, token, standbys, slot, fence: owner.fence }
             }
             (Read::AtOwner { owed, token, .. }, ReadStep::Answer(proof)) => {
@@ -136,7 +136,7 @@ impl Followers {
                 }
                 Proof::Slot => is_applied(slot),
                 Proof::Manifest => {
-                    state.bucket.manifest.is_some_and(|own| own.token == Some(token))
+                    state.bucket.manifest.is_some_and(|manifest| manifest.token == Some(token))
                 }
             }
     }

@@ -16,7 +16,8 @@ enum Safeguard {
     Seal,
     /// After sealing, a new owner looks again, in case that slot was free for having been trimmed.
     SealChecked,
-    /// It need not if its manifest needs an earlier slot, but only once it has claimed that manifest.
+    /// A successor need not look again after a seal if its manifest needs an earlier slot, but only once it
+    /// has claimed that manifest.
     PinClaimed,
     SealKept,
     ManifestToken,
@@ -64,10 +65,10 @@ enum Stage {
     /// With the slots that were listed.
     Reading(Position, Slots),
     Sealing(Position),
-    /// It has found a seal there, and will look again unless its manifest needs an earlier slot.
+    /// The successor has found a seal there, and will look again unless its manifest needs an earlier slot.
     Sealed(Position),
     Scanned,
-    /// It has found a gap.
+    /// The successor has found a gap.
     Stopped,
 }
 
@@ -132,8 +133,8 @@ impl Owner {
         self.manifest.unwrap_or_default().max(self.backup)
     }
 
-    fn go_to_log(&mut self, log: u8, own: u8) {
-        let next = self.newest().first_needed(log).filter(|at| at.0 < own);
+    fn go_to_log(&mut self, log: u8, token_below: u8) {
+        let next = self.newest().first_needed(log).filter(|at| at.0 < token_below);
         self.stage = next.map_or(Stage::Scanned, Stage::Scanning);
     }
 
@@ -335,8 +336,8 @@ impl SharedLog {
             _ => return None,
         }
         if self.is_serving(owner) {
-            let own = record_at((token, 0)) * ((1 << SLOTS) - 1);
-            state.acknowledged |= owner.visible & own;
+            let written = record_at((token, 0)) * ((1 << SLOTS) - 1);
+            state.acknowledged |= owner.visible & written;
         }
         Some(())
     }

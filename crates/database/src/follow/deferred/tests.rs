@@ -13,11 +13,11 @@ use super::*;
 const BACKLOG: u64 = 100;
 const WRITES: u64 = 40;
 
-/// Its records are their positions in the log. It gives way to other threads before each change.
+/// A table whose records are their positions in the log. It gives way to other threads before each change.
 #[derive(Default)]
 struct Positions {
     applied: Mutex<Vec<u64>>,
-    /// Those that a write could find to be repeated.
+    /// The records that a write could find to be repeated.
     known: Mutex<BTreeSet<u64>>,
 }
 

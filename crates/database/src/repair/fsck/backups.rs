@@ -16,7 +16,8 @@ impl FsckReport {
     /// No database is opened before a backup map has its epoch.
     pub(super) async fn check_backup_map(&mut self, bucket: &Bucket, map: &Map) -> Result<()> {
         let folder = layout::backups();
-        let is_due = map.databases().any(|own| has_been_backed_up(map.least_version(own.id)));
+        let is_due =
+            map.databases().any(|database| has_been_backed_up(map.least_version(database.id)));
         if is_due && bucket.list(&folder).await?.is_empty() {
             let cure = "a running cluster writes one within an hour, or when a node joins";
             self.problems.push(format!("folder {folder} has no backup map ({cure})"));

@@ -21,7 +21,7 @@ use crate::{
 
 /// Logs are read one at a time, so each needs more requests in flight than a list of files.
 const PARALLEL_SLOTS: usize = 64;
-/// So much of a log is fetched at once. Lines and spans are also verified in pieces of this size, but
+/// How much of a log is fetched at once. Lines and spans are also verified in pieces of this size, but
 /// samples, which build on each other and take far less room, only all together.
 const PIECE_BYTES: u64 = DATABASE_BYTES / 8;
 
@@ -71,7 +71,7 @@ impl Logs<'_> {
     /// Names every slot of a gap that is lost now, which the manifest may not know yet.
     async fn check_gap(&self, signal: Signal, gap: &Gap, report: &mut FsckReport) -> Result<()> {
         let bucket = &self.checker.bucket;
-        let wanted = Signal::ALL.map(|own| own == signal);
+        let wanted = Signal::ALL.map(|other| other == signal);
         let look = |slot: Slot| async move {
             let cause =
                 treering_wal::fetch(bucket, &slot, wanted).await?[signal as usize].clone().err();
@@ -106,7 +106,7 @@ impl Logs<'_> {
         let slots = self.manifest.scanner(bucket.clone(), self.id, log).read_on().await;
         let room = &Semaphore::new(PIECE_BYTES as usize);
         let admit = |slot: Slot| async move {
-            let bytes = Signal::ALL.map(|signal| slot.extent(signal).map_or(0, |own| own.1));
+            let bytes = Signal::ALL.map(|signal| slot.extent(signal).map_or(0, |extent| extent.1));
             (slot, room.acquire_many(PIECE_BYTES.min(bytes.iter().sum()) as u32).await)
         };
         let mut reads = stream::iter(report.note(slots)?.unwrap_or_default())

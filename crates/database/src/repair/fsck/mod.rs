@@ -29,7 +29,7 @@ const PARALLEL_DATABASES: u64 = 8;
 const DATABASE_BYTES: u64 = 64 << 20;
 const PARALLEL_SMALL_OBJECTS: usize = 64;
 /// A running owner may delete what the manifest in hand lists, and then the check starts over.
-/// It gives up after this many attempts that have left no less to do than an earlier one.
+/// A check gives up after this many attempts that have left no less to do than an earlier one.
 const ATTEMPTS: usize = 3;
 
 /// Fails unless an object's bytes are sound.
@@ -64,7 +64,8 @@ impl FsckReport {
             let Some(object) = bucket.get(&path).await? else { return Ok(()) };
             check(&object.bytes).map_err(|error| error.in_object(path))
         };
-        let paths = Vec::from_iter(bucket.list(folder).await?.into_iter().map(|own| own.location));
+        let paths =
+            Vec::from_iter(bucket.list(folder).await?.into_iter().map(|object| object.location));
         let mut checks = stream::iter(paths).map(read).buffered(PARALLEL_SMALL_OBJECTS);
         while let Some(checked) = checks.next().await {
             self.note(checked)?;
@@ -76,7 +77,7 @@ impl FsckReport {
     async fn check_filters(&mut self, bucket: &Bucket, map: &Map) -> Result<()> {
         let files = &Files::new(FileStore::new(bucket), Cache::new(0), layout::summaries());
         let filters =
-            map.epochs.iter().filter_map(|own| Some(own.summary.as_ref()?.filter.clone()));
+            map.epochs.iter().filter_map(|epoch| Some(epoch.summary.as_ref()?.filter.clone()));
         let mut checks = stream::iter(Vec::from_iter(filters))
             .map(|filter| async move { files.verify(&filter).await })
             .buffered(files::PARALLEL_OBJECTS);
@@ -110,7 +111,7 @@ impl FsckReport {
         self.databases += other.databases;
         self.files += other.files;
         self.bytes += other.bytes;
-        self.records.iter_mut().zip(other.records).for_each(|(own, other)| *own += other);
+        self.records.iter_mut().zip(other.records).for_each(|(sum, other)| *sum += other);
         self.log_slots += other.log_slots;
         self.problems.extend(other.problems);
     }
@@ -137,13 +138,15 @@ pub async fn fsck(
     report.note(evidence.check_for_reading(&map))?;
     report.check_backup_map(&bucket, &map).await?;
 
-    let own: [(Path, Check); 4] = [
+    let built_in: [(Path, Check); 4] = [
         (layout::backups(), |bytes| Map::unframe(bytes).map(drop)),
         (policy::FOLDER.into(), |bytes| policy::decode(bytes).map(drop)),
         (layout::archive(), |bytes| archive::decode(bytes).map(drop)),
         (layout::log_ends(), treering_wal::check_end),
     ];
-    for (folder, check) in own.into_iter().chain(others.iter().map(|own| (own.0.into(), own.1))) {
+    for (folder, check) in
+        built_in.into_iter().chain(others.iter().map(|check| (check.0.into(), check.1)))
+    {
         report.check_each(&bucket, &folder, check).await?;
     }
     report.check_filters(&bucket, &map).await?;
@@ -162,7 +165,7 @@ pub async fn fsck(
     let cache = Cache::new(at_once * DATABASE_BYTES / 2);
     let checker =
         Checker { map: map.clone(), policy, bucket, engines, cache, replaying: Mutex::default() };
-    let databases = map.databases().filter(|own| !is_outside_copy(&map, own.id));
+    let databases = map.databases().filter(|database| !is_outside_copy(&map, database.id));
     let mut checks = stream::iter(Vec::from_iter(databases))
         .map(|database| checker.check(database, map.least_version(database.id)))
         .buffered(at_once as usize);
@@ -258,7 +261,7 @@ impl Checker<'_> {
             if self.policy.all_terms().any(|terms| !terms.deletions.is_empty()) {
                 let gone = |tenant: &Tenant| {
                     self.policy
-                        .deleted(tenant, signal, |own| self.map.policy.is_done_in(id, own))
+                        .deleted(tenant, signal, |version| self.map.policy.is_done_in(id, version))
                         .compiled()
                 };
                 let jobs = report.note(engine.plan_erasure(&files, list, list, &gone).await)?;
