@@ -195,13 +195,15 @@ impl FreshReads {
             }
             // `Drain` only spares writes a retry, so safety must hold without it.
             (Step::Open(_), Stage::Following(owner)) if state.fence < Some(token) => {
-                (state.fence, tenure.head, tenure.stage) =
-                    (Some(token), state.stored, Stage::OpenedBeside(owner));
+                state.fence = Some(token);
+                tenure.head = state.stored;
+                tenure.stage = Stage::OpenedBeside(owner);
             }
             (Step::Acknowledge(_), Stage::OpenedBeside(_)) if !self.serves(*tenure) => return None,
             (Step::Open(_), Stage::Opening) if state.fence < Some(token) => {
-                (state.fence, tenure.head, tenure.stage) =
-                    (Some(token), state.stored, Stage::Serving);
+                state.fence = Some(token);
+                tenure.head = state.stored;
+                tenure.stage = Stage::Serving;
             }
             // An owner that has handed over still drains its queue.
             (Step::Store(_), stage)
@@ -299,7 +301,8 @@ impl Model for FreshReads {
                 };
             }
             Begin if state.query == Query::NotBegun => {
-                (state.query, state.owed) = (Query::Begun, state.acknowledged);
+                state.query = Query::Begun;
+                state.owed = state.acknowledged;
             }
             _ => state.query = self.read(last, step)?,
         }

@@ -151,7 +151,8 @@ impl Model for LostSeals {
             }
             Step::Seal if last.sealed_at.is_none() => {
                 let end = last.places.iter().position(|&place| place == Place::Free)?;
-                (state.places[end], state.sealed_at) = (Place::Seal, Some(end));
+                state.places[end] = Place::Seal;
+                state.sealed_at = Some(end);
                 if !self.holds(Safeguard::Seal) {
                     state.places = last.places;
                 }

@@ -132,7 +132,8 @@ enum Step {
 
 impl State {
     fn write_map(&mut self, map: Map) {
-        (self.map, self.tag) = (map, self.tag + 1);
+        self.map = map;
+        self.tag += 1;
     }
 
     fn switches(&self) -> impl Iterator<Item = u8> {

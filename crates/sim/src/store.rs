@@ -154,7 +154,8 @@ impl Store {
     }
 
     fn put(&self, world: &World, path: Path, bytes: Bytes, mode: PutMode) -> Result<PutResult> {
-        let (mut objects, mut faults) = (self.objects.lock(), self.faults.lock());
+        let mut objects = self.objects.lock();
+        let mut faults = self.faults.lock();
         let current = objects.get(&path).map(|(_, meta)| &meta.e_tag);
         let name = path.to_string();
         let source = "the condition does not hold".into();
@@ -215,7 +216,8 @@ impl Store {
 
     /// Returns whether it is throttled.
     fn count_put(&self, now: Duration, bytes: usize) -> bool {
-        let (rate, mut traffic) = (self.faults.lock().puts_per_second, self.traffic.lock());
+        let rate = self.faults.lock().puts_per_second;
+        let mut traffic = self.traffic.lock();
         traffic.puts += 1;
         traffic.uploaded_bytes += bytes as u64;
         let Some(rate) = rate else { return false };

@@ -92,8 +92,7 @@ impl Database {
 
     /// Deletes the files that have been dead for long enough, unless the backup still lists them.
     ///
-    /// Deletes the files that have been dead long enough, which is safe even in a node that was fenced out
-    /// long ago. Later manifests list only files
+    /// Deleting is safe even in a node that was fenced out long ago. Later manifests list only files
     /// of the one in hand, of its backup, of stems in use, or of higher tokens.
     async fn delete_dead(&self) {
         let due_from = self.cx.now().saturating_sub(self.cx.config.delete_after);

@@ -113,7 +113,7 @@ pub struct Manifest {
     #[serde(skip)]
     pub seals: BTreeMap<Token, u64>,
     /// No owner takes a part while its map is of an earlier generation: see [`crate::Database::settle`].
-    /// The oldest generation of the map by which an owner may take a part. Stored as a trailing field.
+    /// Stored as a trailing field.
     #[serde(skip)]
     pub least_generation: u64,
     /// The versions that claims have jumped over, lowest first. One of them was written only if the claim
