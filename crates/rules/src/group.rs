@@ -44,7 +44,7 @@ impl GroupKey {
         xxh3_64(&serde_json::to_vec(&parts).expect("strings are JSON"))
     }
 
-    /// That of another group of its namespace. Without a name, it stands for the namespace.
+    /// The key of another group of this namespace. Without a name, it stands for the namespace.
     pub fn beside(&self, name: &str) -> Self {
         Self { name: name.into(), ..self.clone() }
     }
@@ -136,7 +136,7 @@ impl Group {
         Some(millis(&self.interval)).filter(|&millis| millis > 0).unwrap_or(DEFAULT_INTERVAL_MS)
     }
 
-    /// It is no part of a [`Self::recipe`], but a change of it begins new versions too.
+    /// The most series that a rule may give. It is no part of a [`Self::recipe`], but a change of it begins new versions too.
     pub fn limit(&self) -> usize {
         self.limit.filter(|&limit| limit > 0).unwrap_or(usize::MAX)
     }
@@ -150,7 +150,7 @@ impl Group {
         millis(&self.query_offset)
     }
 
-    /// Its last time that is not after `millis`, given its [`GroupKey::id`].
+    /// The group's last time that is not after `millis`, given its [`GroupKey::id`].
     pub fn time_at(&self, id: u64, millis: i64) -> i64 {
         let interval = self.interval_ms();
         millis - (millis - (id % interval as u64) as i64).rem_euclid(interval)
@@ -181,7 +181,7 @@ impl Group {
         xxh3_64(&serde_json::to_vec(&parts).expect("numbers are JSON"))
     }
 
-    /// Those of its recording rules in order, each once.
+    /// The recipes of the group's recording rules in order, each once.
     pub fn recipes(&self) -> impl Iterator<Item = u64> {
         let records = self.rules.iter().filter(|rule| !rule.record.is_empty());
         records.map(|rule| self.recipe(rule)).unique()
@@ -189,11 +189,11 @@ impl Group {
 
     /// The names of the alerts from a place on. Namesakes share their series, so the first one's place counts.
     pub fn alerts_from(&self, place: usize) -> impl Iterator<Item = &String> {
-        let alerts = self.rules.iter().enumerate().filter(|own| own.1.record.is_empty());
+        let alerts = self.rules.iter().enumerate().filter(|entry| entry.1.record.is_empty());
         alerts
-            .unique_by(|own| &own.1.alert)
-            .filter(move |own| own.0 >= place)
-            .map(|own| &own.1.alert)
+            .unique_by(|entry| &entry.1.alert)
+            .filter(move |entry| entry.0 >= place)
+            .map(|entry| &entry.1.alert)
     }
 
     /// For each recipe that may read alerts, how many of their names come before it.
@@ -216,7 +216,7 @@ impl Group {
         let [old, new] = [self, next].map(|group| {
             let records = group.rules.iter().filter(|rule| !rule.record.is_empty());
             Vec::from_iter(
-                records.map(|own| (group.recipe(own), xxh3_64(own.record.as_bytes()))).unique(),
+                records.map(|rule| (group.recipe(rule), xxh3_64(rule.record.as_bytes()))).unique(),
             )
         });
         let both = |a: BTreeSet<u64>, b: BTreeSet<u64>| &a & &b;
@@ -226,22 +226,24 @@ impl Group {
             |&(recipe, metric): &(u64, u64)| if shared.contains(&recipe) { recipe } else { metric };
         let staying = both(old.iter().map(name).collect(), new.iter().map(name).collect());
         let [old, new] = [&old, &new].map(|rules| {
-            let places =
-                rules.iter().filter(|own| staying.contains(&name(own))).scan(0u64, |sum, own| {
-                    *sum = sum.wrapping_add(name(own));
-                    Some((own.0, *sum))
-                });
+            let places = rules.iter().filter(|rule| staying.contains(&name(rule))).scan(
+                0u64,
+                |sum, rule| {
+                    *sum = sum.wrapping_add(name(rule));
+                    Some((rule.0, *sum))
+                },
+            );
             BTreeSet::from_iter(places)
         });
-        let alerts =
-            [self, next].map(|own| (own.alerts_from(0).collect_vec(), own.readers_of_alerts()));
+        let alerts = [self, next]
+            .map(|group| (group.alerts_from(0).collect_vec(), group.readers_of_alerts()));
         let has_same_later_alerts = |recipe: &u64| {
             alerts
                 .iter()
                 .map(|(all, readers)| readers.get(recipe).map(|&at| &all[at..]))
                 .all_equal()
         };
-        let kept = old.intersection(&new).map(|own| own.0).filter(has_same_later_alerts);
+        let kept = old.intersection(&new).map(|place| place.0).filter(has_same_later_alerts);
         kept.filter(|_| self.limit() == next.limit()).collect()
     }
 
@@ -258,7 +260,7 @@ impl Group {
         }
     }
 
-    /// Its rules that `next` does not have as they are, without their annotations.
+    /// The rules that `next` does not have as they are, without their annotations.
     pub fn rules_lost_to(&self, next: &Self) -> Self {
         let alerts = next.rules.iter().filter(|rule| rule.record.is_empty());
         let alerts = BTreeSet::from_iter(alerts.map(|rule| next.fingerprint(rule)));
@@ -280,7 +282,7 @@ impl Group {
         let periods = |both: [&Option<Period>; 2]| -> usize {
             both.into_iter().flatten().map(|period| period.0.len()).sum()
         };
-        let own = |rule: &Definition| {
+        let rule_bytes = |rule: &Definition| {
             let texts = rule.labels.bytes() + rule.annotations.bytes();
             rule.name().len()
                 + rule.expr.len()
@@ -291,7 +293,7 @@ impl Group {
             + self.source_tenants.iter().map(String::len).sum::<usize>()
             + self.partial_response_strategy.as_ref().map_or(0, String::len);
         let labels = self.labels.bytes() * self.rules.len().max(1);
-        settings + labels + self.rules.iter().map(own).sum::<usize>()
+        settings + labels + self.rules.iter().map(rule_bytes).sum::<usize>()
     }
 
     pub fn check(&self, language: Language) -> Result<(), String> {

@@ -95,9 +95,9 @@ pub struct Config {
     pub backend: Arc<dyn Backend>,
     pub sink: Arc<dyn Sink>,
     pub store: Arc<dyn ObjectStore>,
-    /// This node's, among [`Host::evaluators`].
+    /// This node's address, as it appears among [`Host::evaluators`].
     pub address: String,
-    /// It is the same on every node, and tells their alerts from those of other clusters.
+    /// Tells this cluster's alerts from those of other clusters. Every node has the same.
     pub cluster_id: u64,
     /// Where people reach the page, for links in alerts.
     pub external_url: String,
@@ -133,18 +133,17 @@ impl Ruler {
     pub fn new(config: Config) -> Arc<Self> {
         let catalog = Catalog::new(config.store.clone());
         let notifier = Notifier::new(&config);
-        let (watermark, scheduled_revision, turns, alert_bytes) = Default::default();
         let yaml_turn = Arc::new(Semaphore::new(1));
         Arc::new(Self {
             config,
             catalog,
             notifier,
-            watermark,
-            scheduled_revision,
+            watermark: Default::default(),
+            scheduled_revision: Default::default(),
             fence: AtomicU64::new(0),
-            turns,
+            turns: Default::default(),
             rounds: Semaphore::new(recorder::ROUNDS_AT_ONCE),
-            alert_bytes,
+            alert_bytes: Default::default(),
             stand_in_bytes: AtomicUsize::new(0),
             yaml_turn,
         })

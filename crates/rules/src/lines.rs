@@ -151,9 +151,9 @@ impl Stream {
             let time = TimeRange::new(time.plus_nanos(start as i64), time.plus_nanos(end as i64));
             let matcher = Matcher::equal(SERVICE_NAME, self.overflow_name());
             let lines = read(backend, &query.for_task(), matcher, time, MAX_LINES).await?;
-            let own =
+            let chunks =
                 lines.iter().rev().filter_map(|line| Some((line.1, line.2.strip_prefix(&prefix)?)));
-            json.extend(BTreeMap::from_iter(own).into_values());
+            json.extend(BTreeMap::from_iter(chunks).into_values());
         }
         serde_json::from_str(&json).map_err(|error| {
             Error::Corrupt(format!("the checkpoint {} of rules is not whole: {error}", self.name))
@@ -182,7 +182,7 @@ impl Stream {
         Self::current_until(streams, backend, query, now_ms, Timestamp::MAX).await
     }
 
-    /// The same, or else the checkpoints that were current when this node's writes last worked.
+    /// The streams' current checkpoints, or else those that were current when this node's writes last worked.
     pub async fn last_known<T: DeserializeOwned>(
         mut streams: Vec<&Self>,
         ruler: &Ruler,
@@ -236,11 +236,13 @@ impl Stream {
     ) -> Result<BTreeMap<(Tenant, String), T>> {
         let mut by_tenant = BTreeMap::<_, Vec<_>>::new();
         let mut all = BTreeMap::new();
-        streams.iter().for_each(|own| by_tenant.entry(own.0).or_default().push(own.1));
+        streams.iter().for_each(|entry| by_tenant.entry(entry.0).or_default().push(entry.1));
         for (tenant, streams) in by_tenant {
             let query = query.reading(tenant.clone(), false);
             let found = Self::current(streams, backend, &query, now_ms).await?;
-            all.extend(found.into_iter().map(|(name, own)| ((tenant.clone(), name), own)));
+            all.extend(
+                found.into_iter().map(|(name, checkpoint)| ((tenant.clone(), name), checkpoint)),
+            );
         }
         Ok(all)
     }

@@ -39,8 +39,8 @@ impl Output {
         }
         let refusals = sink.write(Arc::new(self.batch)).await?;
         // A conflict is another evaluator's sample for the same time, which stays.
-        let first = refusals.iter().find(|own| own.reason != Reason::Conflict);
-        Ok(too_large.or(first.map(|own| refusal(own.reason, &own.example))))
+        let first = refusals.iter().find(|refused| refused.reason != Reason::Conflict);
+        Ok(too_large.or(first.map(|refused| refusal(refused.reason, &refused.example))))
     }
 }
 

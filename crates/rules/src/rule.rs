@@ -44,7 +44,7 @@ pub struct Rule {
     sources: Option<Tenant>,
     /// A template's `query` may read anything.
     pub may_query: bool,
-    /// Its group's, and then its own.
+    /// The group's labels, and then the rule's.
     labels: [Texts; 2],
     annotations: Texts,
     limit: usize,
@@ -131,12 +131,12 @@ impl Rule {
 
     /// The query by which it reads its input.
     pub fn reading(&self, query: &Query) -> Query {
-        self.sources.clone().map_or_else(|| query.clone(), |own| query.reading(own, false))
+        self.sources.clone().map_or_else(|| query.clone(), |sources| query.reading(sources, false))
     }
 
     /// The tenants that it reads, given its group's.
-    pub fn tenants(&self, own: &Tenant) -> Vec<Tenant> {
-        self.sources.as_ref().unwrap_or(own).members().collect()
+    pub fn tenants(&self, group_tenant: &Tenant) -> Vec<Tenant> {
+        self.sources.as_ref().unwrap_or(group_tenant).members().collect()
     }
 
     /// Fails once the credentials that stored its group may no longer read its sources.
@@ -176,16 +176,20 @@ impl Rule {
         move |output| may_select(output, &|_| true)
     }
 
-    /// The same, given which other labels those series may have.
+    /// A test of whether the rule may select series with some fixed labels, given which others they may have.
     pub fn may_select_having(&self) -> impl Fn(&Labels, &dyn Fn(&str) -> bool) -> bool {
         let selectors = LazyCell::new(|| self.selectors());
         move |output, may_have| {
-            let finds = |own: &Matcher| {
-                output.get(own.name()).is_some() || own.matches("") || may_have(own.name())
+            let finds = |matcher: &Matcher| {
+                output.get(matcher.name()).is_some()
+                    || matcher.matches("")
+                    || may_have(matcher.name())
             };
             let metric = output.get(METRIC_NAME).unwrap_or_default();
             self.reads.as_ref().is_none_or(|names| names.iter().any(|name| name == metric))
-                && selectors.iter().any(|own| may_pass(own, output) && own.iter().all(finds))
+                && selectors
+                    .iter()
+                    .any(|selector| may_pass(selector, output) && selector.iter().all(finds))
         }
     }
 
@@ -211,7 +215,7 @@ impl Rule {
     /// Whether one query for several times may differ from one for each, as with `@ end()`.
     pub fn needs_instants(&self) -> bool {
         let text = String::from_iter(self.expr.to_lowercase().split_whitespace());
-        ["start()", "end()", "step()", "range()"].iter().any(|own| text.contains(own))
+        ["start()", "end()", "step()", "range()"].iter().any(|call| text.contains(call))
     }
 
     pub fn may_give(&self, alert: &Labels) -> bool {
@@ -272,9 +276,10 @@ impl Rule {
         for (labels, value) in series {
             let added = expander.expand((&texts[0], true), &labels, &value).await?;
             let annotations = expander.expand((&texts[1], false), &labels, &value).await?;
-            let own = labels.iter().filter(|(name, _)| *name != METRIC_NAME);
+            let series_labels = labels.iter().filter(|(name, _)| *name != METRIC_NAME);
             let added = added.iter().map(|(name, value)| (*name, value.as_str()));
-            let labels = Labels::from_pairs(own.chain(added).chain([(name_label, &*self.name)]));
+            let labels =
+                Labels::from_pairs(series_labels.chain(added).chain([(name_label, &*self.name)]));
             if !seen.insert(labels.clone()) {
                 let cause = format!("the rule's labels make two {kind} into {labels}");
                 return Err(Error::Execution(cause));
@@ -315,7 +320,10 @@ impl Rule {
             let all =
                 treering_logql::steps(backend, query, text, Grid { start, step, len }).await?;
             let convert = |(labels, value): (_, f64)| (labels, value.into());
-            return Ok(all.into_iter().map(|own| own.into_iter().map(convert).collect()).collect());
+            return Ok(all
+                .into_iter()
+                .map(|step| step.into_iter().map(convert).collect())
+                .collect());
         }
         let timing = match len as i64 {
             1 => Timing::instant(start),
@@ -346,7 +354,7 @@ pub fn output(metric: &str, labels: [&Texts; 2]) -> Labels {
 
 /// Whether a selector may select series that all have the labels of an [`output`].
 pub fn may_pass(selector: &[Matcher], output: &Labels) -> bool {
-    selector.iter().all(|own| output.get(own.name()).is_none_or(|set| own.matches(set)))
+    selector.iter().all(|matcher| output.get(matcher.name()).is_none_or(|set| matcher.matches(set)))
 }
 
 fn merged(labels: &[Texts; 2]) -> BTreeMap<&str, &Arc<str>> {
@@ -403,7 +411,7 @@ impl Expander<'_> {
         Ok(expanded)
     }
 
-    /// It takes many times its length once parsed, so only an evaluation that needs it does that.
+    /// A parsed template takes many times its length, so only an evaluation that needs it parses it.
     fn parse(&mut self, source: &Arc<str>) -> Result<Arc<AlertTemplate>> {
         if let Some(template) = self.parsed.get(source) {
             return Ok(template.clone());
@@ -448,7 +456,7 @@ impl Expander<'_> {
                     Err(error) => return Ok(Err(error.to_string())),
                     Ok(found) => found,
                 };
-                self.query.charge(found.iter().map(|own| own.0.packed().len()).sum())?;
+                self.query.charge(found.iter().map(|series| series.0.packed().len()).sum())?;
                 let series = found.into_iter().map(|(labels, value)| (labels, number(&value)));
                 self.queried.insert(text.clone(), series.collect());
             }
@@ -460,9 +468,9 @@ impl Expander<'_> {
 
 /// A JSON string is a PromQL string too.
 pub fn selector_text(matchers: &[Matcher]) -> String {
-    let text = |own: &Matcher| {
-        let [name, value] = [own.name(), own.value()].map(serde_json::Value::from);
-        format!("{name}{}{value}", own.op().symbol())
+    let text = |matcher: &Matcher| {
+        let [name, value] = [matcher.name(), matcher.value()].map(serde_json::Value::from);
+        format!("{name}{}{value}", matcher.op().symbol())
     };
     format!("{{{}}}", Vec::from_iter(matchers.iter().map(text)).join(","))
 }

@@ -51,7 +51,7 @@ impl Drop for Task {
 
 #[derive(Default)]
 struct Tasks {
-    /// They go by the group's key and the time of its creation.
+    /// The recording tasks, by the group's key and the time of its creation.
     groups: HashMap<(GroupKey, i64), Task>,
     names: HashMap<Name, (watch::Sender<Family>, Task)>,
 }
@@ -87,11 +87,13 @@ impl Tasks {
         let is_own = |id| is_own(ruler, evaluators, id);
         let groups = ruler.catalog.with_deleted(|stored| !stored.is_forgotten(now));
 
-        let own = groups.iter().filter(|own| is_own(own.key.id()));
-        let mut own = HashMap::from_iter(own.map(|own| ((own.key.clone(), own.created_ms), own)));
+        let assigned = groups.iter().filter(|stored| is_own(stored.key.id()));
+        let mut unstarted = HashMap::from_iter(
+            assigned.map(|stored| ((stored.key.clone(), stored.created_ms), stored)),
+        );
         // A task may have series to end of rules that a restored catalog lacks.
-        self.groups.retain(|key, _| own.remove(key).is_some());
-        own.retain(|_, own| recorder::has_work(own));
+        self.groups.retain(|key, _| unstarted.remove(key).is_some());
+        unstarted.retain(|_, stored| recorder::has_work(stored));
 
         // A name that is in no group any more may still have alerts to end.
         let mut families = Family::of_groups(&groups, now, |name| is_own(name.id()));
@@ -103,8 +105,8 @@ impl Tasks {
             }
         }
 
-        let count = own.len() + families.len();
-        for (place, (key, stored)) in own.into_iter().enumerate() {
+        let count = unstarted.len() + families.len();
+        for (place, (key, stored)) in unstarted.into_iter().enumerate() {
             let work = recorder::follow(ruler.clone(), stored.clone()).boxed();
             self.groups.insert(key, Task::start(work, stored.group.interval_ms(), place, count));
         }

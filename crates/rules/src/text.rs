@@ -41,7 +41,7 @@ impl<T: ?Sized + Eq + Hash> Pool<T> {
         }
         *new_bytes += bytes;
         if *new_bytes > SWEEP_EVERY_BYTES {
-            known.retain(|own| Arc::strong_count(own) > 1);
+            known.retain(|shared| Arc::strong_count(shared) > 1);
             *new_bytes = 0;
         }
         known.insert(value.clone());
@@ -103,7 +103,8 @@ impl<'de> Deserialize<'de> for Texts {
         let all =
             all.into_iter().map(|(name, text)| (share(name), share(text.unwrap_or_default())));
         let all = Vec::from_iter(all);
-        let runs = all.split_inclusive(|own| xxh3_64(own.0.as_bytes()).is_multiple_of(RUN_ENTRIES));
+        let runs =
+            all.split_inclusive(|entry| xxh3_64(entry.0.as_bytes()).is_multiple_of(RUN_ENTRIES));
         Ok(Self(runs.map(|run| RUNS.share(run.into(), bytes_of(run))).collect()))
     }
 }

@@ -34,8 +34,11 @@ impl Backend for Hiding {
     async fn scatter(&self, query: &Query, scope: Scope, mut task: Bytes) -> Result<Vec<Bytes>> {
         if !self.unseen.is_empty() {
             task = treering_promql::with_matchers(&task, |selector| {
-                let selected = self.unseen.iter().filter(|own| may_pass(selector, &own.output));
-                selected.map(|own| unseen_from(self.from_ms, own.label.0, &own.label.1)).collect()
+                let selected =
+                    self.unseen.iter().filter(|unseen| may_pass(selector, &unseen.output));
+                selected
+                    .map(|unseen| unseen_from(self.from_ms, unseen.label.0, &unseen.label.1))
+                    .collect()
             })?;
         }
         self.backend.scatter(query, scope, task).await

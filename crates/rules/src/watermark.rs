@@ -30,7 +30,7 @@ const LONGEST_WAIT_MS: i64 = 60_000;
 pub struct Watermark {
     /// When a probe last worked.
     worked_ms: i64,
-    /// Those that senders may not have got over, oldest first.
+    /// The outages that senders may not have got over, oldest first.
     outages: Vec<Outage>,
 }
 

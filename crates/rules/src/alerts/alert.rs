@@ -18,7 +18,7 @@ pub const ALERT_METRICS: [&str; 2] = ["ALERTS", "ALERTS_FOR_STATE"];
 /// Any selector without a name may find them too. If that counted, all such rules would wait for each
 /// other's checkpoints at every time, and hardly catch up after an outage.
 pub fn reads_alerts(expr: &str) -> bool {
-    [ALERT_METRICS[0], NAME_LABEL, STATE_LABEL].iter().any(|own| expr.contains(own))
+    [ALERT_METRICS[0], NAME_LABEL, STATE_LABEL].iter().any(|name| expr.contains(name))
 }
 
 /// One rule's alerts, by their labels.
@@ -47,7 +47,7 @@ impl Alert {
     /// An alert whose condition holds at `time`, and which goes on from `before`.
     pub fn found(before: Option<&Self>, rule: Alerting, outcome: &Outcome, time: i64) -> Self {
         let (active_at, fired_at) =
-            before.map_or((time, None), |own| (own.active_at, own.fired_at));
+            before.map_or((time, None), |alert| (alert.active_at, alert.fired_at));
         Self {
             annotations: outcome.annotations.clone(),
             value: format!("{:e}", number(&outcome.value)).replace("inf", "Inf"),
@@ -76,7 +76,7 @@ impl Alert {
         self.fired_at.is_some() && !self.is_past
     }
 
-    /// Its samples of `ALERTS` and `ALERTS_FOR_STATE`.
+    /// The alert's samples of `ALERTS` and `ALERTS_FOR_STATE`.
     pub fn samples(&self, labels: &Labels) -> [(Labels, f64); 2] {
         let [state, start] = ALERT_METRICS.map(|metric| labels.with(METRIC_NAME, metric));
         [(state.with(STATE_LABEL, self.state()), 1.0), (start, (self.active_at / 1000) as f64)]

@@ -20,7 +20,7 @@ pub type Resolved = BTreeMap<Labels, Notice>;
 /// Whether a firing alert is renewed, and on what grounds.
 pub enum Trust {
     Confirmed,
-    /// Its rule is behind, so the alert may have ended since this time.
+    /// The alert's rule is behind, so the alert may have ended since this time.
     UnconfirmedSince(i64),
     Withheld,
 }
@@ -77,7 +77,8 @@ impl Announcer {
     pub fn restore(&mut self, resolved: Resolved, source: &Arc<Source>) {
         let announced =
             |notice| Announced { notice, rule: 0, source: source.clone(), due_ms: Some(RESTORED) };
-        self.alerts.extend(resolved.into_iter().map(|(labels, own)| (labels, announced(own))));
+        self.alerts
+            .extend(resolved.into_iter().map(|(labels, notice)| (labels, announced(notice))));
     }
 
     pub fn resend_restored(&mut self) {
@@ -89,8 +90,8 @@ impl Announcer {
     /// The ends that are to be sent again, and the others.
     pub fn resolved(&self, now: i64) -> [Resolved; 2] {
         let mut all =
-            Vec::from_iter(self.alerts.iter().filter(|own| own.1.notice.resolved_at.is_some()));
-        all.sort_by_key(|own| Reverse(own.1.notice.resolved_at));
+            Vec::from_iter(self.alerts.iter().filter(|entry| entry.1.notice.resolved_at.is_some()));
+        all.sort_by_key(|entry| Reverse(entry.1.notice.resolved_at));
         let mut parts = [Resolved::new(), Resolved::new()];
         let mut bytes = 0;
         for (labels, Announced { notice, .. }) in all {
@@ -105,11 +106,12 @@ impl Announcer {
     /// Sends the ends that [`Self::resolved`] gave, once a checkpoint without those alerts is stored.
     pub fn release(&mut self, [kept, others]: [Resolved; 2], notifier: &Notifier, now: i64) {
         for (labels, notice) in kept.iter().chain(&others) {
-            let is_same = |own: &&mut Announced| own.notice.resolved_at == notice.resolved_at;
-            let Some(own) = self.alerts.get_mut(labels).filter(is_same) else { continue };
-            if own.due_ms.is_none() {
-                notifier.send(&own.source, labels, notice, now);
-                own.due_ms = Some(now + RESEND_MS);
+            let is_same =
+                |announced: &&mut Announced| announced.notice.resolved_at == notice.resolved_at;
+            let Some(announced) = self.alerts.get_mut(labels).filter(is_same) else { continue };
+            if announced.due_ms.is_none() {
+                notifier.send(&announced.source, labels, notice, now);
+                announced.due_ms = Some(now + RESEND_MS);
             }
             if others.contains_key(labels) {
                 self.alerts.remove(labels);
@@ -129,9 +131,9 @@ impl Announcer {
         if now < self.next_ms {
             return;
         }
-        self.alerts.retain(|_, own| {
-            own.due_ms.is_none()
-                || own.notice.resolved_at.is_none_or(|at| now - at <= KEEP_RESOLVED_MS)
+        self.alerts.retain(|_, announced| {
+            announced.due_ms.is_none()
+                || announced.notice.resolved_at.is_none_or(|at| now - at <= KEEP_RESOLVED_MS)
         });
         self.next_ms = i64::MAX;
         for (labels, Announced { notice, rule, source, due_ms }) in &mut self.alerts {

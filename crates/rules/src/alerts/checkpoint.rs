@@ -33,7 +33,7 @@ pub struct Checkpoint {
     pub rules: BTreeMap<u64, RuleState>,
     #[serde(skip_serializing_if = "Resolved::is_empty")]
     pub resolved: Resolved,
-    /// It is present until the alerts have been read.
+    /// Where alerts that did not fit in the checkpoint are stored, until they have been read.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub overflow: Option<Overflow>,
 }
@@ -80,7 +80,8 @@ impl Checkpoint {
 
     /// The one that a name goes on from. It is empty if there is none, or it is lost.
     pub async fn load(ruler: &Arc<Ruler>, name: &Name, family: &Family) -> Self {
-        let created_ms = family.groups().map(|own| own.created_ms - LATENESS_MS).min().unwrap_or(0);
+        let created_ms =
+            family.groups().map(|stored| stored.created_ms - LATENESS_MS).min().unwrap_or(0);
         let since_ms =
             created_ms.max(ruler.now_millis() - OUTAGE_TOLERANCE_MS) - family.longest_interval_ms();
         let stream = family.stream(name);
@@ -105,7 +106,8 @@ impl Checkpoint {
 
     /// Gathers a name's alerts from the checkpoints of the groups that have or had a rule of that name.
     async fn convert(ruler: &Arc<Ruler>, name: &Name, family: &Family, since_ms: i64) -> Self {
-        let groups = BTreeMap::from_iter(family.groups().map(|own| (own.key.clone(), own.clone())));
+        let groups =
+            BTreeMap::from_iter(family.groups().map(|stored| (stored.key.clone(), stored.clone())));
         let load = |stored: Arc<Stored>| async move {
             let stream = Stream::legacy(&stored);
             let read = move |ruler, query| Legacy::read(ruler, query, stream.clone(), since_ms);
@@ -117,13 +119,13 @@ impl Checkpoint {
         while let Some((stored, legacy)) = found.next().await {
             let Some(Legacy { time_ms, rules, .. }) = legacy else { continue };
             let old_ids = stored.group.rule_ids();
-            let members = family.members.iter().filter(|own| own.stored.key == stored.key);
-            let ids = BTreeMap::from_iter(members.map(|own| (old_ids[own.place], own.id)));
+            let members = family.members.iter().filter(|member| member.stored.key == stored.key);
+            let ids = BTreeMap::from_iter(members.map(|member| (old_ids[member.place], member.id)));
             for (old_id, LegacyRule { is_silent, alerts }) in rules {
                 let mut settled = Alerts::new();
-                let own =
-                    alerts.into_iter().filter(|own| own.0.get(NAME_LABEL) == Some(&name.alert));
-                for (labels, LegacyAlert { alert, resolved_at, is_told_ended }) in own {
+                let named =
+                    alerts.into_iter().filter(|entry| entry.0.get(NAME_LABEL) == Some(&name.alert));
+                for (labels, LegacyAlert { alert, resolved_at, is_told_ended }) in named {
                     let resolved_at = resolved_at.or(time_ms.filter(|_| is_told_ended));
                     if let Some(fired_at) = resolved_at.and(alert.fired_at) {
                         let annotations = alert.annotations;

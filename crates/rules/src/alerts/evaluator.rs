@@ -197,7 +197,7 @@ impl Evaluator {
         let state = self.shared.state(id);
         let last = self.time_at(final_ms.min(state.evaluated_ms.unwrap_or(0)));
         if unsettled <= last && state.error.is_none() && self.ruler.writes_work() {
-            self.settle(unsettled, last, newest.filter(|own| own.0 == last)).await?;
+            self.settle(unsettled, last, newest.filter(|found| found.0 == last)).await?;
         } else if newest.is_none() {
             self.shared.note_waiting(id);
             let awaited = if due <= now { due } else { unsettled };
@@ -375,9 +375,9 @@ impl Evaluator {
             for found in all {
                 next += interval;
                 let Found::All(outcomes) = found else { continue };
-                let held = HashSet::from_iter(outcomes.iter().map(|own| &own.labels));
-                let lapsed = alerts.iter().filter(|own| !held.contains(**own));
-                returns.extend(lapsed.map(|&own| (own.clone(), next)));
+                let held = HashSet::from_iter(outcomes.iter().map(|outcome| &outcome.labels));
+                let lapsed = alerts.iter().filter(|labels| !held.contains(**labels));
+                returns.extend(lapsed.map(|&labels| (labels.clone(), next)));
             }
         }
         Ok(returns)
@@ -464,7 +464,7 @@ impl Evaluator {
             if now.is_none_or(|now| now.state() != alert.state()) {
                 let given = Vec::from_iter(now.into_iter().flat_map(|now| now.samples(labels)));
                 for (series, _) in alert.samples(labels) {
-                    if given.iter().all(|own| own.0 != series)
+                    if given.iter().all(|sample| sample.0 != series)
                         && !self.shared.is_given(Some(self.member.id), labels, &series)
                     {
                         output.end(&series, millis);

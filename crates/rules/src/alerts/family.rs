@@ -73,7 +73,7 @@ impl Family {
                 let name = Name { tenant: stored.key.tenant.clone(), alert: rule.alert.clone() };
                 (!name.alert.is_empty() && wanted(&name)).then_some(name)
             };
-            let last_reader = stored.group.rules.iter().rposition(|own| reads_alerts(&own.expr));
+            let last_reader = stored.group.rules.iter().rposition(|rule| reads_alerts(&rule.expr));
             for (place, rule) in stored.group.rules.iter().enumerate() {
                 let Some(name) = name_of(rule) else { continue };
                 let first = first_id(&stored.group, rule);
@@ -84,7 +84,7 @@ impl Family {
                 families.entry(name).or_default().members.push(member);
             }
             for former in
-                stored.former.iter().filter(|own| now < own.until_ms + OUTAGE_TOLERANCE_MS)
+                stored.former.iter().filter(|former| now < former.until_ms + OUTAGE_TOLERANCE_MS)
             {
                 for rule in &former.group.rules {
                     let Some(name) = name_of(rule) else { continue };
@@ -104,7 +104,7 @@ impl Family {
 
     /// The groups that have or had its rules. One may come more than once.
     pub fn groups(&self) -> impl Iterator<Item = &Arc<Stored>> {
-        self.members.iter().map(|own| &own.stored).chain(&self.former_groups)
+        self.members.iter().map(|member| &member.stored).chain(&self.former_groups)
     }
 
     pub fn longest_interval_ms(&self) -> i64 {
@@ -112,7 +112,7 @@ impl Family {
     }
 
     pub fn stream(&self, name: &Name) -> Stream {
-        let shortest = self.members.iter().map(|own| own.stored.group.interval_ms()).min();
+        let shortest = self.members.iter().map(|member| member.stored.group.interval_ms()).min();
         Stream {
             tenant: name.tenant.clone(),
             kind: "alerts",

@@ -43,7 +43,7 @@ struct Producer {
     stored: Arc<Stored>,
     /// The id of an alerting rule. Without one, this stands for the group's recording rules.
     alert: Option<u64>,
-    /// Those of the recording rules that are read, with their places.
+    /// The place and beginning of each recording rule that is read.
     records: Vec<(usize, Beginning)>,
     stream: Stream,
     /// Whether it comes before the reader in their group. The reader then sees what it gives at the
@@ -54,19 +54,19 @@ struct Producer {
 }
 
 impl Producer {
-    /// Its last times with nothing left to record, and to revise.
+    /// The producer's last times with nothing left to record, and to revise.
     fn recorded(&self, checkpoint: &recorder::Checkpoint) -> [i64; 2] {
-        let each = self.records.iter().map(|own| checkpoint.progress(&own.1));
+        let each = self.records.iter().map(|record| checkpoint.progress(&record.1));
         each.fold([i64::MAX; 2], |a, b| [0, 1].map(|at| a[at].min(b[at])))
     }
 
     /// The last time for which an alerting rule has nothing left to write.
     fn settled(&self, state: Option<&RuleState>, now: i64) -> i64 {
-        let done = state.and_then(|own| own.settled_ms.max(own.skipped_ms));
+        let done = state.and_then(|state| state.settled_ms.max(state.skipped_ms));
         match state {
             // A rule that fails keeps back no other, as in Prometheus.
-            Some(own) if own.error.is_some() => now,
-            Some(own) if own.evaluated_ms > done => done.unwrap_or(0),
+            Some(state) if state.error.is_some() => now,
+            Some(state) if state.evaluated_ms > done => done.unwrap_or(0),
             _ => done.unwrap_or(0).max(self.stored.changed_ms.max(self.stored.created_ms) - 1),
         }
     }
@@ -78,20 +78,20 @@ pub struct Inputs(Vec<Producer>);
 impl Inputs {
     /// The inputs that come before the reader in its group.
     pub fn earlier(ruler: &Ruler, reader: &Member, rule: &Rule) -> Self {
-        let own = &reader.stored;
-        Self::among(ruler, reader, rule, [(own, &own.group.rules[..reader.place])])
+        let stored = &reader.stored;
+        Self::among(ruler, reader, rule, [(stored, &stored.group.rules[..reader.place])])
     }
 
     /// The alerts that a recording rule reads, and that come before its place.
     pub fn earlier_alerts(ruler: &Ruler, stored: &Arc<Stored>, place: usize, rule: &Rule) -> Self {
         let reader = Member { id: 0, stored: stored.clone(), place, is_awaited: false };
         let all = reads_alerts(&rule.expr).then(|| Self::earlier(ruler, &reader, rule).0);
-        Self(all.into_iter().flatten().filter(|own| own.alert.is_some()).collect())
+        Self(all.into_iter().flatten().filter(|producer| producer.alert.is_some()).collect())
     }
 
     pub fn all(ruler: &Ruler, reader: &Member, rule: &Rule) -> Self {
         let groups = source_groups(ruler, reader, rule);
-        Self::among(ruler, reader, rule, groups.iter().map(|own| (own, &*own.group.rules)))
+        Self::among(ruler, reader, rule, groups.iter().map(|stored| (stored, &*stored.group.rules)))
     }
 
     fn among<'a>(
@@ -126,7 +126,8 @@ impl Inputs {
                 }
             }
             if !records.is_empty() {
-                let (stored, stream) = (stored.clone(), recorder::stream(stored));
+                let stream = recorder::stream(stored);
+                let stored = stored.clone();
                 producers.push(Producer {
                     stored,
                     alert: None,
@@ -138,7 +139,7 @@ impl Inputs {
             }
         }
         if !alerts.is_empty() {
-            let names = BTreeSet::from_iter(alerts.values().map(|own| own.0));
+            let names = BTreeSet::from_iter(alerts.values().map(|alert| alert.0));
             let is_read = |name: &Name| names.contains(&*name.alert);
             for (name, family) in Family::of_groups(&source_groups(ruler, reader, rule), 0, is_read)
             {
@@ -168,7 +169,7 @@ impl Inputs {
     }
 
     pub fn are_for_templates(&self) -> bool {
-        self.0.iter().all(|own| !own.is_selected)
+        self.0.iter().all(|producer| !producer.is_selected)
     }
 
     /// If the reader has no input at a time before its group's last change, this tells when it has.
@@ -185,24 +186,29 @@ impl Inputs {
         let may_select = rule.may_select();
         let Stored { key, changed_ms, .. } = &*reader.stored;
         let known =
-            LazyCell::new(|| ruler.catalog.with_deleted(|own| own.key.tenant == key.tenant));
+            LazyCell::new(|| ruler.catalog.with_deleted(|stored| stored.key.tenant == key.tenant));
         let was_recorded = |metric: &str| {
-            let mut former = known.iter().flat_map(|own| &own.former);
+            let mut former = known.iter().flat_map(|stored| &stored.former);
             former.any(|Former { group, until_ms, .. }| {
-                let gives = |own: &Definition| {
-                    own.record == metric
-                        && may_select(&output(metric, [&group.labels, &own.labels]))
+                let gives = |definition: &Definition| {
+                    definition.record == metric
+                        && may_select(&output(metric, [&group.labels, &definition.labels]))
                 };
                 time < until_ms + LOOKBACK_MS
                     && group.interval_ms() <= LOOKBACK_MS
                     && group.rules.iter().any(gives)
             })
         };
-        let selected = self.0.iter().filter(|own| own.is_selected);
+        let selected = self.0.iter().filter(|producer| producer.is_selected);
         let starts = selected.flat_map(|Producer { stored, records, .. }| {
-            records.iter().map(|own| (own.1.start_ms.min(*changed_ms), &stored.group.rules[own.0]))
+            records
+                .iter()
+                .map(|record| (record.1.start_ms.min(*changed_ms), &stored.group.rules[record.0]))
         });
-        starts.filter(|own| time < own.0 && !was_recorded(&own.1.record)).map(|own| own.0).max()
+        starts
+            .filter(|start| time < start.0 && !was_recorded(&start.1.record))
+            .map(|start| start.0)
+            .max()
     }
 
     pub fn has_recorded_series(&self) -> bool {
@@ -239,8 +245,10 @@ impl Inputs {
         let backend = &*ruler.config.backend;
         let now = ruler.now_millis();
         let [groups, names] = [false, true].map(|of_alerts| {
-            let own = self.0.iter().filter(|own| own.alert.is_some() == of_alerts);
-            Vec::from_iter(own.map(|own| (&own.stored.key.tenant, &own.stream)))
+            let producers = self.0.iter().filter(|producer| producer.alert.is_some() == of_alerts);
+            Vec::from_iter(
+                producers.map(|producer| (&producer.stored.key.tenant, &producer.stream)),
+            )
         });
         let groups =
             Stream::current_of::<recorder::Checkpoint>(&groups, backend, &query, now).await?;
@@ -250,13 +258,13 @@ impl Inputs {
             let stream = (stored.key.tenant.clone(), stream.name.clone());
             let done = match (alert, groups.get(&stream)) {
                 // The reader may have changed in the same edit, which this node has yet to learn of.
-                (None, Some(own)) if own.changed_ms > stored.changed_ms => {
-                    ruler.catalog.check_since(own.changed_ms, now).await?;
+                (None, Some(checkpoint)) if checkpoint.changed_ms > stored.changed_ms => {
+                    ruler.catalog.check_since(checkpoint.changed_ms, now).await?;
                     return Ok(Progress::UNKNOWN);
                 }
                 (None, checkpoint) => producer.recorded(checkpoint.unwrap_or(&Default::default())),
                 (Some(id), _) => {
-                    let state = names.get(&stream).and_then(|own| own.rules.get(id));
+                    let state = names.get(&stream).and_then(|checkpoint| checkpoint.rules.get(id));
                     [producer.settled(state, now); 2]
                 }
             };
@@ -279,7 +287,8 @@ pub fn unseen(Member { stored, place, .. }: &Member, rule: &Rule) -> Arc<[Unseen
         if !other.record.is_empty() && rule.may_read(&other.record) {
             let output = output(&other.record, [&stored.group.labels, &other.labels]);
             if may_select(&output) {
-                let labels = recorders(stored, other).map(|own| (RECORDED_BY, own.to_string()));
+                let labels =
+                    recorders(stored, other).map(|recorder| (RECORDED_BY, recorder.to_string()));
                 all.extend(labels.map(|label| Unseen { output: output.clone(), label }));
             }
         }
@@ -296,14 +305,14 @@ pub fn unseen_alerts<'a>(later: impl Iterator<Item = &'a String>, rule: &Rule) -
     let unseen = |name: &String| {
         series_of(name).map(|output| Unseen { output, label: (NAME_LABEL, name.clone()) })
     };
-    later.flat_map(unseen).filter(|own| may_select(&own.output)).collect()
+    later.flat_map(unseen).filter(|unseen| may_select(&unseen.output)).collect()
 }
 
 /// The reader's group, and those of the tenants that it reads.
 fn source_groups(ruler: &Ruler, reader: &Member, rule: &Rule) -> Vec<Arc<Stored>> {
-    let own = &reader.stored.key;
+    let reader_key = &reader.stored.key;
     let tenants = rule.tenants(&reader.stored.key.tenant);
-    ruler.catalog.groups(|other| tenants.contains(&other.key.tenant) || other.key == *own)
+    ruler.catalog.groups(|other| tenants.contains(&other.key.tenant) || other.key == *reader_key)
 }
 
 /// The labels that all series of an alerting rule have.

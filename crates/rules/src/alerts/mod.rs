@@ -61,7 +61,7 @@ async fn evaluate_members(shared: &Arc<Shared>, mut family: watch::Receiver<Fami
     let mut running = HashMap::<u64, (Member, AbortHandle)>::default();
     loop {
         let current = family.borrow_and_update().clone();
-        let members = HashMap::from_iter(current.members.iter().map(|own| (own.id, own)));
+        let members = HashMap::from_iter(current.members.iter().map(|member| (member.id, member)));
         let gone = running.extract_if(|id, (member, _)| members.get(id) != Some(&&*member));
         gone.for_each(|(_, (_, task))| task.abort());
         shared.set_family(&current);
@@ -144,7 +144,7 @@ async fn store(shared: &Shared, unstored: shared::Unstored, date: Timestamp) -> 
 
 async fn end_removed_rules(shared: &Shared) {
     let ruler = &shared.ruler;
-    let Some(due_ms) = shared.expired(true).into_iter().map(|own| own.1).max() else {
+    let Some(due_ms) = shared.expired(true).into_iter().map(|expiry| expiry.1).max() else {
         return;
     };
     // A rule may be on its way to another group. Nothing is added to an object that is damaged.
@@ -156,8 +156,8 @@ async fn end_removed_rules(shared: &Shared) {
     if !ruler.is_scheduled() {
         return;
     }
-    let expired = shared.expired(is_whole).into_iter().filter(|own| own.1 <= due_ms);
-    shared.drop_rules(&Vec::from_iter(expired.map(|own| own.0)));
+    let expired = shared.expired(is_whole).into_iter().filter(|expiry| expiry.1 <= due_ms);
+    shared.drop_rules(&Vec::from_iter(expired.map(|expiry| expiry.0)));
 }
 
 async fn end_series(shared: &Shared) -> Result<()> {

@@ -107,7 +107,7 @@ impl Shared {
         let now = this.ruler.now_millis();
         inner.restored_ms = (!checkpoint.resolved.is_empty()).then_some(now);
         inner.announcer.restore(checkpoint.resolved, &this.bare_source(0));
-        inner.sources.extend(current.members.iter().map(|own| (own.id, this.source(own))));
+        inner.sources.extend(current.members.iter().map(|member| (member.id, this.source(member))));
         for (id, state) in checkpoint.rules {
             this.put(&mut inner, id, Some(state), now);
         }
@@ -134,7 +134,7 @@ impl Shared {
         let before = std::mem::replace(&mut inner.removed, inner.rules.keys().copied().collect());
         let stream = family.stream(&self.name);
         let mut is_news =
-            inner.stream.as_ref().is_some_and(|own| own.interval_ms != stream.interval_ms);
+            inner.stream.as_ref().is_some_and(|known| known.interval_ms != stream.interval_ms);
         family.members.iter().for_each(|member| _ = inner.removed.remove(&member.id));
         let done = |id| inner.rules[id].settled_ms.max(inner.rules[id].skipped_ms);
         let replaced_ms = inner.removed.iter().filter_map(done).max();
@@ -149,8 +149,8 @@ impl Shared {
                 state.skipped_ms = Some(start_ms);
                 state.added_ms = Some(stored_ms);
             } else if state.removed_ms.is_some() {
-                state.added_ms =
-                    Some(member.stored.changed_ms).max(state.evaluated_ms.map(|own| own + 1));
+                state.added_ms = Some(member.stored.changed_ms)
+                    .max(state.evaluated_ms.map(|evaluated_ms| evaluated_ms + 1));
             }
             // A longer interval had left out no time before the change.
             if interval_ms < state.interval_ms
@@ -161,7 +161,7 @@ impl Shared {
             state.interval_ms = interval_ms;
             state.removed_ms = None;
         }
-        for (id, state) in inner.rules.iter_mut().filter(|own| inner.removed.contains(own.0)) {
+        for (id, state) in inner.rules.iter_mut().filter(|entry| inner.removed.contains(entry.0)) {
             state.removed_ms = family.losses.get(id).copied().max(state.removed_ms).or(Some(now));
         }
         inner.has_had_several |= inner.rules.len() > 1 || !inner.removed.is_empty();
@@ -199,24 +199,27 @@ impl Shared {
         let now = self.ruler.now_millis();
         let Some(mut state) = inner.rules.get(&id).cloned() else { return };
         let is_new = state.added_ms.is_some();
-        let keeps = is_new && rule.alerting.is_some_and(|own| own.keep_firing_ms > 0);
+        let keeps = is_new && rule.alerting.is_some_and(|alerting| alerting.keep_firing_ms > 0);
         let others = match is_new && !outcomes.is_empty() {
-            true => Vec::from_iter(inner.rules.keys().copied().filter(|&own| own != id)),
+            true => Vec::from_iter(inner.rules.keys().copied().filter(|&other_id| other_id != id)),
             false => Vec::from_iter(inner.removed.iter().copied()),
         };
         let mut donors = Vec::new();
         for other_id in others {
             let other = &inner.rules[&other_id];
             let is_removed = inner.removed.contains(&other_id);
-            if !is_removed && outcomes.iter().all(|own| state.get(&own.labels).is_some()) {
+            if !is_removed && outcomes.iter().all(|outcome| state.get(&outcome.labels).is_some()) {
                 continue;
             }
-            let found =
-                outcomes.iter().map(|own| &own.labels).filter(|own| other.get(own).is_some());
+            let found = outcomes
+                .iter()
+                .map(|outcome| &outcome.labels)
+                .filter(|labels| other.get(labels).is_some());
             let is_kept =
-                |own: &(&Labels, &Alert)| own.1.fired_at.is_some() && rule.may_give(own.0);
+                |entry: &(&Labels, &Alert)| entry.1.fired_at.is_some() && rule.may_give(entry.0);
             let kept = (keeps && is_removed).then(|| other.alerts().filter(is_kept));
-            let taken = Vec::from_iter(found.chain(kept.into_iter().flatten().map(|own| own.0)));
+            let taken =
+                Vec::from_iter(found.chain(kept.into_iter().flatten().map(|entry| entry.0)));
             taken.iter().for_each(|labels| state.adopt(labels, other));
             if !taken.is_empty() {
                 let mut left = other.clone();
@@ -295,9 +298,9 @@ impl Shared {
             let changed = old
                 .settled
                 .iter()
-                .filter(|own| new(own.0).map(Alert::state) != Some(own.1.state()));
+                .filter(|entry| new(entry.0).map(Alert::state) != Some(entry.1.state()));
             for (labels, alert) in changed {
-                inner.ended.extend(alert.samples(labels).map(|own| (own.0, labels.clone())));
+                inner.ended.extend(alert.samples(labels).map(|sample| (sample.0, labels.clone())));
             }
         }
         let Inner { rules, sources, announcer, .. } = inner;
@@ -308,12 +311,12 @@ impl Shared {
         self.ruler.alert_bytes.fetch_add(new.map_or(0, RuleState::bytes), Relaxed);
         self.ruler.alert_bytes.fetch_sub(old.bytes(), Relaxed);
         if let Some(new) = new {
-            let firing = new.alerts().filter(|own| own.1.is_announced());
+            let firing = new.alerts().filter(|entry| entry.1.is_announced());
             let source = source(&id);
             firing.for_each(|(labels, alert)| announcer.fire(labels, alert, id, &source));
         }
-        for (labels, _) in old.alerts().filter(|own| own.1.is_announced()) {
-            let fired = |state| RuleState::get(state, labels).filter(|own| own.is_announced());
+        for (labels, _) in old.alerts().filter(|entry| entry.1.is_announced()) {
+            let fired = |state| RuleState::get(state, labels).filter(|alert| alert.is_announced());
             if new.and_then(fired).is_some() {
                 continue;
             }
@@ -360,15 +363,15 @@ impl Shared {
     /// Whether a rule but this one gives a series of an alert.
     pub fn is_given(&self, but: Option<u64>, labels: &Labels, series: &Labels) -> bool {
         let inner = self.inner.lock();
-        let others = inner.rules.iter().filter(|own| Some(*own.0) != but);
-        let mut alerts = others.filter_map(|own| own.1.settled.get(labels));
-        alerts.any(|alert| alert.samples(labels).iter().any(|own| own.0 == *series))
+        let others = inner.rules.iter().filter(|entry| Some(*entry.0) != but);
+        let mut alerts = others.filter_map(|entry| entry.1.settled.get(labels));
+        alerts.any(|alert| alert.samples(labels).iter().any(|sample| sample.0 == *series))
     }
 
     /// Takes the series that rules have stopped giving, each with its alert, and a time after their samples.
     pub fn take_ended(&self) -> (BTreeMap<Labels, Labels>, i64) {
         let inner = &mut *self.inner.lock();
-        let offsets = inner.family.groups().map(|own| own.group.query_offset_ms());
+        let offsets = inner.family.groups().map(|stored| stored.group.query_offset_ms());
         (std::mem::take(&mut inner.ended), self.ruler.now_millis() - offsets.min().unwrap_or(0))
     }
 
@@ -389,12 +392,13 @@ impl Shared {
             return Vec::new();
         }
         let is_new = |state: &RuleState| state.added_ms.is_some() && !state.is_silent;
-        let new =
-            Vec::from_iter(inner.family.members.iter().filter(|own| is_new(&inner.rules[&own.id])));
+        let new = Vec::from_iter(
+            inner.family.members.iter().filter(|member| is_new(&inner.rules[&member.id])),
+        );
         // A replacement may be on the move itself, before this node has even seen it.
-        let is_gone = |id| inner.rules.get(id).is_none_or(|own| own.removed_ms.is_some());
+        let is_gone = |id| inner.rules.get(id).is_none_or(|state| state.removed_ms.is_some());
         let last_loss_ms =
-            inner.family.losses.iter().filter(|own| is_gone(own.0)).map(|own| *own.1).max();
+            inner.family.losses.iter().filter(|loss| is_gone(loss.0)).map(|loss| *loss.1).max();
         let expiry = |&id: &u64| {
             let state = &inner.rules[&id];
             let removed_ms = state.removed_ms?;
@@ -402,7 +406,7 @@ impl Shared {
                 + MOVE_GRACE_MS;
             let is_awaited = new.iter().any(|member| {
                 let labels = [&member.stored.group.labels, &member.definition().labels];
-                state.alerts().any(|own| may_give(labels, own.0))
+                state.alerts().any(|entry| may_give(labels, entry.0))
             });
             let is_known = inner.sources.contains_key(&id) || inner.family.losses.contains_key(&id);
             let is_due = due_ms <= self.ruler.watermark().min(now) && (is_whole || is_known);
@@ -423,7 +427,7 @@ impl Shared {
         }
     }
 
-    /// It is `None` if no evaluation can have been left out of the checkpoint.
+    /// The source for alerts that only Alertmanager knows, unless no evaluation can have been left out of the checkpoint.
     pub fn source_of_strays(&self) -> Option<Arc<Source>> {
         let inner = self.inner.lock();
         let now = self.ruler.now_millis();
@@ -440,10 +444,11 @@ impl Shared {
     pub fn add_strays(&self, mut heard: Alerts) {
         let inner = &mut *self.inner.lock();
         heard.retain(|labels, alert| !inner.announcer.knows(labels, alert.active_at));
-        let Some(last_ms) = heard.values().map(|own| own.active_at).max() else { return };
+        let Some(last_ms) = heard.values().map(|alert| alert.active_at).max() else { return };
         // A rule that finds one goes on firing it.
-        let hold_ms = inner.family.members.iter().map(|own| millis(&own.definition().hold)).max();
-        heard.values_mut().for_each(|own| own.active_at -= hold_ms.unwrap_or(0));
+        let hold_ms =
+            inner.family.members.iter().map(|member| millis(&member.definition().hold)).max();
+        heard.values_mut().for_each(|alert| alert.active_at -= hold_ms.unwrap_or(0));
         let before = inner.rules.get(&STRAYS).cloned().unwrap_or_default();
         let mut state =
             RuleState { removed_ms: before.removed_ms.max(Some(last_ms)), ..before.clone() };
@@ -451,7 +456,7 @@ impl Shared {
         if self.check_room(&before, &state).is_ok() {
             self.put(inner, STRAYS, Some(state), last_ms);
             inner.removed.insert(STRAYS);
-            for state in inner.rules.values_mut().filter(|own| own.removed_ms.is_none()) {
+            for state in inner.rules.values_mut().filter(|state| state.removed_ms.is_none()) {
                 state.added_ms =
                     state.added_ms.max(Some(last_ms).filter(|_| state.settled_ms < Some(last_ms)));
             }
@@ -462,7 +467,7 @@ impl Shared {
     /// How often it stores a checkpoint at least.
     pub fn interval(&self) -> Duration {
         Duration::from_millis(
-            self.inner.lock().stream.as_ref().map_or(0, |own| own.interval_ms) as u64
+            self.inner.lock().stream.as_ref().map_or(0, |stream| stream.interval_ms) as u64,
         )
     }
 

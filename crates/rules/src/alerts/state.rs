@@ -57,7 +57,7 @@ impl RuleState {
 
     /// The alerts as they are now.
     pub fn alerts(&self) -> impl Iterator<Item = (&Labels, &Alert)> {
-        let settled = self.settled.iter().filter(|own| !self.previewed.contains_key(own.0));
+        let settled = self.settled.iter().filter(|entry| !self.previewed.contains_key(entry.0));
         settled.chain(self.previewed.iter())
     }
 
@@ -70,7 +70,7 @@ impl RuleState {
 
     /// `firing` if any of its alerts is, or else `pending` if any is.
     pub fn worst(&self) -> Option<&str> {
-        self.alerts().map(|own| own.1.state()).min().or(self.worst.as_deref())
+        self.alerts().map(|entry| entry.1.state()).min().or(self.worst.as_deref())
     }
 
     pub fn bytes(&self) -> usize {
@@ -80,17 +80,18 @@ impl RuleState {
     /// Whether the two have the same alerts in the same states, and the same health.
     pub fn looks_like(&self, other: &Self) -> bool {
         let is_in = |a: &Self, b: &Self| {
-            a.alerts().all(|(labels, own)| b.get(labels).map(Alert::state) == Some(own.state()))
+            a.alerts().all(|(labels, alert)| b.get(labels).map(Alert::state) == Some(alert.state()))
         };
-        let health = |own: &Self| (own.evaluated_ms.is_some(), own.error.is_some());
+        let health = |state: &Self| (state.evaluated_ms.is_some(), state.error.is_some());
         health(self) == health(other) && is_in(self, other) && is_in(other, self)
     }
 
     /// Whether these outcomes would begin, fire or end an alert.
     pub fn is_changed_by(&self, rule: Alerting, outcomes: &[Outcome], time: i64) -> bool {
         let stays = |outcome: &Outcome| {
-            self.get(&outcome.labels)
-                .is_some_and(|own| own.fired_at.is_some() || time - own.active_at < rule.hold_ms)
+            self.get(&outcome.labels).is_some_and(|alert| {
+                alert.fired_at.is_some() || time - alert.active_at < rule.hold_ms
+            })
         };
         outcomes.len() != self.alerts().count() || !outcomes.iter().all(stays)
     }
@@ -118,8 +119,8 @@ impl RuleState {
 
     /// The alert that a preview goes on from. Settled times may have shown that it began earlier.
     fn earliest(&self, labels: &Labels) -> Option<&Alert> {
-        let both = [&self.previewed, &self.settled].map(|own| own.get(labels));
-        both.into_iter().flatten().min_by_key(|own| own.active_at)
+        let both = [&self.previewed, &self.settled].map(|alerts| alerts.get(labels));
+        both.into_iter().flatten().min_by_key(|alert| alert.active_at)
     }
 
     /// The alerts that a preview would send, if they have held at all times that are not settled.
@@ -131,9 +132,9 @@ impl RuleState {
     ) -> Vec<&'a Labels> {
         let is_due = |labels: &&Labels| {
             !self.get(labels).is_some_and(Alert::is_announced)
-                && self.earliest(labels).is_some_and(|own| time - own.active_at >= rule.hold_ms)
+                && self.earliest(labels).is_some_and(|alert| time - alert.active_at >= rule.hold_ms)
         };
-        outcomes.iter().map(|own| &own.labels).filter(is_due).collect()
+        outcomes.iter().map(|outcome| &outcome.labels).filter(is_due).collect()
     }
 
     /// Some alerts have lapsed, and `returns` tells when they began again.
@@ -144,16 +145,17 @@ impl RuleState {
         time: i64,
         returns: &HashMap<Labels, i64>,
     ) {
-        let fired = self.previewed.iter().filter(|own| own.1.fired_at.is_some());
-        let mut previewed = Alerts::from_iter(fired.map(|own| (own.0.clone(), own.1.clone())));
+        let fired = self.previewed.iter().filter(|entry| entry.1.fired_at.is_some());
+        let mut previewed =
+            Alerts::from_iter(fired.map(|entry| (entry.0.clone(), entry.1.clone())));
         for outcome in outcomes {
-            let both = [&self.previewed, &self.settled].map(|own| own.get(&outcome.labels));
+            let both = [&self.previewed, &self.settled].map(|alerts| alerts.get(&outcome.labels));
             let again = returns
                 .get(&outcome.labels)
-                .map(|&own| Alert { active_at: own, ..Alert::default() });
+                .map(|&returned_ms| Alert { active_at: returned_ms, ..Alert::default() });
             let before = again.as_ref().or_else(|| self.earliest(&outcome.labels));
             // It may come from a rule that had got further.
-            let time = both.into_iter().flatten().map(|own| own.found_at).fold(time, i64::max);
+            let time = both.into_iter().flatten().map(|alert| alert.found_at).fold(time, i64::max);
             previewed.insert(outcome.labels.clone(), Alert::found(before, rule, outcome, time));
         }
         self.previewed = Arc::new(previewed);
@@ -166,29 +168,33 @@ impl RuleState {
     /// Takes the next settled time, whose alerts count as past until [`Self::finish_settling`].
     pub fn settle(&mut self, rule: Alerting, outcomes: &[Outcome], time: i64) {
         let has_skipped = self.settled_ms.is_none_or(|last| time - last > self.interval_ms);
-        let kept = |(labels, own): (&Labels, &Alert)| Some((labels.clone(), own.kept(rule, time)?));
+        let kept =
+            |(labels, alert): (&Labels, &Alert)| Some((labels.clone(), alert.kept(rule, time)?));
         let mut settled = Alerts::from_iter(self.settled.iter().filter_map(kept));
         for outcome in outcomes {
             // Only previews know of the times that were skipped.
             let previewed = self
                 .previewed
                 .get(&outcome.labels)
-                .filter(|own| own.active_at <= time && has_skipped);
+                .filter(|alert| alert.active_at <= time && has_skipped);
             let before = self.settled.get(&outcome.labels).into_iter().chain(previewed);
-            let alert = Alert::found(before.min_by_key(|own| own.active_at), rule, outcome, time);
+            let alert =
+                Alert::found(before.min_by_key(|alert| alert.active_at), rule, outcome, time);
             settled.insert(outcome.labels.clone(), alert);
         }
-        for (labels, own) in self.previewed.iter().filter(|own| own.1.found_at < time) {
+        for (labels, alert) in self.previewed.iter().filter(|entry| entry.1.found_at < time) {
             if has_skipped && !settled.contains_key(labels) {
-                settled.extend(kept((labels, own)));
+                settled.extend(kept((labels, alert)));
             }
         }
-        let is_open = |labels: &Labels, own: &Alert| {
-            own.found_at > time
-                && (own.fired_at.is_some() || own.active_at > time || settled.contains_key(labels))
+        let is_open = |labels: &Labels, alert: &Alert| {
+            alert.found_at > time
+                && (alert.fired_at.is_some()
+                    || alert.active_at > time
+                    || settled.contains_key(labels))
         };
-        if !self.previewed.iter().all(|(labels, own)| is_open(labels, own)) {
-            Arc::make_mut(&mut self.previewed).retain(|labels, own| is_open(labels, own));
+        if !self.previewed.iter().all(|(labels, alert)| is_open(labels, alert)) {
+            Arc::make_mut(&mut self.previewed).retain(|labels, alert| is_open(labels, alert));
         }
         self.settled = Arc::new(settled);
         self.settled_ms = Some(time);
@@ -201,8 +207,8 @@ impl RuleState {
             for (labels, alert) in Arc::make_mut(&mut self.settled) {
                 alert.is_past = !before.get(labels).is_some_and(Alert::is_announced);
             }
-        } else if self.settled.values().any(|own| own.is_past) {
-            Arc::make_mut(&mut self.settled).values_mut().for_each(|own| own.is_past = false);
+        } else if self.settled.values().any(|alert| alert.is_past) {
+            Arc::make_mut(&mut self.settled).values_mut().for_each(|alert| alert.is_past = false);
         }
     }
 }

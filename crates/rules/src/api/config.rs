@@ -57,7 +57,7 @@ impl Ruler {
         self.under_each_prefix(&[("", get(read)), ("/{namespace}", get(read)), (GROUP, get(read))])
     }
 
-    /// Those that change them.
+    /// The routes that change groups of rules.
     pub fn writing_routes(self: &Arc<Self>) -> Router {
         let routes = [("/{namespace}", post(store).delete(remove)), (GROUP, delete(remove))];
         self.under_each_prefix(&routes)
@@ -89,7 +89,7 @@ impl Api {
     async fn find(&self, tenant: &Tenant, place: &Place) -> Result<Vec<Arc<Stored>>, Failure> {
         self.0.catalog.refresh().await?;
         self.0.catalog.finish_changes(|key| self.is_in(tenant, place, key)).await?;
-        Ok(self.0.catalog.groups(|own| self.is_in(tenant, place, &own.key)))
+        Ok(self.0.catalog.groups(|stored| self.is_in(tenant, place, &stored.key)))
     }
 }
 
@@ -198,9 +198,10 @@ async fn store(
     let namespace = GroupKey { tenant, language, namespace, name: String::new() };
     catalog.prepare(|key| key.is_beside(&namespace)).await?;
     let is_replaced = |key: &GroupKey| {
-        key.is_beside(&namespace) && (is_file || groups.iter().any(|own| own.name == key.name))
+        key.is_beside(&namespace) && (is_file || groups.iter().any(|group| group.name == key.name))
     };
-    let kept = catalog.groups(|own| own.key.tenant == namespace.tenant && !is_replaced(&own.key));
+    let kept =
+        catalog.groups(|stored| stored.key.tenant == namespace.tenant && !is_replaced(&stored.key));
     let all = kept.iter().map(|stored| &stored.group).chain(groups);
     check_tenant_bytes(all.clone())?;
     let rules: usize = all.map(|group| group.rules.len().max(1)).sum();

@@ -51,12 +51,12 @@ impl Api {
             [("promql", Some(Language::Promql)), ("logql", Some(Language::Logql)), ("all", None)];
         let language =
             params.read("language", "language, which is promql, logql or all", |text| {
-                Some(languages.into_iter().find(|own| own.0 == text)?.1)
+                Some(languages.into_iter().find(|entry| entry.0 == text)?.1)
             })?;
         let language = language.unwrap_or(Some(self.1));
         self.0.catalog.check().await?;
         Ok(self.0.catalog.groups(|Stored { key, .. }| {
-            key.tenant == *query.tenant() && language.is_none_or(|own| own == key.language)
+            key.tenant == *query.tenant() && language.is_none_or(|wanted| wanted == key.language)
         }))
     }
 }
@@ -73,7 +73,7 @@ struct Alerting {
 impl Alerting {
     async fn read(ruler: &Ruler, query: &Query, groups: &[Arc<Stored>]) -> Result<Self, Error> {
         let names = HashSet::from_iter(
-            groups.iter().flat_map(|own| &own.group.rules).map(|own| &own.alert),
+            groups.iter().flat_map(|stored| &stored.group.rules).map(|rule| &rule.alert),
         );
         let all = ruler.catalog.groups(|stored| stored.key.tenant == *query.tenant());
         let now = ruler.now_millis();
@@ -83,11 +83,11 @@ impl Alerting {
         for (name, family) in Family::of_groups(&all, now, is_wanted) {
             let stream = Arc::new(family.stream(&name));
             overflows.insert(stream.name.clone(), (family.members.len(), None));
-            for own in family.members {
-                rules.insert((own.stored.key.id(), own.place), (stream.clone(), own.id));
+            for member in family.members {
+                rules.insert((member.stored.key.id(), member.place), (stream.clone(), member.id));
             }
         }
-        let streams = Vec::from_iter(rules.values().map(|own| &*own.0));
+        let streams = Vec::from_iter(rules.values().map(|entry| &*entry.0));
         let checkpoints = Stream::last_known(streams, ruler, query).await?;
         Ok(Self { rules, checkpoints, overflows })
     }
@@ -104,7 +104,7 @@ impl Alerting {
         let Some(checkpoint) = self.checkpoints.get_mut(&stream.name) else { return Ok(None) };
         let (left, charge) = self.overflows.entry(stream.name.clone()).or_default();
         let is_needed =
-            has_alerts && checkpoint.rules.get(id).is_some_and(|own| own.worst.is_some());
+            has_alerts && checkpoint.rules.get(id).is_some_and(|state| state.worst.is_some());
         if let Some(overflow) = checkpoint.overflow.filter(|_| is_needed) {
             // As text, and then parsed.
             charge.insert(Charge::new(query)).add(2 * overflow.bytes)?;
@@ -186,8 +186,8 @@ async fn rules(
     let now_ms = ruler.now_millis();
     let are_writes_failing = ruler.watermark.lock().failing_since_ms(now_ms).is_some();
     let mut alerting = Alerting::read(ruler, &query, &groups).await?;
-    let streams = groups.iter().filter(|own| recorder::has_work(own));
-    let streams = Vec::from_iter(streams.map(|own| recorder::stream(own)));
+    let streams = groups.iter().filter(|stored| recorder::has_work(stored));
+    let streams = Vec::from_iter(streams.map(|stored| recorder::stream(stored)));
     let mut recorded: BTreeMap<_, recorder::Checkpoint> =
         Stream::last_known(streams.iter().collect(), ruler, &query).await?;
     for stored in &groups {
@@ -208,13 +208,13 @@ async fn rules(
             are_writes_failing,
         };
         let all = group.rules.iter().zip(group.rule_ids()).enumerate();
-        for (place, (rule, id)) in all.filter(|own| is_wanted(own.1.0)) {
+        for (place, (rule, id)) in all.filter(|entry| is_wanted(entry.1.0)) {
             let state = if rule.record.is_empty() {
                 alerting.take(ruler, &query, (group_id, place), has_alerts).await?
             } else {
-                recorded.rules.get(&id).map(|own| {
-                    let seconds = own.seconds;
-                    let error = own.error.clone();
+                recorded.rules.get(&id).map(|state| {
+                    let seconds = state.seconds;
+                    let error = state.error.clone();
                     let evaluated_ms = recorded.time_ms;
                     let state = RuleState { seconds, error, evaluated_ms, ..RuleState::default() };
                     (state, recorded.evaluator.clone())
@@ -228,10 +228,10 @@ async fn rules(
             shown.add(
                 rules
                     .last()
-                    .and_then(|own| own.alerts.as_ref())
+                    .and_then(|shown_rule| shown_rule.alerts.as_ref())
                     .into_iter()
                     .flatten()
-                    .map(|own| own.get().len())
+                    .map(|alert| alert.get().len())
                     .sum(),
             )?;
             if evaluator.is_empty() {

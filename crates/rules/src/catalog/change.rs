@@ -58,7 +58,7 @@ pub struct Decided(Vec<Decision>);
 
 #[derive(Clone, Serialize, Deserialize)]
 struct Decision {
-    /// That of the request's group or namespace.
+    /// The id of the request's group or namespace.
     id: u64,
     nonce: u64,
     at_ms: i64,
@@ -66,18 +66,18 @@ struct Decision {
 
 impl Decided {
     fn note(&mut self, key: &GroupKey, &Intent { nonce, now_ms, .. }: &Intent) {
-        self.0.retain(|own| now_ms <= own.at_ms + DECIDED_FOR_MS);
+        self.0.retain(|decision| now_ms <= decision.at_ms + DECIDED_FOR_MS);
         self.0.push(Decision { id: key.id(), nonce, at_ms: now_ms });
     }
 
     /// A write whose reply was lost must not be made again over a later one.
     fn has(&self, nonce: u64) -> bool {
-        self.0.iter().any(|own| own.nonce == nonce)
+        self.0.iter().any(|decision| decision.nonce == nonce)
     }
 
     fn last_of(&self, key: &GroupKey) -> Option<u64> {
         let id = key.id();
-        Some(self.0.iter().rfind(|own| own.id == id)?.nonce)
+        Some(self.0.iter().rfind(|decision| decision.id == id)?.nonce)
     }
 }
 
@@ -136,7 +136,7 @@ impl Catalog {
         let nonce = rand::random();
         let last_file = |shard: &Shard| {
             let nonce = shard.decided.last_of(namespace)?;
-            Some((nonce, shard.intents.iter().any(|own| own.nonce == nonce)))
+            Some((nonce, shard.intents.iter().any(|intent| intent.nonce == nonce)))
         };
         while !self.shard(home).decided.has(nonce) {
             let last = last_file(&self.shard(home));
@@ -146,19 +146,19 @@ impl Catalog {
                 if last_file(next) != last || matches!(last, Some((_, true))) {
                     return None;
                 }
-                let old = self.groups(|own| upload.is_file && own.key.is_beside(namespace));
+                let old = self.groups(|stored| upload.is_file && stored.key.is_beside(namespace));
                 let mut changes =
-                    BTreeMap::from_iter(old.iter().map(|own| (own.key.clone(), None)));
+                    BTreeMap::from_iter(old.iter().map(|stored| (stored.key.clone(), None)));
                 changes.extend(
                     upload
                         .groups
                         .iter()
-                        .map(|own| (namespace.beside(&own.name), Some(own.clone()))),
+                        .map(|group| (namespace.beside(&group.name), Some(group.clone()))),
                 );
                 let intent = Arc::new(self.plan(nonce, changes.into_iter().collect(), editor));
                 intent.apply(home, &mut next.groups);
-                let others = intent.by_shard.iter().filter(|own| *own.0 != home);
-                if others.flat_map(|own| own.1).any(|own| self.is_altered_by(own)) {
+                let others = intent.by_shard.iter().filter(|entry| *entry.0 != home);
+                if others.flat_map(|entry| entry.1).any(|change| self.is_altered_by(change)) {
                     next.intents.push(intent.clone());
                 }
                 next.decided.note(namespace, &intent);
@@ -178,13 +178,13 @@ impl Catalog {
         changes: Vec<(GroupKey, Option<Group>)>,
         editor: Editor<'_>,
     ) -> Intent {
-        let tenants = BTreeSet::from_iter(changes.iter().map(|own| &own.0.tenant));
+        let tenants = BTreeSet::from_iter(changes.iter().map(|change| &change.0.tenant));
         let known = self.with_deleted(|stored| tenants.contains(&stored.key.tenant));
         let now_ms = (editor.now_ms)();
         let mut by_shard = BTreeMap::<_, Vec<_>>::new();
         let starts = moved_starts(&known, &changes, now_ms);
         for ((key, group), moved) in changes.into_iter().zip(starts) {
-            let replaces_ms = self.get(&key).map(|own| own.changed_ms);
+            let replaces_ms = self.get(&key).map(|stored| stored.changed_ms);
             let shard = shard_of(&key);
             by_shard.entry(shard).or_default().push(Change { key, group, moved, replaces_ms });
         }
@@ -192,7 +192,8 @@ impl Catalog {
     }
 
     fn is_altered_by(&self, Change { key, group, .. }: &Change) -> bool {
-        self.get(key).as_ref().filter(|own| !own.is_deleted).map(|own| &own.group) != group.as_ref()
+        self.get(key).as_ref().filter(|stored| !stored.is_deleted).map(|stored| &stored.group)
+            != group.as_ref()
     }
 
     /// Makes an edit at `now_ms` of a group that a restored object has brought back. Its rules would
@@ -201,7 +202,7 @@ impl Catalog {
         let spans = Spans::after(None, &old.group, &Starts::new(), now_ms);
         let new = Arc::new(Stored { changed_ms: now_ms, spans, ..old.clone() });
         let edit = |next: &mut Shard| {
-            if let Some(stored) = next.groups.get_mut(&old.key).filter(|own| ***own == *old) {
+            if let Some(stored) = next.groups.get_mut(&old.key).filter(|stored| ***stored == *old) {
                 *stored = new.clone();
             }
         };
@@ -226,7 +227,7 @@ impl Catalog {
         let mut outcome = Ok(());
         for (home, shard) in shards.iter().enumerate() {
             for intent in &shard.intents {
-                if intent.by_shard.values().flatten().any(|own| is_meant(&own.key)) {
+                if intent.by_shard.values().flatten().any(|change| is_meant(&change.key)) {
                     outcome = outcome.and(match self.carry_out(intent, home).await {
                         Ok(()) => self.touch().await,
                         failure => failure,
@@ -239,12 +240,12 @@ impl Catalog {
 
     /// Writes all objects but the `home` of the intent, and then takes it out of that.
     async fn carry_out(&self, intent: &Intent, home: usize) -> Result<()> {
-        let others = intent.shards().filter(|&own| own != home);
+        let others = intent.shards().filter(|&shard| shard != home);
         let swap = |shard| self.swap(shard, move |next| intent.apply(shard, &mut next.groups));
         let swaps = Vec::from_iter(others.map(swap));
         join_all(swaps).await.into_iter().collect::<Result<()>>()?;
         let finish = |next: &mut Shard| {
-            let at = next.intents.iter().position(|own| own.nonce == intent.nonce)?;
+            let at = next.intents.iter().position(|pending| pending.nonce == intent.nonce)?;
             Some(next.intents.remove(at))
         };
         patiently(self.keep_swapping(home, finish)).await.map(drop)
@@ -317,7 +318,7 @@ impl Intent {
         for Change { key, group, moved, replaces_ms } in
             self.by_shard.get(&shard).into_iter().flatten()
         {
-            let old = groups.get(key).map(|own| &**own);
+            let old = groups.get(key).map(|stored| &**stored);
             let mut stored = match (old, group) {
                 // Another node has made this change, or a later one.
                 (Some(old), _) if Some(old.changed_ms) > *replaces_ms => continue,
@@ -340,7 +341,7 @@ impl Intent {
                     is_deleted: false,
                 },
             };
-            if group.as_ref().is_some_and(|own| own.sources() != Ok(None)) {
+            if group.as_ref().is_some_and(|group| group.sources() != Ok(None)) {
                 stored.author.clone_from(&self.author);
             }
             // Tasks tell by its address that a group has not changed.
@@ -376,6 +377,9 @@ mod tests {
             };
             intent.apply(0, &mut groups);
         }
-        assert_eq!(Vec::from_iter(groups[&key].former.iter().map(|own| own.until_ms)), [48, 49]);
+        assert_eq!(
+            Vec::from_iter(groups[&key].former.iter().map(|former| former.until_ms)),
+            [48, 49]
+        );
     }
 }

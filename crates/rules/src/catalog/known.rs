@@ -37,11 +37,12 @@ impl Known {
         self.unconfirmed.extend(shards_of_others(old, &found.intents));
         self.unconfirmed.remove(&shard);
         let changed = BTreeSet::from_iter(shards_of_others(&found.intents, old).chain([shard]));
-        (self.stored[shard], self.revision) = (Arc::new(found), self.revision + 1);
-        for shard in changed.into_iter().filter(|&own| self.is_read[own]) {
+        self.stored[shard] = Arc::new(found);
+        self.revision += 1;
+        for shard in changed.into_iter().filter(|&shard| self.is_read[shard]) {
             let mut groups = self.stored[shard].groups.clone();
-            let intents = self.stored.iter().flat_map(|own| &own.intents);
-            for intent in intents.filter(|own| own.shards().contains(&shard)) {
+            let intents = self.stored.iter().flat_map(|stored| &stored.intents);
+            for intent in intents.filter(|intent| intent.shards().contains(&shard)) {
                 intent.apply(shard, &mut groups);
             }
             keep_addresses(&self.in_force[shard], &mut groups);
@@ -52,8 +53,8 @@ impl Known {
 
 /// The objects of the intents that are not among the `known`.
 fn shards_of_others(all: &[Arc<Intent>], known: &[Arc<Intent>]) -> impl Iterator<Item = usize> {
-    let others = all.iter().filter(|own| known.iter().all(|known| known.nonce != own.nonce));
-    others.flat_map(|own| own.shards())
+    let others = all.iter().filter(|intent| known.iter().all(|known| known.nonce != intent.nonce));
+    others.flat_map(|intent| intent.shards())
 }
 
 /// Tasks tell by its address that a group has not changed.

@@ -42,7 +42,7 @@ const SHARDS: usize = 32;
 /// Nodes of earlier releases refuse this format. They would edit an object without asking the map, and
 /// drop the fields that they do not know.
 const FORMAT: u32 = 5;
-/// Its fields are a subset of those of [`FORMAT`].
+/// An older format that is still read. Its fields are a subset of those of [`FORMAT`].
 const EARLIER_FORMAT: u32 = 1;
 const POLL_EVERY: Duration = Duration::from_secs(10);
 /// Finds a change whose writer died before it could touch `rules/changed`.
@@ -58,7 +58,7 @@ pub struct Stored {
     /// When it was last stored in place of a deleted one. Earlier times are not evaluated.
     #[serde(default)]
     pub revived_ms: i64,
-    /// It rises with each change, whatever the nodes' clocks say.
+    /// When the group last changed. It rises with each change, whatever the nodes' clocks say.
     #[serde(default)]
     pub changed_ms: i64,
     pub group: Group,
@@ -86,7 +86,7 @@ pub struct Former {
     pub group: Group,
     #[serde(default, skip_serializing_if = "Spans::is_empty")]
     pub spans: Spans,
-    /// Their times are still revised, with no more rights than they had.
+    /// Who stored the former rules. Their times are still revised, with no more rights than they had.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub author: Option<String>,
 }
@@ -185,8 +185,13 @@ fn shard_of(key: &GroupKey) -> usize {
 
 impl Catalog {
     pub fn new(store: Arc<dyn ObjectStore>) -> Self {
-        let (turns, known, listed, checked) = Default::default();
-        Self { bucket: Bucket::data(store), turns, known, listed, checked }
+        Self {
+            bucket: Bucket::data(store),
+            turns: Default::default(),
+            known: Default::default(),
+            listed: Default::default(),
+            checked: Default::default(),
+        }
     }
 
     /// Rises whenever the groups may have changed.
@@ -219,7 +224,7 @@ impl Catalog {
         all.filter(|stored| !stored.is_forgotten(now)).map(|stored| stored.created_ms).min()
     }
 
-    /// It may be a deleted one.
+    /// The group with this key, even if it is deleted.
     pub fn get(&self, key: &GroupKey) -> Option<Arc<Stored>> {
         let shard = shard_of(key);
         self.known.lock().in_force[shard].get(key).cloned()
@@ -259,7 +264,7 @@ impl Catalog {
     /// Like [`Self::check_and_finish`], but callers share one that began at `since_ms` or later.
     pub async fn check_since(&self, since_ms: i64, now: i64) -> Result<()> {
         let mut checked = self.checked.lock().await;
-        if let Some((_, outcome)) = checked.as_ref().filter(|own| own.0 >= since_ms) {
+        if let Some((_, outcome)) = checked.as_ref().filter(|check| check.0 >= since_ms) {
             return outcome.clone();
         }
         let outcome = self.check_and_finish().await;
@@ -427,7 +432,7 @@ pub fn check_groups(bytes: &[u8]) -> Result<()> {
 pub fn have_same_groups(old: &[u8], new: &[u8]) -> bool {
     let [old, new] = [old, new].map(|bytes| {
         let Shard { groups, intents, .. } = decode(bytes).ok()?;
-        Some((groups, Vec::from_iter(intents.iter().map(|own| own.nonce))))
+        Some((groups, Vec::from_iter(intents.iter().map(|intent| intent.nonce))))
     });
     old == new
 }
@@ -464,7 +469,8 @@ mod tests {
     use crate::text::Texts;
 
     fn stored_annotations(both: [Value; 2]) -> [Texts; 2] {
-        let rules = both.map(|own| json!({"alert": "A", "expr": "up", "annotations": own}));
+        let rules =
+            both.map(|annotations| json!({"alert": "A", "expr": "up", "annotations": annotations}));
         let key = json!({"tenant": "t", "language": "promql", "namespace": "n", "name": "g"});
         let group = json!({"name": "g", "rules": rules});
         let object =
@@ -484,14 +490,18 @@ mod tests {
 
     #[test]
     fn short_labels_that_stored_rules_repeat_are_held_once_even_beside_others() {
-        let many = |own: &str| {
-            (0..3000).map(|n| n.to_string()).chain([own.into()]).map(|name| (name, "x")).collect()
+        let many = |last_name: &str| {
+            (0..3000)
+                .map(|n| n.to_string())
+                .chain([last_name.into()])
+                .map(|name| (name, "x"))
+                .collect()
         };
         let [a, b] = stored_annotations(["15a", "27b"].map(many));
-        let places = |texts: &Texts| Vec::from_iter(texts.iter().map(|own| own.1.as_ptr()));
+        let places = |texts: &Texts| Vec::from_iter(texts.iter().map(|text| text.1.as_ptr()));
         let a = places(&a);
         let b = places(&b);
-        assert!(a.iter().filter(|own| b.contains(own)).count() > 2700);
+        assert!(a.iter().filter(|place| b.contains(place)).count() > 2700);
     }
 
     #[tokio::test]
@@ -504,7 +514,7 @@ mod tests {
         let catalog = Catalog::new(store.clone());
         catalog.change(&key, Some(&group), editor).await.unwrap();
         let listed = catalog.bucket.list(&folder()).await.unwrap();
-        catalog.bucket.delete(listed.into_iter().map(|own| own.location).collect()).await;
+        catalog.bucket.delete(listed.into_iter().map(|object| object.location).collect()).await;
         let started = Catalog::new(store.clone());
         assert!(started.refresh().await.is_err(), "nothing names the folder");
         for node in [&catalog, &started] {

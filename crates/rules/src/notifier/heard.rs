@@ -35,8 +35,8 @@ impl Source {
         format!("{:016x}", xxh3_64_with_seed(labels.packed().as_bytes(), seed))
     }
 
-    /// It gives `None` for another's alert.
-    fn own(
+    /// Reads a listed alert, or gives `None` if another source sent it.
+    fn recognise(
         &self,
         config: &Config,
         Listed { labels, annotations, starts_at, link }: Listed,
@@ -64,7 +64,7 @@ impl Notifier {
     /// The firing alerts of this name, or `None` if there are Alertmanagers and none answers.
     pub async fn heard(&self, config: &Config, source: &Source, name: &str) -> Option<Alerts> {
         // Alertmanagers' versions differ on escapes, so the pattern needs none.
-        let pattern = name.replace(|own: char| !own.is_ascii_alphanumeric(), ".");
+        let pattern = name.replace(|letter: char| !letter.is_ascii_alphanumeric(), ".");
         let filter = format!("{NAME_LABEL}=~\"{pattern}\"");
         let lists =
             join_all(self.receivers.iter().map(|one| one.list(config, source, &filter))).await;
@@ -88,6 +88,6 @@ impl Receiver {
             }
         }
         let listed: Vec<Listed> = serde_json::from_slice(&body).ok()?;
-        Some(listed.into_iter().filter_map(|alert| source.own(config, alert)).collect())
+        Some(listed.into_iter().filter_map(|alert| source.recognise(config, alert)).collect())
     }
 }

@@ -67,7 +67,7 @@ pub struct Notice {
 }
 
 impl Notice {
-    /// The same, with an annotation that says when an evaluation last confirmed the alert.
+    /// A copy with an annotation that says when an evaluation last confirmed the alert.
     pub fn unconfirmed_since(&self, millis: i64) -> Self {
         let annotations = self.annotations.with(UNCONFIRMED_ANNOTATION, &rfc3339(millis));
         Self { annotations, ..*self }
@@ -103,8 +103,13 @@ impl Notifier {
             let path = base.path().trim_end_matches('/').trim_end_matches("/api/v2/alerts");
             url.set_path(&format!("{path}/api/v2/alerts"));
             let room_bytes = config.alert_bytes / 2;
-            let (queues, filled) = Default::default();
-            Receiver { url, queues, room_bytes, filled, listing_turn: Semaphore::new(1) }
+            Receiver {
+                url,
+                queues: Default::default(),
+                room_bytes,
+                filled: Default::default(),
+                listing_turn: Semaphore::new(1),
+            }
         };
         Self {
             receivers: config.alertmanagers.iter().map(receiver).collect(),
@@ -214,7 +219,8 @@ impl Receiver {
         if batch.is_empty() {
             return Ok(());
         }
-        let body: Vec<_> = batch.iter().map(|(labels, own)| own.json(labels, config)).collect();
+        let body: Vec<_> =
+            batch.iter().map(|(labels, notice)| notice.json(labels, config)).collect();
         let request = config.http.post(self.url.clone()).header("x-scope-orgid", tenant.as_str());
         let cause = match request.timeout(TIMEOUT).json(&body).send().await {
             Ok(reply) if reply.status().is_success() => {

@@ -11,7 +11,7 @@ struct Cohort {
     times: Times,
 }
 
-/// Its cohorts are in order of age, and share no time.
+/// The times that a rule has yet to evaluate, in cohorts that are in order of age, and share no time.
 #[derive(Default)]
 pub struct Backlog {
     cohorts: Vec<Cohort>,

@@ -81,7 +81,8 @@ pub fn stream(stored: &Stored) -> Stream {
 impl Checkpoint {
     /// The last times at which a rule's metric has nothing left to be recorded, and to be revised.
     pub fn progress(&self, rule: &Beginning) -> [i64; 2] {
-        if let Some((time_ms, _)) = self.begun.as_ref().filter(|own| own.1.contains(&rule.recorder))
+        if let Some((time_ms, _)) =
+            self.begun.as_ref().filter(|begun| begun.1.contains(&rule.recorder))
         {
             return [*time_ms; 2];
         }
@@ -91,7 +92,7 @@ impl Checkpoint {
         }
         let last_ms = if is_known { i64::MAX } else { rule.start_ms - 1 };
         [self.recorded_ms, self.settled_ms]
-            .map(|own| own.unwrap_or(0).max(rule.first_ms - 1).min(last_ms))
+            .map(|done_ms| done_ms.unwrap_or(0).max(rule.first_ms - 1).min(last_ms))
     }
 
     /// Whether only other recorders keep the group's times back.
@@ -108,8 +109,10 @@ impl Checkpoint {
             let stored = group.clone();
             let backend = ruler.config.backend.clone();
             async move {
-                if let Some(own) = stream(&stored).newest(&*backend, &query, since_ms).await? {
-                    return Ok(own);
+                if let Some(checkpoint) =
+                    stream(&stored).newest(&*backend, &query, since_ms).await?
+                {
+                    return Ok(checkpoint);
                 }
                 let old = Stream::legacy(&stored).newest(&*backend, &query, since_ms).await?;
                 Ok(Self::upgraded(&stored, old.unwrap_or_default()))
@@ -145,7 +148,7 @@ impl Checkpoint {
             if let Err(error) = ruler.catalog.begin_anew(&stored, next_ms).await {
                 tracing::warn!(%error, group = stored.key.name, "a group of rules has gone back");
             }
-            match ruler.catalog.get(&stored.key).filter(|own| *own != stored) {
+            match ruler.catalog.get(&stored.key).filter(|current| *current != stored) {
                 Some(current) => stored = current,
                 None => sleep(Duration::from_millis(RETRY_MS[1] as u64)).await,
             }
@@ -183,8 +186,10 @@ impl Recording {
             let uncompiled =
                 || RuleState { seconds: 0.0, error: Rule::new(key.language, group, rule).err() };
             let state = states.remove(&place).unwrap_or_else(uncompiled);
-            if let Some(error) =
-                state.error.as_ref().filter(|_| old.get(&id).is_none_or(|own| own.error.is_none()))
+            if let Some(error) = state
+                .error
+                .as_ref()
+                .filter(|_| old.get(&id).is_none_or(|before| before.error.is_none()))
             {
                 tracing::warn!(tenant = %key.tenant, group = key.name, error, "a rule has begun to fail");
             }
@@ -197,9 +202,9 @@ impl Recording {
         checkpoint.seen_distant.clone_from(&self.watch.seen_distant);
         checkpoint.changed_ms = *changed_ms;
         checkpoint.noticed.clone_from(&self.watch.removals.noticed);
-        let verified = |own: &Track| {
-            let times = own.verified.clone().take(i64::MIN..checkpoint.noticed.at_ms + 1);
-            times.first().map(|_| (own.version.recorder.id, times.newest(MAX_STRETCHES)))
+        let verified = |track: &Track| {
+            let times = track.verified.clone().take(i64::MIN..checkpoint.noticed.at_ms + 1);
+            times.first().map(|_| (track.version.recorder.id, times.newest(MAX_STRETCHES)))
         };
         checkpoint.verified = self.tracks.iter().filter_map(verified).collect();
         checkpoint.evaluator.clone_from(&ruler.config.address);

@@ -95,7 +95,7 @@ impl Recording {
         self.tracks.iter().filter(|track| !self.is_slow() && track.version.is_current())
     }
 
-    /// Those of them that fail or have missed times, and all that read those.
+    /// The recording rules that fail or have missed times, and all that read those.
     fn held_up(&self) -> Recorders {
         let mut held = Recorders::new();
         let mut metrics = HashSet::default();

@@ -145,9 +145,10 @@ impl Recording {
     fn replace(&mut self, stored: Arc<Stored>) {
         let saved = &self.checkpoint;
         let now_ms = self.ruler.now_millis();
-        let mut old =
-            HashMap::from_iter(self.tracks.drain(..).map(|own| (own.version.recorder.id, own)));
-        let unended = saved.upgrade.unended.iter().map(|own| own.version(&stored));
+        let mut old = HashMap::from_iter(
+            self.tracks.drain(..).map(|track| (track.version.recorder.id, track)),
+        );
+        let unended = saved.upgrade.unended.iter().map(|unended| unended.version(&stored));
         for version in unended.chain(versions(&stored, saved.upgrade.from_ms)) {
             self.tracks.push(match old.remove(&version.recorder.id) {
                 Some(track) => track.with(version),
@@ -170,10 +171,9 @@ impl Recording {
             track.with(Version { span, places: Vec::new(), ..version })
         }));
         // A former version ends its series no sooner than its namesakes give theirs.
-        let current = self
-            .tracks
-            .iter()
-            .filter_map(|own| Some((own.version.metric.clone(), *own.version.places.first()?)));
+        let current = self.tracks.iter().filter_map(|track| {
+            Some((track.version.metric.clone(), *track.version.places.first()?))
+        });
         let last_places = HashMap::from_iter(current);
         self.tracks.sort_by_cached_key(|Track { version, .. }| {
             (
@@ -217,11 +217,14 @@ impl Recording {
             return sleep(Duration::from_millis(WAKE_EVERY_MS as u64)).await;
         }
         if !is_busy {
-            let retry_ms =
-                self.tracks.iter().any(|own| own.missing_ms().is_some()).then_some(self.retry.0);
+            let retry_ms = self
+                .tracks
+                .iter()
+                .any(|track| track.missing_ms().is_some())
+                .then_some(self.retry.0);
             let wake_ms = self.next_pass_ms().min(retry_ms.unwrap_or(i64::MAX));
-            let wait_ms =
-                Some(wake_ms.saturating_sub(self.ruler.now_millis())).filter(|&own| own > 0);
+            let wait_ms = Some(wake_ms.saturating_sub(self.ruler.now_millis()))
+                .filter(|&wait_ms| wait_ms > 0);
             sleep(Duration::from_millis(wait_ms.unwrap_or(RETRY_MS[0]).min(WAKE_EVERY_MS) as u64))
                 .await;
         }
@@ -229,7 +232,8 @@ impl Recording {
 
     fn next_pass_ms(&self) -> i64 {
         let offset_ms = self.stored.group.query_offset_ms();
-        let next = |own: &Track| own.version.recorder.time_from(own.reached_ms + 1) + offset_ms;
+        let next =
+            |track: &Track| track.version.recorder.time_from(track.reached_ms + 1) + offset_ms;
         // A rule that does not compile has no track, but has an error to show.
         let group = &self.stored.group;
         let id = self.stored.key.id();
@@ -252,7 +256,7 @@ impl Recording {
         self.look_from(i64::MAX).await
     }
 
-    /// The same, and learns what the input of the times from `first_ms` on has lost.
+    /// Looks for changes to the rules' input, and learns what the input of the times from `first_ms` on has lost.
     async fn look_from(&mut self, first_ms: i64) -> Result<()> {
         let now_ms = self.ruler.now_millis();
         let interval_ms = self.stored.group.interval_ms();
@@ -302,7 +306,7 @@ impl Recording {
         let oldest_ms = self.sample_ms(times.end) - REVISED_FOR_MS;
         let written = self.watch.look(&self.ruler, &self.stored.key.tenant, times, depth).await?;
         if self.watch.removals.noticed.at_ms != noticed_ms {
-            self.tracks.iter_mut().for_each(|own| own.note_removal(oldest_ms));
+            self.tracks.iter_mut().for_each(|track| track.note_removal(oldest_ms));
         }
         Ok(written)
     }
@@ -315,7 +319,7 @@ impl Recording {
         let watched_ms = oldest_ms.min(now_ms - WATCHED_FOR_MS).max(floor_ms);
         self.tracks
             .iter_mut()
-            .for_each(|own| own.give_up_before(oldest_ms.max(floor_ms), watched_ms));
+            .for_each(|track| track.give_up_before(oldest_ms.max(floor_ms), watched_ms));
         for track in self.tracks.iter_mut().filter(|track| track.version.rule.is_some()) {
             let is_settled = track.unrevised_ms().is_none() && track.has_ended();
             let retired_ms = if is_settled { now_ms - REVISED_FOR_MS } else { oldest_ms };
@@ -327,10 +331,14 @@ impl Recording {
             Some(_) => track.is_retired && track.end_ms() < Some(watched_ms),
             None => track.has_ended(),
         };
-        let done =
-            HashSet::from_iter(self.tracks.extract_if(.., is_done).map(|own| own.version.recorder));
+        let done = HashSet::from_iter(
+            self.tracks.extract_if(.., is_done).map(|track| track.version.recorder),
+        );
         let stored = &self.stored;
-        self.checkpoint.upgrade.unended.retain(|own| !done.contains(&own.version(stored).recorder));
+        self.checkpoint
+            .upgrade
+            .unended
+            .retain(|unended| !done.contains(&unended.version(stored).recorder));
     }
 
     fn begin_writes(&self) -> Writes {
@@ -360,14 +368,18 @@ impl Recording {
         let all = join_all(Vec::from_iter(asked.iter().map(evaluate))).await;
         let note = |(&(at, _), (found, took))| (self.note_reads(at, found), took);
         let mut answers = Vec::from_iter(asked.iter().zip(all).map(note));
-        let changed_ms = answers.iter().flat_map(|own| &own.0).flat_map(|own| &own.changed_ms);
+        let changed_ms =
+            answers.iter().flat_map(|answer| &answer.0).flat_map(|revisions| &revisions.changed_ms);
         let has_looked = match changed_ms.min().copied() {
             Some(first_ms) => timeout(look_timeout, self.look_from(first_ms)).await == Ok(Ok(())),
             None => false,
         };
         for (&(at, times), (answer, _)) in asked.iter().zip(&mut answers) {
-            let is_allowed = |own| has_looked && self.has_whole_input(at, own);
-            if answer.as_ref().is_ok_and(|own| !own.changed_ms.is_empty() && !is_allowed(own)) {
+            let is_allowed = |revisions| has_looked && self.has_whole_input(at, revisions);
+            if answer
+                .as_ref()
+                .is_ok_and(|revisions| !revisions.changed_ms.is_empty() && !is_allowed(revisions))
+            {
                 let found = self.evaluate(at, times, basis.clone()).await;
                 *answer = self.note_reads(at, found);
             }
@@ -391,7 +403,7 @@ impl Recording {
         version.rule.as_ref().is_none_or(|rule| {
             let eroded =
                 self.watch.removals.eroded(rule, inputs, verified, self.ruler.now_millis());
-            !changed_ms.iter().any(|&own| eroded.contains(own))
+            !changed_ms.iter().any(|&time_ms| eroded.contains(time_ms))
         })
     }
 
@@ -431,13 +443,16 @@ impl Recording {
         writes: &mut Writes,
     ) -> bool {
         if self.tracks[at].version.is_recursive
-            && answer.as_ref().is_ok_and(|own| !own.changed_ms.is_empty())
+            && answer.as_ref().is_ok_and(|revisions| !revisions.changed_ms.is_empty())
         {
             let changed = HashSet::from_iter([self.tracks[at].version.metric.clone()]);
-            let ring = self.tracks.iter_mut().enumerate().filter(|(own, Track { version, .. })| {
-                *own == at || version.is_recursive && version.reads_any(&changed)
+            let ring =
+                self.tracks.iter_mut().enumerate().filter(|(other_at, Track { version, .. })| {
+                    *other_at == at || version.is_recursive && version.reads_any(&changed)
+                });
+            ring.for_each(|(other_at, track)| {
+                track.revise_from(times.start + i64::from(other_at <= at))
             });
-            ring.for_each(|(own, track)| track.revise_from(times.start + i64::from(own <= at)));
         }
         let track = &mut self.tracks[at];
         match answer {
@@ -477,6 +492,6 @@ fn may_pass(error: &Error) -> bool {
 
 /// Whether a query of fewer times may succeed.
 fn needs_dividing(answer: &Result<Revisions>, times: Grid) -> bool {
-    let error = answer.as_ref().map_or_else(Some, |own| own.unread.as_ref());
+    let error = answer.as_ref().map_or_else(Some, |revisions| revisions.unread.as_ref());
     times.len > 1 && error.is_some_and(|error| !may_pass(error))
 }

@@ -21,10 +21,10 @@ impl Recording {
     /// Lets each version that is over end its series, once the rules that may have taken them over
     /// have recorded. A rule that has moved then leaves no gap.
     pub(super) async fn allow_ends(&mut self, now_ms: i64) {
-        let own = self.stored.clone();
+        let this_group = self.stored.clone();
         let sample_ms = self.sample_ms(now_ms);
         let is_due = |track: &super::Track| {
-            !track.may_end && track.end_ms().is_some_and(|own| own <= sample_ms)
+            !track.may_end && track.end_ms().is_some_and(|end_ms| end_ms <= sample_ms)
         };
         let due = self.tracks.iter().filter(|track| is_due(track));
         let mut metrics = HashSet::from_iter(due.map(|track| track.version.metric.clone()));
@@ -32,14 +32,14 @@ impl Recording {
             // Tools move a group by deleting it and then storing it.
             let is_moving = |other: &Stored| {
                 other.is_deleted
-                    && other.key.tenant == own.key.tenant
+                    && other.key.tenant == this_group.key.tenant
                     && now_ms < other.changed_ms + KNOWN_WITHIN_MS
             };
             let moving = self.ruler.catalog.with_deleted(is_moving);
             let rules = moving
                 .iter()
                 .flat_map(|other| other.former.last())
-                .flat_map(|own| &own.group.rules);
+                .flat_map(|former| &former.group.rules);
             rules.for_each(|rule| _ = metrics.remove(&rule.record));
         }
         if metrics.is_empty() {
@@ -47,16 +47,17 @@ impl Recording {
         }
         // A pass records its own group's namesakes first.
         let is_own_time = |millis: i64| {
-            let time_ms = millis + own.group.query_offset_ms();
-            own.group.time_at(own.key.id(), time_ms) == time_ms
+            let time_ms = millis + this_group.group.query_offset_ms();
+            this_group.group.time_at(this_group.key.id(), time_ms) == time_ms
         };
-        let groups = self
-            .groups_recording(slice::from_ref(&own.key.tenant), |metric| metrics.contains(metric));
+        let groups = self.groups_recording(slice::from_ref(&this_group.key.tenant), |metric| {
+            metrics.contains(metric)
+        });
         let mut namesakes = HashMap::<_, Vec<_>>::default();
         for (other, checkpoint) in groups.iter().zip(self.checkpoints(&groups).await) {
             let recorded_ms = checkpoint
-                .filter(|own| own.changed_ms == other.changed_ms)
-                .and_then(|own| own.recorded_ms);
+                .filter(|checkpoint| checkpoint.changed_ms == other.changed_ms)
+                .and_then(|checkpoint| checkpoint.recorded_ms);
             for metric in HashSet::from_iter(metrics_of(other)) {
                 namesakes.entry(metric).or_default().push((other, recorded_ms));
             }
@@ -64,13 +65,14 @@ impl Recording {
         for track in self
             .tracks
             .iter_mut()
-            .filter(|own| is_due(own) && metrics.contains(&own.version.metric))
+            .filter(|track| is_due(track) && metrics.contains(&track.version.metric))
         {
             let version = &track.version;
             let end_ms = track.end_ms().unwrap_or_default();
             let has_recorded = |&(other, recorded_ms): &(&Arc<Stored>, Option<i64>)| {
-                let last_ms = recorded_ms.map(|own| own - other.group.query_offset_ms());
-                other.key == own.key && is_own_time(end_ms)
+                let last_ms =
+                    recorded_ms.map(|recorded_ms| recorded_ms - other.group.query_offset_ms());
+                other.key == this_group.key && is_own_time(end_ms)
                     || last_ms > Some(end_ms - version.recorder.interval_ms)
                         && recorded_ms >= Some(other.changed_ms)
             };
@@ -94,7 +96,8 @@ impl Recording {
         });
         groups.retain(|other| other.key != self.stored.key);
         groups.iter().zip(self.checkpoints(&groups).await).all(|(other, checkpoint)| {
-            let settled_ms = checkpoint.and_then(|own| own.settled_ms).unwrap_or(other.created_ms);
+            let settled_ms =
+                checkpoint.and_then(|checkpoint| checkpoint.settled_ms).unwrap_or(other.created_ms);
             other.group.time_at(other.key.id(), time_ms) <= settled_ms
         })
     }
@@ -111,14 +114,15 @@ impl Recording {
 
     /// A group has none if it is not running, or if they cannot be read.
     async fn checkpoints(&self, groups: &[Arc<Stored>]) -> Vec<Option<Checkpoint>> {
-        let streams =
-            Arc::<[_]>::from_iter(groups.iter().map(|own| (own.key.tenant.clone(), stream(own))));
+        let streams = Arc::<[_]>::from_iter(
+            groups.iter().map(|stored| (stored.key.tenant.clone(), stream(stored))),
+        );
         let sought = streams.clone();
         let found = self.ruler.query(&self.stored.key.tenant, async move |ruler, query| {
-            let sought = Vec::from_iter(sought.iter().map(|own| (&own.0, &own.1)));
+            let sought = Vec::from_iter(sought.iter().map(|entry| (&entry.0, &entry.1)));
             Stream::current_of(&sought, &*ruler.config.backend, &query, ruler.now_millis()).await
         });
         let mut found = found.await.unwrap_or_default();
-        streams.iter().map(|own| found.remove(&(own.0.clone(), own.1.name.clone()))).collect()
+        streams.iter().map(|entry| found.remove(&(entry.0.clone(), entry.1.name.clone()))).collect()
     }
 }

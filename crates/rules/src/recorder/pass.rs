@@ -65,26 +65,30 @@ impl Recording {
         _ = timeout(LOOK_TIMEOUT, self.look()).await;
         self.allow_ends(now_ms).await;
         self.give_up_old_times();
-        let (batch, failed, confirmed) = Default::default();
-        let mut pass = Pass { batch, writes: self.begin_writes(), failed, confirmed };
+        let mut pass = Pass {
+            batch: Default::default(),
+            writes: self.begin_writes(),
+            failed: Default::default(),
+            confirmed: Default::default(),
+        };
         let late_ms = now_ms + self.stored.group.interval_ms() / 2;
-        let missed = self.tracks.iter_mut().map(|own| own.reach(sample_ms)).max().unwrap_or(0);
+        let missed = self.tracks.iter_mut().map(|track| track.reach(sample_ms)).max().unwrap_or(0);
         counter!("treering_rule_group_times_missed_total").increment(missed);
         // Each time of a recursive rule builds on the one before, so rounds take them in order.
         let from_ms = sample_ms - self.pace.depth_ms(0);
         let (spent, others): (Vec<_>, Vec<_>) =
             (0..self.tracks.len()).partition(|&at| self.tracks[at].is_spent_at(from_ms));
-        let is_ring_behind = others.iter().map(|&at| &self.tracks[at]).any(|own| {
-            own.version.is_recursive
-                && !own.is_failing
-                && own.missing_ms().is_some_and(|ms| ms < own.reached_ms)
+        let is_ring_behind = others.iter().map(|&at| &self.tracks[at]).any(|track| {
+            track.version.is_recursive
+                && !track.is_failing
+                && track.missing_ms().is_some_and(|ms| ms < track.reached_ms)
         });
         // These depend on no other, so they go together.
         for at in spent {
             if pass.batch.is_full() {
                 self.evaluate_batch(&mut pass).await;
             }
-            pass.batch.rules.extend(self.tracks[at].take_present(from_ms).map(|own| (at, own)));
+            pass.batch.rules.extend(self.tracks[at].take_present(from_ms).map(|times| (at, times)));
         }
         for at in others {
             let version = self.tracks[at].version.clone();
@@ -115,9 +119,9 @@ impl Recording {
         pass.writes.store(&*self.ruler.config.sink, &mut self.tracks).await;
         self.checkpoint.begun = None;
         if self.checkpoint.time_ms.replace(time_ms) != Some(time_ms) && self.has_rules() {
-            let current = self.tracks.iter().filter(|own| own.version.is_current());
+            let current = self.tracks.iter().filter(|track| track.version.is_current());
             counter!("treering_rule_evaluations_total").increment(current.clone().count() as u64);
-            let failures = current.filter(|own| own.state.error.is_some()).count();
+            let failures = current.filter(|track| track.state.error.is_some()).count();
             counter!("treering_rule_failures_total").increment(failures as u64);
             histogram!("treering_rule_group_duration_seconds").record(started.elapsed());
         }
@@ -154,8 +158,9 @@ impl Recording {
         }
         self.evaluate_batch(pass).await;
         pass.writes.store(&*self.ruler.config.sink, &mut self.tracks).await;
-        let done = self.tracks.iter().filter(|own| own.missing_ms().is_none());
-        self.checkpoint.begun = Some((time_ms, done.map(|own| own.version.recorder.id).collect()));
+        let done = self.tracks.iter().filter(|track| track.missing_ms().is_none());
+        self.checkpoint.begun =
+            Some((time_ms, done.map(|track| track.version.recorder.id).collect()));
         self.is_checkpoint_stored = false;
         pass.confirmed = Arc::default();
         self.store_checkpoint().await;
@@ -166,7 +171,7 @@ impl Recording {
             let alerts = alerts.clone();
             let read = move |ruler, query| alerts.progress(ruler, query);
             let progress = self.ruler.query(&self.stored.key.tenant, read).await;
-            if !progress.is_ok_and(|own| own.recorded_ms < time_ms) {
+            if !progress.is_ok_and(|progress| progress.recorded_ms < time_ms) {
                 return;
             }
             sleep(Duration::from_millis(((now_ms - time_ms) / 4).max(SHORTEST_WAIT_MS) as u64))

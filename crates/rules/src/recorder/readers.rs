@@ -27,7 +27,7 @@ const MAX_IDS: usize = 200;
 const MAX_LISTED: usize = 1000;
 const LOOK_UPS_AT_ONCE: usize = 16;
 
-/// The same for all rules with one expression. Part of the storage format.
+/// An id that all rules with one expression share. Part of the storage format.
 pub fn reader_id(rule: &Rule) -> u32 {
     xxh3_64(rule.expr.as_bytes()) as u32
 }
@@ -36,7 +36,7 @@ pub fn reader_id(rule: &Rule) -> u32 {
 pub struct Readers {
     /// For [`Deletion::readers`].
     pub ids: Option<BTreeSet<u32>>,
-    /// Those of the deletion's tenant, each as `namespace/group/metric`.
+    /// The reading rules of the deletion's tenant, each as `namespace/group/metric`.
     pub names: BTreeSet<String>,
 }
 

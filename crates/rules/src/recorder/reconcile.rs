@@ -48,15 +48,15 @@ impl Sample {
     /// A NaN that a rule gives must not pass for one of the others.
     fn given(value: Value) -> Self {
         match value {
-            Value::Float(own) if own.is_nan() => Self::Value(f64::NAN.into()),
+            Value::Float(float) if float.is_nan() => Self::Value(f64::NAN.into()),
             value => Self::Value(value),
         }
     }
 
     fn stored(value: Value) -> Self {
         match value {
-            Value::Float(own) if own.to_bits() == ENDED_NAN.to_bits() => Self::Ended,
-            Value::Float(own) if own.to_bits() == WITHDRAWN_NAN.to_bits() => Self::Withdrawn,
+            Value::Float(float) if float.to_bits() == ENDED_NAN.to_bits() => Self::Ended,
+            Value::Float(float) if float.to_bits() == WITHDRAWN_NAN.to_bits() => Self::Withdrawn,
             value => Self::Value(value),
         }
     }
@@ -93,7 +93,7 @@ impl Sample {
 #[derive(Default)]
 struct Stored {
     /// Each series' newest revision, and the millisecond that it has.
-    own: HashMap<Labels, (i64, Sample)>,
+    recorded: HashMap<Labels, (i64, Sample)>,
     /// The series to which an earlier release gave a value.
     inherited: HashSet<Labels>,
 }
@@ -112,9 +112,9 @@ pub struct Revisions {
     pub inputs: Vec<(Source, Reach)>,
     /// The times that had been recorded, and that these revisions change.
     pub changed_ms: Vec<i64>,
-    /// Those that stay as they were recorded, although the rule now gives something else.
+    /// The times that stay as they were recorded, although the rule now gives something else.
     pub kept: Times,
-    /// Whether those are kept only until it is known what their input has lost.
+    /// Whether the `kept` times stay only until it is known what their input has lost.
     pub is_deferred: bool,
 }
 
@@ -187,14 +187,17 @@ impl Reconciler<'_> {
         let now_ms = self.config.host.time().millis() + KNOWN_WITHIN_MS;
         let eroded = (self.removals.zip(version.rule.as_ref()))
             .map(|(removals, rule)| removals.eroded(rule, &out.inputs, self.verified, now_ms));
-        let mut living =
-            stored.range(..times.start).next_back().map(|own| own.1.living()).unwrap_or(taken_over);
+        let mut living = stored
+            .range(..times.start)
+            .next_back()
+            .map(|entry| entry.1.living())
+            .unwrap_or(taken_over);
         for time_ms in (times.start..=last_ms).step_by(times.step as usize) {
             let stored = stored.remove(&time_ms).unwrap_or_default();
             let is_over = time_ms >= version.span.end;
             let is_final = version.is_recursive
                 && !is_over
-                && !stored.own.is_empty()
+                && !stored.recorded.is_empty()
                 && !self.is_hidden_from_itself(time_ms);
             // Its series have ended at its first time past the span, or else another rule has them.
             if time_ms - times.step >= version.span.end {
@@ -202,7 +205,7 @@ impl Reconciler<'_> {
             }
             // A series that stops with no end has lost samples of its own.
             let is_recorded =
-                !stored.own.is_empty() || time_ms < known.next_ms && living.is_empty();
+                !stored.recorded.is_empty() || time_ms < known.next_ms && living.is_empty();
             let mut wanted = HashMap::default();
             match results.next().unwrap_or_else(|| Ok(Vec::new())) {
                 _ if is_final => {
@@ -212,7 +215,7 @@ impl Reconciler<'_> {
                 // As in Prometheus, a rule that fails ends no series.
                 Err(fault) => out.fault = Some(fault),
                 Ok(given) => {
-                    wanted.extend(given.into_iter().map(|own| (own.0, Sample::given(own.1))));
+                    wanted.extend(given.into_iter().map(|entry| (entry.0, Sample::given(entry.1))));
                     let given = wanted.keys().chain(&stored.inherited).cloned().collect();
                     let mut ended = std::mem::replace(&mut living, given);
                     ended.retain(|labels| !living.contains(labels));
@@ -224,7 +227,7 @@ impl Reconciler<'_> {
                 }
             }
             let is_first = time_ms == version.recorder.first_ms;
-            for (labels, (_, sample)) in &stored.own {
+            for (labels, (_, sample)) in &stored.recorded {
                 // An end may be that of a sample which lies further back than was read.
                 if is_over || is_first && self.knows_predecessors() || sample.is_value() {
                     wanted.entry(labels.clone()).or_insert(Sample::Withdrawn);
@@ -233,7 +236,7 @@ impl Reconciler<'_> {
             let mut changes = Vec::new();
             for (labels, sample) in wanted {
                 pacer.series(labels.packed().len()).await;
-                let place_ms = match stored.own.get(&labels) {
+                let place_ms = match stored.recorded.get(&labels) {
                     Some((_, old)) if old.is_same(&sample) => continue,
                     Some((old_ms, _)) => old_ms + 1,
                     None => time_ms,
@@ -243,7 +246,7 @@ impl Reconciler<'_> {
                 }
             }
             if is_recorded && !is_over && !changes.is_empty() {
-                if eroded.as_ref().is_none_or(|own| own.contains(time_ms)) {
+                if eroded.as_ref().is_none_or(|eroded| eroded.contains(time_ms)) {
                     out.kept.add(time_ms..time_ms + times.step);
                     living = stored.living();
                     out.fault = None;
@@ -252,7 +255,9 @@ impl Reconciler<'_> {
                 }
                 out.changed_ms.push(time_ms);
             }
-            changes.into_iter().for_each(|own| out.series.entry(own.0).or_default().push(own.1));
+            changes
+                .into_iter()
+                .for_each(|change| out.series.entry(change.0).or_default().push(change.1));
         }
         out.series_count = if out.fault.is_some() { 0 } else { living.len() };
         Ok(out)
@@ -291,7 +296,7 @@ impl Reconciler<'_> {
         rule.check_right(self.config, self.version.author.as_deref(), self.query.tenant())?;
         let result = |found| match found {
             Found::All(all) => {
-                Ok(Vec::from_iter(all.into_iter().map(|own| (own.labels, own.value))))
+                Ok(Vec::from_iter(all.into_iter().map(|outcome| (outcome.labels, outcome.value))))
             }
             Found::TooMany(cause) => Err(Error::Execution(cause)),
         };
@@ -308,12 +313,12 @@ impl Reconciler<'_> {
     async fn read_back(&self, first_ms: i64, last_ms: i64) -> Result<BTreeMap<i64, Stored>> {
         let recorder = self.version.recorder;
         let mut all = BTreeMap::<_, Stored>::new();
-        let own = Matcher::equal(RECORDED_BY, recorder.to_string());
-        for Points { labels, points } in self.read(own, first_ms, last_ms).await? {
+        let by_recorder = Matcher::equal(RECORDED_BY, recorder.to_string());
+        for Points { labels, points } in self.read(by_recorder, first_ms, last_ms).await? {
             let labels = labels.with(RECORDED_BY, "");
             for (place_ms, value) in points {
                 let stored = all.entry(recorder.time_at(place_ms)).or_default();
-                stored.own.insert(labels.clone(), (place_ms, Sample::stored(value)));
+                stored.recorded.insert(labels.clone(), (place_ms, Sample::stored(value)));
             }
             treering_core::budget::give_way().await;
         }
@@ -321,7 +326,7 @@ impl Reconciler<'_> {
             let plain = Matcher::equal(RECORDED_BY, "");
             for Points { labels, points } in self.read(plain, first_ms, last_ms).await? {
                 for (time_ms, _) in
-                    points.into_iter().filter(|own| recorder.time_at(own.0) == own.0)
+                    points.into_iter().filter(|point| recorder.time_at(point.0) == point.0)
                 {
                     all.entry(time_ms).or_default().inherited.insert(labels.clone());
                 }
@@ -336,11 +341,12 @@ impl Reconciler<'_> {
         for predecessor in
             self.predecessors.iter().filter(|_| time_ms == self.version.recorder.first_ms)
         {
-            let own = Matcher::equal(RECORDED_BY, predecessor.recorder.to_string());
+            let by_recorder = Matcher::equal(RECORDED_BY, predecessor.recorder.to_string());
             let last_ms = predecessor.last_ms;
-            for Points { labels, mut points } in self.read(own, last_ms, last_ms).await? {
+            for Points { labels, mut points } in self.read(by_recorder, last_ms, last_ms).await? {
                 let labels = labels.with(RECORDED_BY, "");
-                let is_living = points.pop().is_some_and(|own| Sample::stored(own.1).is_value());
+                let is_living =
+                    points.pop().is_some_and(|point| Sample::stored(point.1).is_value());
                 if is_living && !predecessor.may_pass_to_another(&labels) {
                     all.insert(labels);
                 }
@@ -364,8 +370,8 @@ impl Reconciler<'_> {
             let Some(other) = other else { continue };
             let next_ms = other.time_from(after_ms.max(other.first_ms));
             let is_in_time = next_ms - other.interval_ms < self.handed_over_ms;
-            let newest = points.into_iter().rfind(|own| other.time_at(own.0) == next_ms);
-            let is_taken = match newest.map(|own| Sample::stored(own.1)) {
+            let newest = points.into_iter().rfind(|point| other.time_at(point.0) == next_ms);
+            let is_taken = match newest.map(|point| Sample::stored(point.1)) {
                 Some(Sample::Value(_)) => next_ms != end_ms,
                 Some(Sample::Ended) => next_ms < end_ms || end_ms < other.first_ms,
                 Some(Sample::Withdrawn) | None => false,
@@ -393,7 +399,8 @@ impl Reconciler<'_> {
 
 impl Stored {
     fn living(&self) -> HashSet<Labels> {
-        let own = self.own.iter().filter(|own| own.1.1.is_value()).map(|own| own.0);
-        own.chain(&self.inherited).cloned().collect()
+        let recorded =
+            self.recorded.iter().filter(|entry| entry.1.1.is_value()).map(|entry| entry.0);
+        recorded.chain(&self.inherited).cloned().collect()
     }
 }

@@ -89,14 +89,15 @@ impl Noticed {
 
     /// Returns the time before which this floor or an earlier one may have taken records.
     fn note_floor(&mut self, source: &Source, floor: Timestamp, now_ms: i64) -> Timestamp {
-        let own = self.retentions.entry(hash(source)).or_default();
+        let noted = self.retentions.entry(hash(source)).or_default();
         let floor_ms = floor.millis().max(0);
-        if floor_ms < own.floor_ms {
-            own.highest_ms = own.highest_ms.max(own.floor_ms + (now_ms - own.seen_ms).max(0));
+        if floor_ms < noted.floor_ms {
+            noted.highest_ms =
+                noted.highest_ms.max(noted.floor_ms + (now_ms - noted.seen_ms).max(0));
         }
-        own.floor_ms = floor_ms;
-        own.seen_ms = now_ms;
-        floor.max(Timestamp::from_millis(own.highest_ms))
+        noted.floor_ms = floor_ms;
+        noted.seen_ms = now_ms;
+        floor.max(Timestamp::from_millis(noted.highest_ms))
     }
 }
 
@@ -151,19 +152,19 @@ impl Removals {
             }
             floors.insert(source.clone(), Floors { retention: survey.floor, expired, removed });
         }
-        noticed.last.retain(|_, own| own.1 >= oldest_ms);
+        noticed.last.retain(|_, removal| removal.1 >= oldest_ms);
         noticed
             .deletions_ms
             .retain(|tenant, dates| !dates.is_empty() && noticed.last.contains_key(tenant));
         if !floors.is_empty() {
-            noticed.retentions.retain(|_, own| own.seen_ms >= oldest_ms);
+            noticed.retentions.retain(|_, noted| noted.seen_ms >= oldest_ms);
         }
         Self { noticed, policy, floors, looked_ms: now_ms }
     }
 
     /// Records before this are past retention.
     pub fn floor_ms(&self, source: &Source) -> i64 {
-        self.floors.get(source).map_or(0, |own| own.retention.millis())
+        self.floors.get(source).map_or(0, |floors| floors.retention.millis())
     }
 
     /// The times of a rule that may have lost input by `now_ms`. It has found the `verified` ones
@@ -182,7 +183,8 @@ impl Removals {
         let mut past = Times::default();
         for (source @ (tenant, signal), reach) in inputs {
             let add = |times: &mut Times, subject: &Subject, time: TimeRange| {
-                if !time.is_empty() && selectors.iter().any(|own| may_share(subject, own)) {
+                if !time.is_empty() && selectors.iter().any(|selector| may_share(subject, selector))
+                {
                     times.add(reach.touched_by(time));
                 }
             };
@@ -192,12 +194,12 @@ impl Removals {
                 add(&mut past, &all, before(*removed));
             }
             let terms = self.policy.terms(tenant);
-            for expiry in terms.expiries.iter().filter(|own| own.signal == *signal) {
+            for expiry in terms.expiries.iter().filter(|expiry| expiry.signal == *signal) {
                 let times = if expiry.is_current() { &mut ongoing } else { &mut past };
                 add(times, &expiry.subject, before(expiry.cutoff(Timestamp::from_millis(now_ms))));
             }
             for deletion in &terms.deletions {
-                if deletion.signal.is_none_or(|own| own == *signal)
+                if deletion.signal.is_none_or(|deleted| deleted == *signal)
                     && deletion.readers.as_ref().is_none_or(|ids| ids.contains(&reader_id(rule)))
                 {
                     let mut times = Times::default();
@@ -221,14 +223,14 @@ impl Removals {
 pub fn may_share(subject: &Subject, selector: &[Matcher]) -> bool {
     /// Whether `known` lists the values of the label that `test` is on, and all give this outcome.
     fn always(known: &[Matcher], test: &Matcher, outcome: bool) -> bool {
-        let lists = |own: &&Matcher| {
-            own.name() == test.name() && matches!(own.op(), MatchOp::Equal | MatchOp::Regex)
+        let lists = |matcher: &&Matcher| {
+            matcher.name() == test.name() && matches!(matcher.op(), MatchOp::Equal | MatchOp::Regex)
         };
         let mut lists = known.iter().filter(lists).filter_map(Matcher::literals);
-        lists.any(|values| values.iter().all(|own| test.matches(own) == outcome))
+        lists.any(|values| values.iter().all(|value| test.matches(value) == outcome))
     }
-    let is_implied = |own| selector.contains(own) || always(selector, own, true);
-    !subject.matchers.iter().any(|own| always(selector, own, false))
-        && !selector.iter().any(|own| always(&subject.matchers, own, false))
-        && !subject.unless.iter().any(|own| own.iter().all(is_implied))
+    let is_implied = |matcher| selector.contains(matcher) || always(selector, matcher, true);
+    !subject.matchers.iter().any(|matcher| always(selector, matcher, false))
+        && !selector.iter().any(|matcher| always(&subject.matchers, matcher, false))
+        && !subject.unless.iter().any(|exception| exception.iter().all(is_implied))
 }

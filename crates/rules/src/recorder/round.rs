@@ -11,7 +11,7 @@ use super::{
     writes::Writes,
 };
 
-/// So many of a node's groups query the past at once. Rules go before dashboards.
+/// How many of a node's groups may query the past at once. Rules go before dashboards.
 pub const ROUNDS_AT_ONCE: usize = 8;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -30,13 +30,13 @@ fn is_in_ring(track: &Track) -> bool {
 
 /// Whether its next times depend on no other rule's.
 fn is_spent(track: &Track) -> bool {
-    !track.is_failing && track.round_ms().is_some_and(|own| track.is_spent_at(own))
+    !track.is_failing && track.round_ms().is_some_and(|round_ms| track.is_spent_at(round_ms))
 }
 
 impl Recording {
     /// Makes one query of a round. Returns false if there was none to make.
     pub(super) async fn revise(&mut self) -> bool {
-        if self.next_in_round().is_none_or(|own| own.0 != Urgency::InOrder) {
+        if self.next_in_round().is_none_or(|next| next.0 != Urgency::InOrder) {
             self.plan_round().await;
         }
         let Some((_, at)) = self.next_in_round() else { return false };
@@ -91,12 +91,12 @@ impl Recording {
 
     /// Recursive rules go by time, and the others one rule after another.
     fn next_in_round(&self) -> Option<(Urgency, usize)> {
-        let urgency = |own: &Track| match own.version.is_recursive && self.doubt.is_none() {
-            _ if own.is_failing => Urgency::Failing,
+        let urgency = |track: &Track| match track.version.is_recursive && self.doubt.is_none() {
+            _ if track.is_failing => Urgency::Failing,
             true if self.has_ring_run => Urgency::Recursive,
             _ => Urgency::InOrder,
         };
-        let all = self.tracks.iter().enumerate().filter(|own| own.1.is_in_round());
+        let all = self.tracks.iter().enumerate().filter(|entry| entry.1.is_in_round());
         let (urgency, at) = all.map(|(at, track)| (urgency(track), at)).min()?;
         Some((urgency, if is_in_ring(&self.tracks[at]) { self.next_in_ring()? } else { at }))
     }
@@ -136,20 +136,20 @@ impl Recording {
         self.rehearse_former_rules().await;
         let (retry_ms, wait_ms) = self.retry;
         let is_retried = retry_ms <= now_ms && !self.tracks.iter().any(Track::is_in_round);
-        if !self.tracks.iter().any(|own| own.is_failing) {
+        if !self.tracks.iter().any(|track| track.is_failing) {
             self.retry = (0, RETRY_MS[0]);
         } else if is_retried {
             self.retry = (now_ms + wait_ms, (2 * wait_ms).min(RETRY_MS[1]));
         }
-        let joins = |own: &Track| is_retried || !own.is_failing;
+        let joins = |track: &Track| is_retried || !track.is_failing;
         // A ring's own revisions make its earlier times stale. If it went back, it would never get on.
-        let is_ring_busy = self.tracks.iter().any(|own| is_in_ring(own) && own.is_in_round());
-        let revises = |own: &Track| joins(own) && !(is_ring_busy && own.version.is_recursive);
+        let is_ring_busy = self.tracks.iter().any(|track| is_in_ring(track) && track.is_in_round());
+        let revises = |track: &Track| joins(track) && !(is_ring_busy && track.version.is_recursive);
         let is_stale =
-            |stretch: &_| self.tracks.iter().any(|own| revises(own) && own.is_stale(stretch));
+            |stretch: &_| self.tracks.iter().any(|track| revises(track) && track.is_stale(stretch));
         let mut revised = self.pace.take_turns(now_ms, self.sample_ms(now_ms), is_stale);
         revised.extend(doubted);
-        for track in self.tracks.iter_mut().filter(|own| joins(own)) {
+        for track in self.tracks.iter_mut().filter(|track| joins(track)) {
             track.join_round(if revises(track) { &revised } else { &[] });
         }
     }

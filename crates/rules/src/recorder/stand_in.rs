@@ -46,7 +46,7 @@ pub struct StandIn {
     /// `None` if the reader has to wait for writes to work.
     sources: Option<Vec<Source>>,
     basis: Basis,
-    /// Its part of [`Ruler::stand_in_bytes`].
+    /// What these samples add to [`Ruler::stand_in_bytes`].
     bytes: usize,
 }
 

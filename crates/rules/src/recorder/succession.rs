@@ -44,9 +44,9 @@ impl Entry<'_> {
         recorder(self.stored.key.id(), self.group, self.recipe, self.start_ms())
     }
 
-    /// It has none if it was over before its first.
+    /// False if the version was over before its first time.
     fn has_times(&self) -> bool {
-        self.spans.end_ms.is_none_or(|own| self.recorder().first_ms < own)
+        self.spans.end_ms.is_none_or(|end_ms| self.recorder().first_ms < end_ms)
     }
 
     fn output(&self) -> Labels {
@@ -64,7 +64,7 @@ impl Entry<'_> {
         let likeness @ [has_expr, has_group, _] =
             self.likeness(&next.stored.key, next.group, next.rule);
         let is_same_edit = self.spans.end_ms == Some(next.start_ms());
-        let outlives = next.spans.end_ms.is_none_or(|own| Some(own) > self.spans.end_ms);
+        let outlives = next.spans.end_ms.is_none_or(|end_ms| Some(end_ms) > self.spans.end_ms);
         // The very same rule goes on with the series, however long it has been there.
         let is_copy = has_expr && likeness[2];
         (outlives && (is_same_edit || has_expr || has_group))
@@ -77,12 +77,12 @@ fn records(group: &Group) -> impl Iterator<Item = &Definition> {
 }
 
 pub fn metrics(group: &Group) -> impl Iterator<Item = &str> {
-    records(group).map(|own| &*own.record)
+    records(group).map(|rule| &*rule.record)
 }
 
 fn editions(stored: &Stored) -> impl Iterator<Item = (&Group, &Spans, Option<i64>)> {
-    let former = stored.former.iter().filter(|own| own.spans.end_ms.is_some());
-    let former = former.map(|own| (&own.group, &own.spans, Some(own.until_ms)));
+    let former = stored.former.iter().filter(|former| former.spans.end_ms.is_some());
+    let former = former.map(|former| (&former.group, &former.spans, Some(former.until_ms)));
     former.chain([(&stored.group, &stored.spans, None)])
 }
 
@@ -91,7 +91,7 @@ fn namesakes<'a>(
     known: &'a [Arc<Stored>],
     metrics: impl IntoIterator<Item = &'a str>,
 ) -> HashMap<&'a str, Vec<Entry<'a>>> {
-    let mut all = HashMap::from_iter(metrics.into_iter().map(|own| (own, Vec::new())));
+    let mut all = HashMap::from_iter(metrics.into_iter().map(|metric| (metric, Vec::new())));
     for stored in known {
         for (group, spans, until_ms) in editions(stored) {
             for rule in records(group) {
@@ -120,39 +120,48 @@ pub fn moved_starts(
     changes: &[(GroupKey, Option<Group>)],
     now: i64,
 ) -> Vec<Starts> {
-    let old = BTreeMap::from_iter(known.iter().map(|own| (&own.key, &own.group)));
+    let old = BTreeMap::from_iter(known.iter().map(|stored| (&stored.key, &stored.group)));
     let kept = BTreeMap::from_iter(changes.iter().map(|(key, group)| {
         let both = old.get(key).zip(group.as_ref());
         (key, both.map(|(old, new)| old.recipes_kept_by(new)).unwrap_or_default())
     }));
-    let candidate = |own: &Entry| match own.until_ms.zip(own.spans.end_ms) {
+    let candidate = |entry: &Entry| match entry.until_ms.zip(entry.spans.end_ms) {
         Some((until_ms, end_ms)) => {
             (now <= until_ms + LOOKBACK_MS).then(|| (true, end_ms + (now - until_ms).max(0)))
         }
-        None => match kept.get(&own.stored.key).map(|kept| kept.contains(&own.recipe)) {
+        None => match kept.get(&entry.stored.key).map(|kept| kept.contains(&entry.recipe)) {
             Some(true) => None,
-            is_kept => Some((is_kept.is_some(), edited_ms(own.stored, now))),
+            is_kept => Some((is_kept.is_some(), edited_ms(entry.stored, now))),
         },
     };
     let namesakes =
-        namesakes(known, changes.iter().filter_map(|own| own.1.as_ref()).flat_map(metrics));
+        namesakes(known, changes.iter().filter_map(|change| change.1.as_ref()).flat_map(metrics));
     let candidates = HashMap::from_iter(namesakes.iter().map(|(&metric, entries)| {
-        (metric, Vec::from_iter(entries.iter().filter_map(|own| Some((own, candidate(own)?)))))
+        (
+            metric,
+            Vec::from_iter(entries.iter().filter_map(|entry| Some((entry, candidate(entry)?)))),
+        )
     }));
     let start = |key: &GroupKey, group: &Group, rule: &Definition| {
-        let ranked = candidates[&*rule.record].iter().filter_map(|&(own, (is_lost, start_ms))| {
-            let [has_expr, has_group, has_labels] = own.likeness(key, group, rule);
-            let is_edit = has_group && own.until_ms.is_none();
-            let rank = (
-                has_expr && has_labels,
-                is_edit && has_labels,
-                is_lost,
-                has_expr,
-                has_group,
-                has_labels,
-            );
-            (is_lost || has_expr).then_some((rank, own.until_ms.unwrap_or(now), is_edit, start_ms))
-        });
+        let ranked =
+            candidates[&*rule.record].iter().filter_map(|&(entry, (is_lost, start_ms))| {
+                let [has_expr, has_group, has_labels] = entry.likeness(key, group, rule);
+                let is_edit = has_group && entry.until_ms.is_none();
+                let rank = (
+                    has_expr && has_labels,
+                    is_edit && has_labels,
+                    is_lost,
+                    has_expr,
+                    has_group,
+                    has_labels,
+                );
+                (is_lost || has_expr).then_some((
+                    rank,
+                    entry.until_ms.unwrap_or(now),
+                    is_edit,
+                    start_ms,
+                ))
+            });
         let (.., is_edit, start_ms) = ranked.max()?;
         (!is_edit).then(|| (group.recipe(rule), start_ms))
     };
@@ -175,17 +184,19 @@ pub fn handed_over_ms(catalog: &Catalog, stored: &Stored, version: &Version) -> 
 }
 
 fn handed_over_among(all: &[Entry], key: &GroupKey, mut end_ms: i64) -> i64 {
-    let timeless_end = |own: &Entry, start_ms: i64| {
-        let end_ms =
-            own.spans.end_ms.filter(|_| (own.start_ms() - start_ms).abs() <= KNOWN_WITHIN_MS)?;
-        (start_ms < end_ms && !own.has_times()).then_some(end_ms)
+    let timeless_end = |entry: &Entry, start_ms: i64| {
+        let end_ms = entry
+            .spans
+            .end_ms
+            .filter(|_| (entry.start_ms() - start_ms).abs() <= KNOWN_WITHIN_MS)?;
+        (start_ms < end_ms && !entry.has_times()).then_some(end_ms)
     };
-    while let Some(next_ms) = all.iter().filter_map(|own| timeless_end(own, end_ms)).max() {
+    while let Some(next_ms) = all.iter().filter_map(|entry| timeless_end(entry, end_ms)).max() {
         end_ms = next_ms;
     }
-    let is_replaced = all.iter().any(|own| {
-        let has_stayed = own.stored.key == *key && own.stored.revived_ms < end_ms;
-        (end_ms..=end_ms + if has_stayed { KNOWN_WITHIN_MS } else { 0 }).contains(&own.start_ms())
+    let is_replaced = all.iter().any(|entry| {
+        let has_stayed = entry.stored.key == *key && entry.stored.revived_ms < end_ms;
+        (end_ms..=end_ms + if has_stayed { KNOWN_WITHIN_MS } else { 0 }).contains(&entry.start_ms())
     });
     end_ms + if is_replaced { 0 } else { KNOWN_WITHIN_MS }
 }
@@ -194,7 +205,7 @@ fn handed_over_among(all: &[Entry], key: &GroupKey, mut end_ms: i64) -> i64 {
 #[derive(Clone)]
 pub struct Predecessor {
     pub recorder: Recorder,
-    /// Its last time with samples.
+    /// The predecessor's last time with samples.
     pub last_ms: i64,
     /// The fixed labels of the other rules that are as likely to have replaced it.
     rivals: Vec<Labels>,
@@ -204,36 +215,40 @@ impl Predecessor {
     pub fn may_pass_to_another(&self, series: &Labels) -> bool {
         self.rivals
             .iter()
-            .any(|own| own.iter().all(|(name, value)| series.get(name) == Some(value)))
+            .any(|rival| rival.iter().all(|(name, value)| series.get(name) == Some(value)))
     }
 
-    /// Those whose series would otherwise show beside those of `next`.
+    /// The predecessors whose series would otherwise show beside those of `next`.
     fn overlapping(next: &Entry, namesakes: &[Entry]) -> Vec<Self> {
         let first_ms = next.recorder().first_ms;
-        let lost = namesakes.iter().filter(|own| own.until_ms.is_some());
-        let lost = HashSet::from_iter(lost.map(|own| (own.spans.end_ms, &own.rule.expr)));
-        let has_only_moved = |own: &Entry| lost.contains(&(Some(own.start_ms()), &own.rule.expr));
-        let is_just_over = |own: &&Entry| {
-            own.spans.end_ms.is_some_and(|end_ms| {
-                (end_ms..end_ms + own.group.interval_ms()).contains(&first_ms) && own.has_times()
+        let lost = namesakes.iter().filter(|entry| entry.until_ms.is_some());
+        let lost = HashSet::from_iter(lost.map(|entry| (entry.spans.end_ms, &entry.rule.expr)));
+        let has_only_moved =
+            |entry: &Entry| lost.contains(&(Some(entry.start_ms()), &entry.rule.expr));
+        let is_just_over = |entry: &&Entry| {
+            entry.spans.end_ms.is_some_and(|end_ms| {
+                (end_ms..end_ms + entry.group.interval_ms()).contains(&first_ms)
+                    && entry.has_times()
             })
         };
         let claims = namesakes
             .iter()
             .filter(is_just_over)
-            .filter_map(|own| Some((own.claim_of(next)?, own)));
-        let predecessor = |(claim, own): (_, &Entry)| {
-            let recorder = own.recorder();
-            let last_ms = recorder.time_at(own.spans.end_ms? - 1);
+            .filter_map(|entry| Some((entry.claim_of(next)?, entry)));
+        let predecessor = |(claim, entry): (_, &Entry)| {
+            let recorder = entry.recorder();
+            let last_ms = recorder.time_at(entry.spans.end_ms? - 1);
             // Where both write at one time, a value shows rather than an end. But a rule that reads its own
             // series must not find there the end that a less likely successor gave.
             let is_rival = |other: &&Entry| {
-                let comes_after = next.spans.end_ms.is_some_and(|own| own <= other.start_ms());
-                own.claim_of(other) >= Some(claim)
+                let comes_after =
+                    next.spans.end_ms.is_some_and(|next_end_ms| next_end_ms <= other.start_ms());
+                entry.claim_of(other) >= Some(claim)
                     && !(comes_after && next.has_times())
-                    && (other.rule.expr == own.rule.expr || !has_only_moved(other))
-                    && Some(other.start_ms() - KNOWN_WITHIN_MS) <= own.spans.end_ms
-                    && (other.recorder().first_ms != first_ms || own.claim_of(other) > Some(claim))
+                    && (other.rule.expr == entry.rule.expr || !has_only_moved(other))
+                    && Some(other.start_ms() - KNOWN_WITHIN_MS) <= entry.spans.end_ms
+                    && (other.recorder().first_ms != first_ms
+                        || entry.claim_of(other) > Some(claim))
             };
             let rivals = namesakes.iter().filter(is_rival).map(Entry::output);
             (first_ms < last_ms + recorder.interval_ms).then(|| Self {
@@ -242,28 +257,33 @@ impl Predecessor {
                 rivals: rivals.collect(),
             })
         };
-        claims.k_largest_by_key(MAX_PREDECESSORS, |own| own.0).filter_map(predecessor).collect()
+        claims
+            .k_largest_by_key(MAX_PREDECESSORS, |ranked| ranked.0)
+            .filter_map(predecessor)
+            .collect()
     }
 
-    /// Those whose series would otherwise end before those of `next` begin. A wrong guess would keep
+    /// The predecessors whose series would otherwise end before those of `next` begin. A wrong guess would keep
     /// a removed rule's series on show, so only the likeliest count.
     fn awaiting(next: &Entry, namesakes: &[Entry]) -> Vec<Self> {
         let start_ms = next.start_ms();
         let first_ms = next.recorder().first_ms;
-        let claims = namesakes.iter().filter_map(|own| {
-            let end_ms = own.spans.end_ms?;
-            let interval_ms = own.group.interval_ms().max(next.group.interval_ms());
+        let claims = namesakes.iter().filter_map(|entry| {
+            let end_ms = entry.spans.end_ms?;
+            let interval_ms = entry.group.interval_ms().max(next.group.interval_ms());
             let is_near = (first_ms - LOOKBACK_MS..=first_ms).contains(&end_ms)
                 && start_ms <= end_ms + interval_ms + KNOWN_WITHIN_MS;
-            let claim = own.claim_of(next).filter(|_| is_near && own.has_times())?;
-            Some((claim, own, end_ms))
+            let claim = entry.claim_of(next).filter(|_| is_near && entry.has_times())?;
+            Some((claim, entry, end_ms))
         });
         let likeliest = claims
-            .k_largest_by_key(MAX_PREDECESSORS, |own| own.0)
-            .filter(|own| start_ms <= handed_over_among(namesakes, &own.1.stored.key, own.2))
-            .max_set_by_key(|own| own.0);
-        let predecessor = |(claim, own, end_ms): ((bool, [bool; 3]), &Entry, i64)| {
-            let recorder = own.recorder();
+            .k_largest_by_key(MAX_PREDECESSORS, |ranked| ranked.0)
+            .filter(|ranked| {
+                start_ms <= handed_over_among(namesakes, &ranked.1.stored.key, ranked.2)
+            })
+            .max_set_by_key(|ranked| ranked.0);
+        let predecessor = |(claim, entry, end_ms): ((bool, [bool; 3]), &Entry, i64)| {
+            let recorder = entry.recorder();
             let last_ms = recorder.time_at(end_ms - 1);
             let (_, [has_expr, _, has_labels]) = claim;
             // The very same rule goes on with the same series.
@@ -272,10 +292,12 @@ impl Predecessor {
             }
             let mut rivals = Vec::new();
             for other in namesakes.iter().filter(|other| !ptr::eq(*other, next)) {
-                if other.spans.end_ms.is_some_and(|own| own <= end_ms) || !other.has_times() {
+                if other.spans.end_ms.is_some_and(|other_end_ms| other_end_ms <= end_ms)
+                    || !other.has_times()
+                {
                     continue;
                 }
-                if own.claim_of(other) >= Some(claim)
+                if entry.claim_of(other) >= Some(claim)
                     && (last_ms..first_ms).contains(&other.recorder().first_ms)
                 {
                     return None;
@@ -292,7 +314,7 @@ impl Predecessor {
     }
 }
 
-/// Those of one group's versions, as one revision of the catalog has them.
+/// The predecessors of one group's versions, as one revision of the catalog has them.
 #[derive(Default)]
 pub struct Predecessors {
     revision: Option<u64>,
@@ -309,11 +331,15 @@ impl Predecessors {
         let revision = catalog.revision();
         if self.revision.replace(revision) != Some(revision) {
             let known = catalog.with_deleted(|other| other.key.tenant == stored.key.tenant);
-            let own =
-                known.iter().filter(|own| own.key == stored.key).flat_map(|own| editions(own));
+            let group_editions = known
+                .iter()
+                .filter(|other| other.key == stored.key)
+                .flat_map(|other| editions(other));
             self.by_successor.clear();
-            for entries in namesakes(&known, own.flat_map(|own| metrics(own.0))).values() {
-                for next in entries.iter().filter(|own| own.stored.key == stored.key) {
+            for entries in
+                namesakes(&known, group_editions.flat_map(|edition| metrics(edition.0))).values()
+            {
+                for next in entries.iter().filter(|entry| entry.stored.key == stored.key) {
                     let mut all = Predecessor::overlapping(next, entries);
                     if next.has_times() {
                         all.extend(Predecessor::awaiting(next, entries));
@@ -321,7 +347,7 @@ impl Predecessors {
                     self.by_successor.insert(next.recorder(), all);
                 }
             }
-            self.by_successor.retain(|_, own| !own.is_empty());
+            self.by_successor.retain(|_, predecessors| !predecessors.is_empty());
         }
         self.by_successor.get(&successor).cloned().unwrap_or_default()
     }

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-/// Its stretches rise, and neither touch nor are empty.
+/// A set of milliseconds, as stretches that rise, and neither touch nor are empty.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Times(Vec<Range<i64>>);
 
@@ -15,7 +15,10 @@ impl Times {
 
     /// The start of the stretch that has `millis`, or else that time itself.
     pub fn start_around(&self, millis: i64) -> i64 {
-        self.0.iter().find(|own| own.contains(&millis)).map_or(millis, |own| own.start)
+        self.0
+            .iter()
+            .find(|stretch| stretch.contains(&millis))
+            .map_or(millis, |stretch| stretch.start)
     }
 
     pub fn newest(&self, stretches: usize) -> Self {
@@ -23,22 +26,22 @@ impl Times {
     }
 
     pub fn overlaps(&self, other: &Range<i64>) -> bool {
-        self.0.iter().any(|own| own.start.max(other.start) < own.end.min(other.end))
+        self.0.iter().any(|stretch| stretch.start.max(other.start) < stretch.end.min(other.end))
     }
 
     pub fn add(&mut self, new: Range<i64>) {
         if new.is_empty() {
             return;
         }
-        let from = self.0.partition_point(|own| own.end < new.start);
-        let to = self.0.partition_point(|own| own.start <= new.end);
+        let from = self.0.partition_point(|stretch| stretch.end < new.start);
+        let to = self.0.partition_point(|stretch| stretch.start <= new.end);
         let joined =
             self.0[from..to].iter().fold(new, |a, b| a.start.min(b.start)..a.end.max(b.end));
         self.0.splice(from..to, [joined]);
     }
 
     pub fn extend(&mut self, other: Self) {
-        other.0.into_iter().for_each(|own| self.add(own));
+        other.0.into_iter().for_each(|stretch| self.add(stretch));
     }
 
     pub fn contains(&self, millis: i64) -> bool {
@@ -46,16 +49,16 @@ impl Times {
     }
 
     pub fn remove(&mut self, other: &Self) {
-        other.0.iter().for_each(|own| _ = self.take(own.clone()));
+        other.0.iter().for_each(|stretch| _ = self.take(stretch.clone()));
     }
 
     /// Removes and returns the times that are `within` a stretch.
     pub fn take(&mut self, within: Range<i64>) -> Self {
         let mut taken = Self::default();
-        for own in std::mem::take(&mut self.0) {
-            taken.add(own.start.max(within.start)..own.end.min(within.end));
-            self.add(own.start..own.end.min(within.start));
-            self.add(own.start.max(within.end)..own.end);
+        for stretch in std::mem::take(&mut self.0) {
+            taken.add(stretch.start.max(within.start)..stretch.end.min(within.end));
+            self.add(stretch.start..stretch.end.min(within.start));
+            self.add(stretch.start.max(within.end)..stretch.end);
         }
         taken
     }
@@ -78,12 +81,12 @@ mod tests {
         for _ in 0..2000 {
             let start = random.random_range(0..100);
             let stretch = start..start + random.random_range(-2..12);
-            assert_eq!(times.overlaps(&stretch), set.iter().any(|own| stretch.contains(own)));
+            assert_eq!(times.overlaps(&stretch), set.iter().any(|time| stretch.contains(time)));
             if random.random() {
                 times.add(stretch.clone());
                 set.extend(stretch);
             } else {
-                let taken = Vec::from_iter(set.extract_if(.., |own| stretch.contains(own)));
+                let taken = Vec::from_iter(set.extract_if(.., |time| stretch.contains(time)));
                 assert_eq!(members(&times.take(stretch)), taken);
             }
             assert!(members(&times).iter().eq(&set));

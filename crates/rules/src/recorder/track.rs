@@ -21,7 +21,7 @@ const MAX_SAMPLES: usize = 200_000;
 /// A query goes on over a gap of so many times, rather than leave the rest to another.
 const BRIDGED_TIMES: i64 = 4;
 
-/// Its times are those of samples.
+/// How far one version of a recording rule has got. All its times are those of samples.
 pub struct Track {
     pub version: Arc<Version>,
     /// Every time before this has been recorded.
@@ -38,12 +38,12 @@ pub struct Track {
     pub is_unrehearsed: bool,
     /// The times that may have changed since they were evaluated.
     stale: Times,
-    /// Those that the round under way has yet to evaluate.
+    /// The times that the round under way has yet to evaluate.
     round: Times,
     backlog: Backlog,
-    /// Those whose first query was refused. They are revised once the present succeeds.
+    /// The times whose first query was refused. They are revised once the present succeeds.
     refused: Times,
-    /// Those that it has found or made right since the last deletion or repair.
+    /// The times that were found or made right since the last deletion or repair.
     pub verified: Times,
     reaches: BTreeMap<Signal, Reach>,
     series_count: usize,
@@ -53,7 +53,7 @@ pub struct Track {
 }
 
 impl Track {
-    /// It distrusts the times from `stale_ms` up to `next_ms`.
+    /// A track that distrusts the times from `stale_ms` up to `next_ms`.
     pub fn new(version: Version, next_ms: i64, stale_ms: i64) -> Self {
         let first_ms = version.recorder.time_from(version.span.start);
         let mut this = Self {
@@ -137,20 +137,21 @@ impl Track {
         let end_ms = self.end_ms().filter(|_| !self.may_end);
         self.version
             .recorder
-            .time_at(end_ms.map_or(self.reached_ms, |own| self.reached_ms.min(own - 1)))
+            .time_at(end_ms.map_or(self.reached_ms, |end_ms| self.reached_ms.min(end_ms - 1)))
     }
 
     /// The first time that a pass has reached and that is not recorded.
     pub fn missing_ms(&self) -> Option<i64> {
-        Some(self.version.recorder.time_from(self.next_ms)).filter(|&own| own <= self.last_ms())
+        Some(self.version.recorder.time_from(self.next_ms))
+            .filter(|&missing_ms| missing_ms <= self.last_ms())
     }
 
     /// The first time that a successor would have to revise.
     pub fn unrevised_ms(&self) -> Option<i64> {
-        self.stale.first().into_iter().chain(self.round.first()).map(|own| own.start).min()
+        self.stale.first().into_iter().chain(self.round.first()).map(|stretch| stretch.start).min()
     }
 
-    /// Its state for a checkpoint, with an error if it is behind. `now_ms` is a time of samples.
+    /// The rule's state for a checkpoint, with an error if it is behind. `now_ms` is a time of samples.
     pub fn report(&mut self, now_ms: i64) -> RuleState {
         let mut waiting = self.stale.clone();
         waiting.extend(self.round.clone());
@@ -180,7 +181,7 @@ impl Track {
 
     /// Has the round under way take all times from `millis` on, which build on one that has changed.
     pub fn revise_from(&mut self, millis: i64) {
-        let end_ms = self.end_ms().map_or(i64::MAX, |own| own + 1);
+        let end_ms = self.end_ms().map_or(i64::MAX, |end_ms| end_ms + 1);
         if millis < end_ms {
             self.distrust(millis..end_ms);
             self.round.extend(self.stale.take(millis..end_ms.min(self.last_ms() + 1)));
@@ -229,21 +230,20 @@ impl Track {
         let most = self.times_at_once(from_ms) as i64;
         let from_ms = from_ms.clamp(last_ms - (most - 1) * step, last_ms);
         let stale = self.stale.take(from_ms..last_ms + 1).first();
-        let start = self
-            .version
-            .recorder
-            .time_from(stale.map_or(missing_ms, |own| own.start.min(missing_ms)).max(from_ms));
+        let start = self.version.recorder.time_from(
+            stale.map_or(missing_ms, |stretch| stretch.start.min(missing_ms)).max(from_ms),
+        );
         Some(Grid { start, step, len: ((last_ms - start) / step) as usize + 1 })
     }
 
     /// Joins a round that revises some stretches, and records the missing times.
     pub fn join_round(&mut self, revised: &[Range<i64>]) {
         let end_ms = self.last_ms() + 1;
-        let missing = self.missing_ms().map(|own| own..end_ms);
+        let missing = self.missing_ms().map(|missing_ms| missing_ms..end_ms);
         // A recursive rule would revise the later times of a stretch in vain before the earlier ones.
-        let whole = |own: &Range<i64>| match self.version.is_recursive {
-            true => self.stale.start_around(own.start)..own.end,
-            false => own.clone(),
+        let whole = |stretch: &Range<i64>| match self.version.is_recursive {
+            true => self.stale.start_around(stretch.start)..stretch.end,
+            false => stretch.clone(),
         };
         for stretch in Vec::from_iter(revised.iter().map(whole)).iter().chain(&missing) {
             self.round.extend(self.stale.take(stretch.start..stretch.end.min(end_ms)));
@@ -253,7 +253,7 @@ impl Track {
 
     /// The next time that the round under way has for it.
     pub fn round_ms(&self) -> Option<i64> {
-        self.round.first().map(|own| own.start)
+        self.round.first().map(|stretch| stretch.start)
     }
 
     pub fn is_in_round(&self) -> bool {
@@ -266,8 +266,10 @@ impl Track {
         let start = self.version.recorder.time_from(self.round.first()?.start);
         let limit_ms = (self.last_ms() + 1).min(start + self.times_at_once(start) as i64 * step);
         let mut end_ms = start;
-        while let Some(next) =
-            self.round.first().filter(|own| own.start < limit_ms.min(end_ms + BRIDGED_TIMES * step))
+        while let Some(next) = self
+            .round
+            .first()
+            .filter(|stretch| stretch.start < limit_ms.min(end_ms + BRIDGED_TIMES * step))
         {
             end_ms = next.end.min(limit_ms);
             self.round.take(i64::MIN..end_ms);

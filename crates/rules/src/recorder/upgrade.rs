@@ -53,8 +53,9 @@ impl Upgrade {
             let from_ms = stored.created_ms.max(stored.changed_ms) - offset_ms;
             return Self { from_ms, unended: Vec::new() };
         };
-        let owed = old.rules.values().filter_map(|own| own.ledger.as_ref()?.owed_ms.as_ref());
-        let from_ms = owed.map(|own| own.start).fold(time_ms + 1, i64::min).max(stored.revived_ms);
+        let owed = old.rules.values().filter_map(|rule| rule.ledger.as_ref()?.owed_ms.as_ref());
+        let from_ms =
+            owed.map(|owed| owed.start).fold(time_ms + 1, i64::min).max(stored.revived_ms);
         let interval_ms = old.interval_ms.unwrap_or(stored.group.interval_ms());
         let unended = |rule: OldRule| {
             Some(Unended { metric: rule.record, sampled_ms: rule.sampled_ms?, interval_ms })
@@ -66,7 +67,7 @@ impl Upgrade {
             let sampled_ms = time_ms - offset_ms;
             unended.extend(metrics.map(|metric| Unended { metric, sampled_ms, interval_ms }));
         }
-        unended.retain(|own| !own.metric.is_empty());
+        unended.retain(|ending| !ending.metric.is_empty());
         unended.sort_unstable();
         unended.dedup();
         Self { from_ms: from_ms - offset_ms, unended }

@@ -48,7 +48,7 @@ pub struct Spans {
 }
 
 impl Spans {
-    /// Those of `next`, if it is stored `now` in place of `old`. Some rules have `moved` from other groups.
+    /// The spans of `next`, if it is stored `now` in place of `old`. Some rules have `moved` from other groups.
     pub fn after(old: Option<&Stored>, next: &Group, moved: &Starts, now: i64) -> Self {
         let old = old.filter(|old| !old.is_deleted);
         let kept = old.map(|old| old.group.recipes_kept_by(next)).unwrap_or_default();
@@ -60,14 +60,15 @@ impl Spans {
         Self { starts_ms: next.recipes().map(start).collect(), ..Self::default() }
     }
 
-    /// Those of the rules that `old` has `lost` `now`.
+    /// The spans of the rules that `old` has `lost` `now`.
     pub fn ended(old: &Stored, lost: &Group, now: i64) -> Self {
-        let starts_ms = Starts::from_iter(lost.recipes().map(|own| (own, old.spans.start_ms(own))));
+        let starts_ms =
+            Starts::from_iter(lost.recipes().map(|recipe| (recipe, old.spans.start_ms(recipe))));
         let order = old.group.recipes().map(Some).chain([None]).tuple_windows();
-        let followers = order.filter_map(|(own, next)| Some((own?, next)));
-        let followers = followers.filter(|own| starts_ms.contains_key(&own.0)).collect();
+        let followers = order.filter_map(|(recipe, next)| Some((recipe?, next)));
+        let followers = followers.filter(|pair| starts_ms.contains_key(&pair.0)).collect();
         let mut readers = old.group.readers_of_alerts();
-        readers.retain(|own, _| starts_ms.contains_key(own));
+        readers.retain(|recipe, _| starts_ms.contains_key(recipe));
         let alerts = old.group.alerts_from(0).filter(|_| !readers.is_empty()).cloned().collect();
         Self { starts_ms, end_ms: Some(edited_ms(old, now)), followers, readers, alerts }
     }
@@ -86,7 +87,7 @@ pub fn edited_ms(old: &Stored, now: i64) -> i64 {
     old.spans.starts_ms.values().copied().fold(now - old.group.query_offset_ms(), i64::max)
 }
 
-/// That of one version of a rule. Part of the storage format.
+/// The recorder of one version of a rule. Part of the storage format.
 pub fn recorder(group_id: u64, group: &Group, recipe: u64, start_ms: i64) -> Recorder {
     let id = xxh3_64(to_json(&(group_id, recipe, start_ms)).as_bytes());
     let first_ms = group.time_at(group_id, 0) - group.query_offset_ms();
@@ -94,12 +95,12 @@ pub fn recorder(group_id: u64, group: &Group, recipe: u64, start_ms: i64) -> Rec
     Recorder { first_ms: times.time_from(start_ms), ..times }
 }
 
-/// That of one of a group's rules, and those of its former rules with the same metric and labels.
+/// The recorder of one of a group's rules, and those of its former rules with the same metric and labels.
 pub fn recorders<'a>(stored: &'a Stored, rule: &'a Definition) -> impl Iterator<Item = Recorder> {
     let former = stored.former.iter().flat_map(move |Former { group, spans, .. }| {
         let is_alike =
-            move |own: &&Definition| own.record == rule.record && own.labels == rule.labels;
-        group.rules.iter().filter(is_alike).map(move |own| (group, spans, own))
+            move |other: &&Definition| other.record == rule.record && other.labels == rule.labels;
+        group.rules.iter().filter(is_alike).map(move |other| (group, spans, other))
     });
     former.chain([(&stored.group, &stored.spans, rule)]).map(|(group, spans, rule)| {
         let recipe = group.recipe(rule);
@@ -121,9 +122,9 @@ impl Beginning {
         let recipe = stored.group.recipe(rule);
         let sample_ms = stored.spans.start_ms(recipe);
         let made_ms = stored.created_ms.max(stored.revived_ms);
-        let is_predecessor = |own: &Former| {
-            own.spans.end_ms == Some(sample_ms)
-                && own.group.rules.iter().any(|own| own.record == rule.record)
+        let is_predecessor = |former: &Former| {
+            former.spans.end_ms == Some(sample_ms)
+                && former.group.rules.iter().any(|other| other.record == rule.record)
         };
         let start_ms = match sample_ms {
             BEFORE_UPGRADE => made_ms,
@@ -145,9 +146,9 @@ pub struct Version {
     pub rule: Option<Arc<Rule>>,
     /// See [`Stored::author`].
     pub author: Option<Arc<str>>,
-    /// It gives samples at the recorder's times in here, and ends its series at the next.
+    /// The version gives samples at the recorder's times in here, and ends its series at the next.
     pub span: Range<i64>,
-    /// Its positions among the group's rules, if it is still there.
+    /// The rule's positions among the group's rules, if it is still there.
     pub places: Vec<usize>,
     /// Whether it reads what it records, even through others. Each of its times then builds on the one before.
     pub is_recursive: bool,
@@ -162,7 +163,7 @@ impl Version {
         self.span.end == i64::MAX
     }
 
-    /// Those of some times at which it reads its input. At later ones it only ends its series.
+    /// The part of `times` at which the version reads its input. At later ones it only ends its series.
     pub fn times_in_span(&self, times: Grid) -> Grid {
         let is_in_span = |step: &i64| times.start + step * times.step < self.span.end;
         Grid { len: (0..times.len as i64).take_while(is_in_span).count(), ..times }
@@ -194,10 +195,9 @@ impl Version {
 /// release stored begin at `upgraded_ms`. A rule that does not compile in this release has none.
 pub fn versions(stored: &Stored, upgraded_ms: i64) -> Vec<Version> {
     // An earlier release has ended its former rules itself, or its checkpoint lists their series.
-    let former = stored
-        .former
-        .iter()
-        .filter_map(|own| Some((&own.group, &own.spans, own.spans.end_ms?, &own.author)));
+    let former = stored.former.iter().filter_map(|former| {
+        Some((&former.group, &former.spans, former.spans.end_ms?, &former.author))
+    });
     let mut all = Vec::<Version>::new();
     let mut positions = HashMap::default();
     let ranks = ranks(stored);
@@ -205,7 +205,7 @@ pub fn versions(stored: &Stored, upgraded_ms: i64) -> Vec<Version> {
     let present = (&stored.group, &stored.spans, i64::MAX, &stored.author);
     for (group, spans, end_ms, author) in former.chain([present]) {
         let author = author.as_deref().map(Arc::from);
-        let records = group.rules.iter().enumerate().filter(|own| !own.1.record.is_empty());
+        let records = group.rules.iter().enumerate().filter(|entry| !entry.1.record.is_empty());
         for (place, definition) in records {
             let Ok(rule) = Rule::new(stored.key.language, group, definition) else { continue };
             let recipe = group.recipe(definition);
@@ -247,17 +247,19 @@ pub fn versions(stored: &Stored, upgraded_ms: i64) -> Vec<Version> {
 
 /// The places of a group's present and former rules in one order, by their recipes and starts.
 fn ranks(stored: &Stored) -> HashMap<(u64, i64), usize> {
-    let present = stored.group.recipes().map(|own| (own, stored.spans.start_ms(own)));
+    let present = stored.group.recipes().map(|recipe| (recipe, stored.spans.start_ms(recipe)));
     let mut order = Vec::from_iter(present);
     // Of the rules that the group had just before each edit, going back.
     let mut starts = HashMap::from_iter(order.iter().copied());
     for Former { spans, .. } in stored.former.iter().rev() {
         starts.extend(&spans.starts_ms);
         let known = HashSet::from_iter(order.iter().copied());
-        let dated = |own| (own, starts.get(&own).copied().unwrap_or(BEFORE_UPGRADE));
-        let lost = spans.followers.iter().map(|(&own, &next)| (next.map(dated), dated(own)));
-        let before = HashMap::from_iter(lost.filter(|own| !known.contains(&own.1)));
-        let with_lost = |next| successors(Some(next), |own| before.get(own).map(|&own| Some(own)));
+        let dated = |recipe| (recipe, starts.get(&recipe).copied().unwrap_or(BEFORE_UPGRADE));
+        let lost = spans.followers.iter().map(|(&recipe, &next)| (next.map(dated), dated(recipe)));
+        let before = HashMap::from_iter(lost.filter(|pair| !known.contains(&pair.1)));
+        let with_lost = |next| {
+            successors(Some(next), |follower| before.get(follower).map(|&earlier| Some(earlier)))
+        };
         let backwards = order.into_iter().map(Some).chain([None]).rev();
         order = backwards.flat_map(with_lost).flatten().collect();
         order.reverse();
@@ -275,44 +277,49 @@ fn mark_inputs(all: &mut [Version], order: &[Option<usize>]) {
         let Some(rule) = &all[reader].rule else { return Vec::new() };
         let mut inputs = match rule.metrics_read() {
             Some(names) => Vec::from_iter(
-                names.iter().flat_map(|own| by_metric.get(&**own)).flatten().copied(),
+                names.iter().flat_map(|name| by_metric.get(&**name)).flatten().copied(),
             ),
             None => Vec::from_iter(0..all.len()),
         };
         let may_select = rule.may_select_having();
-        inputs.retain(|&own| {
-            let may_have = |name: &str| all[own].rule.as_ref().is_none_or(|own| own.may_have(name));
-            may_select(&outputs[own], &may_have)
+        inputs.retain(|&input| {
+            let may_have = |name: &str| {
+                all[input].rule.as_ref().is_none_or(|producer| producer.may_have(name))
+            };
+            may_select(&outputs[input], &may_have)
         });
         inputs
     };
     let inputs = |reader: usize| {
         let mut inputs = selected(reader);
         let span = &all[reader].span;
-        inputs.retain(|&own| all[own].span.end >= span.end.min(span.start + 1));
+        inputs.retain(|&input| all[input].span.end >= span.end.min(span.start + 1));
         inputs
     };
     let unseen = |reader: usize| {
         let span = &all[reader].span;
         let selected = selected(reader);
-        let is_beside = |&own: &usize| {
-            own == reader || all[own].span.start.max(span.start) < all[own].span.end.min(span.end)
+        let is_beside = |&input: &usize| {
+            input == reader
+                || all[input].span.start.max(span.start) < all[input].span.end.min(span.end)
         };
-        let is_later = |own: usize| order[reader].is_some() && order[own] >= order[reader];
+        let is_later = |input: usize| order[reader].is_some() && order[input] >= order[reader];
         let mut metrics = HashMap::default();
         let mut labelled = HashMap::default();
-        for own in selected.iter().copied().filter(is_beside) {
-            *metrics.entry(&all[own].metric).or_insert(true) &= is_later(own);
-            *labelled.entry(&outputs[own]).or_insert(true) &= is_later(own);
+        for input in selected.iter().copied().filter(is_beside) {
+            *metrics.entry(&all[input].metric).or_insert(true) &= is_later(input);
+            *labelled.entry(&outputs[input]).or_insert(true) &= is_later(input);
         }
         // A version from before the reader's own ends its series in the turn of what has replaced it.
-        let is_unseen = |own: &usize| match is_beside(own) {
-            true => is_later(*own),
-            false => labelled.get(&outputs[*own]).or(metrics.get(&all[*own].metric)) == Some(&true),
+        let is_unseen = |input: &usize| match is_beside(input) {
+            true => is_later(*input),
+            false => {
+                labelled.get(&outputs[*input]).or(metrics.get(&all[*input].metric)) == Some(&true)
+            }
         };
-        let records = selected.into_iter().filter(is_unseen).unique().map(|own| Unseen {
-            output: outputs[own].clone(),
-            label: (RECORDED_BY, all[own].recorder.to_string()),
+        let records = selected.into_iter().filter(is_unseen).unique().map(|input| Unseen {
+            output: outputs[input].clone(),
+            label: (RECORDED_BY, all[input].recorder.to_string()),
         });
         Arc::from_iter(records.chain(all[reader].unseen.iter().cloned()))
     };
@@ -320,15 +327,16 @@ fn mark_inputs(all: &mut [Version], order: &[Option<usize>]) {
     let is_in_ring = |reader: usize, mut pending: Vec<usize>| {
         let mut seen = HashSet::default();
         while !pending.is_empty() && !pending.contains(&reader) {
-            pending.retain(|&own| seen.insert(own));
+            pending.retain(|&input| seen.insert(input));
             pending = pending.into_iter().flat_map(inputs).collect();
         }
         !pending.is_empty()
     };
     // Some rule of each ring reads itself or a later one, which is quick to rule out.
-    let later = |reader| Vec::from_iter(inputs(reader).into_iter().filter(|&own| own >= reader));
-    if (0..all.len()).any(|own| is_in_ring(own, later(own))) {
-        let marks = Vec::from_iter((0..all.len()).map(|own| is_in_ring(own, inputs(own))));
+    let later =
+        |reader| Vec::from_iter(inputs(reader).into_iter().filter(|&input| input >= reader));
+    if (0..all.len()).any(|at| is_in_ring(at, later(at))) {
+        let marks = Vec::from_iter((0..all.len()).map(|at| is_in_ring(at, inputs(at))));
         all.iter_mut().zip(marks).for_each(|(version, mark)| version.is_recursive = mark);
     }
     let is_ordered = order.iter().all(Option::is_some);

@@ -61,7 +61,7 @@ impl Backend for Noting {
     async fn scatter(&self, query: &Query, scope: Scope, task: Bytes) -> Result<Vec<Bytes>> {
         let keys = if query.tenant().is_federation() { KeySet::all() } else { scope.keys.clone() };
         let read = Scope { keys, ..scope };
-        self.scopes.lock().extend(query.tenant().members().map(|own| (own, read.clone())));
+        self.scopes.lock().extend(query.tenant().members().map(|tenant| (tenant, read.clone())));
         self.backend.scatter(query, scope, task).await
     }
 }
@@ -80,7 +80,7 @@ pub struct Reach {
 }
 
 impl Reach {
-    /// That of an evaluation of some times, which has `read` these.
+    /// The reach of an evaluation of `times` that has read the range `read`.
     pub fn of(read: TimeRange, times: Grid) -> Self {
         let [start_ms, end_ms] = [read.start, read.end.plus_nanos(-1)].map(Timestamp::millis);
         Self { before_ms: times.start - start_ms, after_ms: end_ms - last_of(times) }
@@ -162,8 +162,9 @@ impl Watch {
             },
         ));
         let surveys = ruler.query(tenant, async move |ruler, query| {
-            let scopes =
-                Vec::from_iter(scopes.into_iter().map(|own| (query.reading(own.0, false), own.1)));
+            let scopes = Vec::from_iter(
+                scopes.into_iter().map(|entry| (query.reading(entry.0, false), entry.1)),
+            );
             let surveys =
                 scopes.iter().map(|(query, scope)| ruler.config.host.changes(query, scope));
             futures::future::try_join_all(Vec::from_iter(surveys)).await
@@ -186,9 +187,11 @@ impl Watch {
             for (id, changes) in &survey.databases {
                 let last = seen.entry(id.epoch).or_default().insert(id.range, changes.revision());
                 let last = last.or(unknown).into_iter();
-                written.extend(last.flat_map(|own| changes.since(own)).map(|time| (signal, time)));
+                written.extend(
+                    last.flat_map(|revision| changes.since(revision)).map(|time| (signal, time)),
+                );
             }
-            let first_epoch = survey.databases.iter().map(|own| own.0.epoch).min();
+            let first_epoch = survey.databases.iter().map(|database| database.0.epoch).min();
             seen.retain(|&epoch, _| Some(epoch) >= first_epoch);
         }
         Ok(written)

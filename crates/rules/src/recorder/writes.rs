@@ -31,7 +31,7 @@ pub struct Writes {
     fence: u64,
     batch: SampleBatch,
     shares: Vec<Share>,
-    /// Those with samples that no query can see yet.
+    /// The metrics with samples that no query can see yet.
     pub metrics: HashSet<String>,
     /// Whether each share has read those before it, and so fails with them.
     pub is_chained: bool,
@@ -40,10 +40,16 @@ pub struct Writes {
 impl Writes {
     /// The `fence` must be from before any of its rules was evaluated.
     pub fn new(tenant: &Tenant, fence: u64) -> Self {
-        let (shares, metrics) = Default::default();
         let mut batch = SampleBatch::new(tenant);
         batch.fence = Some(Fence { queriers: Some(fence), ..Fence::default() });
-        Self { tenant: tenant.clone(), fence, batch, shares, metrics, is_chained: false }
+        Self {
+            tenant: tenant.clone(),
+            fence,
+            batch,
+            shares: Default::default(),
+            metrics: Default::default(),
+            is_chained: false,
+        }
     }
 
     pub fn is_full(&self) -> bool {
@@ -118,12 +124,13 @@ impl Writes {
                     continue;
                 }
             };
-            let has = |reason| refusals.iter().any(|own| own.reason == reason);
+            let has = |reason| refusals.iter().any(|refused| refused.reason == reason);
             // A conflict is another evaluator's revision, which may have read less.
             let is_right = is_right && !has(Reason::Damaged) && !has(Reason::Conflict);
             track.finish(times, !has(Reason::Damaged), is_right);
             is_broken = is_chained && has(Reason::Damaged);
-            if let Some(first) = refusals.iter().find(|own| own.reason != Reason::Conflict) {
+            if let Some(first) = refusals.iter().find(|refused| refused.reason != Reason::Conflict)
+            {
                 track.state.error = Some(refusal(first.reason, &first.example));
             }
         }

@@ -36,7 +36,7 @@ pub struct Event {
 }
 
 pub struct Events<'a> {
-    /// It points to itself, and so is reached only through this pointer, until it is dropped.
+    /// The parser points to itself, and so is reached only through this pointer, until it is dropped.
     parser: *mut yaml_parser_t,
     text: PhantomData<&'a str>,
 }

@@ -101,8 +101,8 @@ impl<'a> Reader<'a> {
             }
             Kind::Alias(name) => {
                 let unknown = || Error::new(format!("unknown anchor `{name}`"));
-                let (node, own) = self.anchors.get(&name).ok_or_else(unknown)?;
-                size = *own;
+                let (node, anchor_size) = self.anchors.get(&name).ok_or_else(unknown)?;
+                size = *anchor_size;
                 node.value.clone()
             }
             Kind::Scalar { text, tag, is_plain } => {

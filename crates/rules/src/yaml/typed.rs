@@ -57,7 +57,7 @@ impl<'de> Deserializer<'de> for &Node {
     fn deserialize_u64<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Error> {
         let Value::Scalar(text, _) = &self.value else { return self.deserialize_any(visitor) };
         // Only a word is read as YAML again, for forms such as 0x10.
-        let is_word = text.chars().all(|own| own.is_ascii_alphanumeric() || own == '+');
+        let is_word = text.chars().all(|letter| letter.is_ascii_alphanumeric() || letter == '+');
         match is_word.then(|| serde_norway::from_str(text)) {
             Some(Ok(number)) => visitor.visit_u64(number),
             _ => self.deserialize_any(visitor),

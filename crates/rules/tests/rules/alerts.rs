@@ -443,8 +443,9 @@ async fn alerts_go_on_from_the_groups_checkpoints_of_earlier_releases() {
         });
         let inline =
             |alerts: &Value| if is_overflow { json!({}) } else { json!({"alerts": alerts}) };
-        let rules: Value = states.iter().map(|(id, own)| (id.to_string(), inline(own))).collect();
-        let lists = Value::from_iter(states.iter().map(|(id, own)| json!([id, own, []])));
+        let rules: Value =
+            states.iter().map(|(id, state)| (id.to_string(), inline(state))).collect();
+        let lists = Value::from_iter(states.iter().map(|(id, state)| json!([id, state, []])));
         let overflow = json!({"time": last * 1_000_000, "nonce": 7, "pieces": 1, "bytes": 1});
         let head =
             json!({"time_ms": last, "rules": rules, "overflow": is_overflow.then_some(overflow)});

@@ -15,7 +15,7 @@ fn record(name: &str, expr: &str) -> Value {
 async fn assert_current(cluster: &Cluster, name: &str, most_secs: f64, case: &str) {
     let mut samples = cluster.samples(name).await;
     assert!(cluster.now_ms() - samples.last().unwrap().0 < 20_000, "{case}: {name} has stopped");
-    samples.retain(|own| (own.0 as f64 / 1000.0 - own.1).abs() > most_secs);
+    samples.retain(|sample| (sample.0 as f64 / 1000.0 - sample.1).abs() > most_secs);
     assert_eq!(samples, [], "{case}: {name} has old values");
 }
 
@@ -49,7 +49,9 @@ async fn no_rule_records_the_hole_that_an_edit_leaves_in_its_input() {
         ] {
             let cluster = after_a_long_stop(before, secs, after).await;
             let mut z = cluster.samples("z").await;
-            z.retain(|own| own.0 > START_MS + 15_000 && own.0 as f64 / 1000.0 - own.1 > 10.0);
+            z.retain(|sample| {
+                sample.0 > START_MS + 15_000 && sample.0 as f64 / 1000.0 - sample.1 > 10.0
+            });
             assert_eq!(z, [], "{case} {secs}");
         }
     }
@@ -62,7 +64,9 @@ async fn nor_the_one_that_a_removal_leaves() {
     let [before, after] = [json!([part("1"), part("2"), sum]), json!([part("1"), sum])]
         .map(|rules| file([group("g", "1s", rules)]));
     let mut sums = after_a_long_stop(before, 30, after).await.samples("sum").await;
-    sums.retain(|own| own.0 < START_MS + 60_000 && own.0 as f64 / 1000.0 - own.1 > 0.01);
+    sums.retain(|sample| {
+        sample.0 < START_MS + 60_000 && sample.0 as f64 / 1000.0 - sample.1 > 0.01
+    });
     assert_eq!(sums, []);
 }
 
@@ -131,7 +135,7 @@ async fn no_edit_during_damage_changes_what_a_sound_rule_has_recorded() {
         cluster.faults.damaged_reads.store(false, Relaxed);
         cluster.wait(300).await;
         let mut past = cluster.samples("sound").await;
-        past.retain(|own| (START_MS + 10_000..START_MS + 50_000).contains(&own.0));
+        past.retain(|sample| (START_MS + 10_000..START_MS + 50_000).contains(&sample.0));
         assert_eq!(past.len(), 20, "{field}");
     }
 }
@@ -261,7 +265,7 @@ async fn nor_does_one_that_fails() {
     *cluster.faults.lost.lock() = None;
     cluster.wait(330).await;
     assert!(
-        cluster.samples("both").await.iter().all(|own| own.1 == 2.0),
+        cluster.samples("both").await.iter().all(|sample| sample.1 == 2.0),
         "it lacks the failed part"
     );
 }
@@ -409,13 +413,14 @@ async fn a_move_that_keeps_its_query_offset_leaves_no_gap_and_doubles_nothing() 
 #[tokio::test(start_paused = true)]
 async fn so_does_a_move_in_two_requests_in_either_order_whatever_its_offsets() {
     let offsets = [["0s", "40s"], ["40s", "0s"], ["0s", "7m"], ["7m", "0s"]];
-    for (offsets, deletes_first) in offsets.into_iter().flat_map(|own| [(own, true), (own, false)])
+    for (offsets, deletes_first) in
+        offsets.into_iter().flat_map(|offsets| [(offsets, true), (offsets, false)])
     {
         let cluster = Cluster::start(2).await;
         let store = async |namespace, expr, offset| {
-            let mut own = group("g", "2s", json!([record("clock", expr)]));
-            own["query_offset"] = json!(offset);
-            cluster.store(namespace, &own.to_string()).await;
+            let mut with_offset = group("g", "2s", json!([record("clock", expr)]));
+            with_offset["query_offset"] = json!(offset);
+            cluster.store(namespace, &with_offset.to_string()).await;
         };
         store("unrelated", "absent(none{other='1'})", "20s").await;
         store("old", "time()", offsets[0]).await;
@@ -429,7 +434,7 @@ async fn so_does_a_move_in_two_requests_in_either_order_whatever_its_offsets() {
         cluster.wait(600).await;
         let samples = cluster.samples("clock{other=''}").await;
         let odd = Vec::from_iter(
-            samples.windows(2).map(|own| own[1].0 - own[0].0).filter(|&own| own != 2000),
+            samples.windows(2).map(|pair| pair[1].0 - pair[0].0).filter(|&step| step != 2000),
         );
         assert!(
             samples.len() > 100 && matches!(odd[..], [] | [..4000]),

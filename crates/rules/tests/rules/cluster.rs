@@ -48,9 +48,9 @@ pub struct Faults {
     pub slow_samples: AtomicBool,
     /// Reads of samples take 3 s.
     pub late_samples: AtomicBool,
-    /// They take 200 ms, as from a store.
+    /// Reads of samples take 200 ms, as from a store.
     pub cold_samples: AtomicBool,
-    /// They take so many milliseconds.
+    /// Reads take so many milliseconds.
     pub read_ms: AtomicU64,
     /// Reads of samples are refused as too many.
     pub refused_samples: AtomicBool,
@@ -197,8 +197,8 @@ impl Sink for World {
                     tokio::time::sleep(Duration::from_secs(secs as u64)).await;
                     if batch
                         .fence()
-                        .and_then(|own| own.queriers)
-                        .is_some_and(|own| own < fence.load(Relaxed))
+                        .and_then(|fence| fence.queriers)
+                        .is_some_and(|queriers| queriers < fence.load(Relaxed))
                     {
                         return Err(Error::Invalid("fenced".into()));
                     }
@@ -302,10 +302,18 @@ impl Cluster {
             sample_reads: Mutex::default(),
         });
         let alertmanager = Alertmanager::start(world.clone()).await;
-        let (nodes, calls, tenant, author) = Default::default();
         let store = Arc::new(ThrottledStore::new(InMemory::new(), Default::default()));
         let faults = world.faults.clone();
-        let mut this = Self { nodes, store, calls, faults, world, alertmanager, tenant, author };
+        let mut this = Self {
+            nodes: Default::default(),
+            store,
+            calls: Default::default(),
+            faults,
+            world,
+            alertmanager,
+            tenant: Default::default(),
+            author: Default::default(),
+        };
         addresses.iter().for_each(|address| this.start_node(address));
         this
     }
@@ -342,11 +350,13 @@ impl Cluster {
 
     /// Has each GET and PUT of the rules' objects take so long.
     pub fn delay_rules(&self, wait: Duration) {
-        self.store.config_mut(|own| (own.wait_get_per_call, own.wait_put_per_call) = (wait, wait));
+        self.store.config_mut(|config| {
+            (config.wait_get_per_call, config.wait_put_per_call) = (wait, wait)
+        });
     }
 
     pub fn delay_writes_of_rules(&self, wait: Duration) {
-        self.store.config_mut(|own| own.wait_put_per_call = wait);
+        self.store.config_mut(|config| config.wait_put_per_call = wait);
     }
 
     /// Copies the objects of groups now, and puts the copies back once it is awaited again.
@@ -385,7 +395,7 @@ impl Cluster {
         self.store.put(&"rules/changed".into(), self.now_ms().to_string().into()).await.unwrap();
     }
 
-    /// It stays a member.
+    /// Stops a node, which stays a member.
     pub fn stop(&mut self, address: &str) {
         self.nodes.extract_if(.., |node| node.0 == address).for_each(|node| node.2.abort());
     }

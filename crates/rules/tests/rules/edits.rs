@@ -9,7 +9,7 @@ use crate::{START_MS, cluster::Cluster, file, group, record, steps};
 
 /// Has a group for each digit, which it records.
 fn numbered(digits: &str) -> String {
-    let each = digits.char_indices().filter(|own| own.1 != '-');
+    let each = digits.char_indices().filter(|digit| digit.1 != '-');
     file(each.map(|(at, digit)| {
         let rule = record(&format!("r{at}"), &format!("vector({digit})"));
         group(&format!("g{at}"), "2s", json!([rule]))
@@ -18,7 +18,7 @@ fn numbered(digits: &str) -> String {
 
 async fn stored_digits(cluster: &Cluster) -> String {
     let (_, text) = cluster.call("GET", "/config/v1/rules/ns", "").await;
-    text.split("vector(").skip(1).map(|own| &own[..1]).collect()
+    text.split("vector(").skip(1).map(|rest| &rest[..1]).collect()
 }
 
 #[tokio::test(start_paused = true)]
@@ -82,7 +82,7 @@ async fn earlier_times_keep_their_groups_earlier_order() {
     cluster.wait(150).await;
     let lag = cluster.samples("lag").await;
     let runs = lag.chunk_by(|a, b| a.1.round() == b.1.round());
-    let runs = Vec::from_iter(runs.map(|own| (own[0].1.round(), own.len().min(14))));
+    let runs = Vec::from_iter(runs.map(|run| (run[0].1.round(), run.len().min(14))));
     assert_eq!((runs, steps(&lag)), (vec![(4.0, 14), (2.0, 14), (4.0, 14)], vec![2000]));
 }
 
@@ -141,8 +141,8 @@ async fn a_renamed_group_ends_no_series_when_its_later_times_are_revised() {
 
 async fn assert_counts_on(cluster: &Cluster, selector: &str) {
     let mut all = cluster.samples(selector).await;
-    all.sort_by_key(|own| own.0);
-    let is_right = all.iter().zip(1..).all(|(own, count)| own.1 == f64::from(count));
+    all.sort_by_key(|sample| sample.0);
+    let is_right = all.iter().zip(1..).all(|(sample, count)| sample.1 == f64::from(count));
     assert!(all.len() > 15 && is_right, "{selector}: {all:?}");
 }
 
@@ -207,7 +207,8 @@ async fn two_rules_that_read_each_other_are_revised_in_time_after_an_edit_of_one
     }
     cluster.write(&[("__name__", "raw")], &[(START_MS, 1.0)]).await;
     cluster.wait(120).await;
-    let earlier = Vec::from_iter(cluster.samples("total").await[..50].iter().map(|own| own.1));
+    let earlier =
+        Vec::from_iter(cluster.samples("total").await[..50].iter().map(|sample| sample.1));
     assert_eq!(earlier, Vec::from_iter((1..=50).map(f64::from)));
 }
 
@@ -224,16 +225,19 @@ async fn so_are_they_after_many_reorderings() {
     cluster.faults.cold_samples.store(true, Relaxed);
     cluster.write(&[("__name__", "raw")], &[(START_MS, 1.0)]).await;
     cluster.wait(240).await;
-    let earlier = Vec::from_iter(cluster.samples("total").await.iter().take(50).map(|own| own.1));
+    let earlier =
+        Vec::from_iter(cluster.samples("total").await.iter().take(50).map(|sample| sample.1));
     assert_eq!(earlier, Vec::from_iter((1..=50).map(f64::from)));
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_rename_is_in_force_whole_while_the_store_holds_up_the_rest() {
-    for (tenths, names) in (0..8).flat_map(|own| [(own, ["old", "new"]), (own, ["new", "old"])]) {
+    for (tenths, names) in
+        (0..8).flat_map(|tenths| [(tenths, ["old", "new"]), (tenths, ["new", "old"])])
+    {
         let cluster = Cluster::start(1).await;
         let [old, new] =
-            names.map(|own| file([group(own, "2s", json!([record("beat", "vector(1)")]))]));
+            names.map(|name| file([group(name, "2s", json!([record("beat", "vector(1)")]))]));
         cluster.store("ns", &old).await;
         let alerts = json!([{"alert": "Holds", "expr": "count_over_time(beat[6s])"}]);
         cluster.store("other", &file([group("g", "2s", alerts)])).await;
@@ -261,9 +265,9 @@ async fn an_edit_begins_by_its_own_offset_though_another_group_had_its_expressio
     for goals in [[2, 1], [3, 2]] {
         for ((site, offset), goal) in [("near", "0s"), ("far", "20s")].into_iter().zip(goals) {
             let rule = json!({"record": "goal", "expr": format!("vector({goal})"), "labels": {"site": site}});
-            let mut own = group("g", "2s", json!([rule]));
-            own["query_offset"] = json!(offset);
-            cluster.store(site, &own.to_string()).await;
+            let mut with_offset = group("g", "2s", json!([rule]));
+            with_offset["query_offset"] = json!(offset);
+            cluster.store(site, &with_offset.to_string()).await;
         }
         cluster.wait(60).await;
     }
@@ -325,7 +329,7 @@ async fn an_edited_running_total_ends_its_former_series_although_its_node_learns
         cluster.wait(31).await;
     }
     assert_eq!([cluster.now("{team=~'a|b'}").await, cluster.now("{team='c'}").await], [0, 9]);
-    assert!(cluster.samples("{team=~'a|b'}").await.iter().all(|own| own.0 < edited_ms));
+    assert!(cluster.samples("{team=~'a|b'}").await.iter().all(|sample| sample.0 < edited_ms));
     for at in 0..9 {
         assert_counts_on(&cluster, &format!("t{at}")).await;
     }
@@ -448,7 +452,7 @@ async fn a_series_waits_for_no_namesake_that_has_not_replaced_it() {
                 // Only the first metric gains a rule.
                 let metrics = ["r", "s"].into_iter().take(if name == "added" { 1 } else { 2 });
                 let rule =
-                    |own| json!({"record": format!("{own}{at}"), "expr": 1, "labels": {"team": team}});
+                    |metric| json!({"record": format!("{metric}{at}"), "expr": 1, "labels": {"team": team}});
                 let interval = if ["c", "e"].contains(&team) { "60s" } else { "5s" };
                 group(&format!("{name}{at}"), interval, metrics.map(rule).collect())
             })

@@ -125,7 +125,7 @@ async fn late_records_revise_the_times_after_a_removal_even_across_a_restart() {
         cluster.restart("a", 0).await;
         cluster.wait(120).await;
         let mut total = cluster.samples("total").await;
-        let later = total.split_off(total.partition_point(|own| own.0 < START_MS + 70_000));
+        let later = total.split_off(total.partition_point(|sample| sample.0 < START_MS + 70_000));
         assert!(total.len() >= 30 && later[0].0 < START_MS + 72_000, "{removal:?}: {later:?}");
         assert_eq!(steps(&later), [2000], "{removal:?}");
     }
@@ -147,7 +147,10 @@ async fn the_removal_of_other_series_keeps_back_no_revision() {
         send(&cluster, "b", -1).await;
         cluster.wait(120).await;
         let total = cluster.samples("total").await;
-        assert!(total.len() > 80 && total.iter().all(|own| own.1 == 2.0), "{label:?}: {total:?}");
+        assert!(
+            total.len() > 80 && total.iter().all(|sample| sample.1 == 2.0),
+            "{label:?}: {total:?}"
+        );
     }
 }
 
@@ -160,7 +163,7 @@ async fn nor_after_a_restart() {
     send(&cluster, "b", -1).await;
     cluster.wait(150).await;
     let total = cluster.samples("total").await;
-    assert!(total.len() > 80 && total.iter().all(|own| own.1 == 2.0), "{total:?}");
+    assert!(total.len() > 80 && total.iter().all(|sample| sample.1 == 2.0), "{total:?}");
 }
 
 /// The first recorded sum of a selector, if a pod is deleted just before another's late record comes.
@@ -272,7 +275,10 @@ async fn nor_does_it_freeze_the_times_since_an_earlier_removal() {
     send(&cluster, "b", 70).await;
     cluster.wait(120).await;
     let total = cluster.samples("total").await;
-    assert!(total.iter().any(|own| (70_000..72_000).contains(&(own.0 - START_MS))), "{total:?}");
+    assert!(
+        total.iter().any(|sample| (70_000..72_000).contains(&(sample.0 - START_MS))),
+        "{total:?}"
+    );
 }
 
 #[tokio::test(start_paused = true)]
@@ -338,7 +344,7 @@ async fn times_that_are_backfilled_after_a_loss_are_revised_although_their_evalu
     cluster.start_node("a");
     cluster.wait(150).await;
     let total = cluster.samples("total").await;
-    assert!(total[36..].iter().all(|own| own.1 == 2.0), "{total:?}");
+    assert!(total[36..].iter().all(|sample| sample.1 == 2.0), "{total:?}");
 }
 
 #[tokio::test(start_paused = true)]
@@ -356,7 +362,7 @@ async fn so_are_those_of_a_new_evaluators_first_pass() {
     send(&cluster, "b", 70).await;
     cluster.wait(150).await;
     let total = cluster.samples("total").await;
-    assert!(total[36..].iter().all(|own| own.1 == 2.0), "{total:?}");
+    assert!(total[36..].iter().all(|sample| sample.1 == 2.0), "{total:?}");
 }
 
 #[tokio::test(start_paused = true)]

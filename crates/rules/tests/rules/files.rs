@@ -151,5 +151,5 @@ async fn files_that_are_still_arriving_count_towards_those_that_wait() {
         cluster.store("ns", "name: g").await;
     };
     let (replies, ()) = tokio::join!(join_all([(); 4].map(|()| slow())), others);
-    assert!(replies.iter().all(|own| own.0 == 408), "{replies:?}");
+    assert!(replies.iter().all(|reply| reply.0 == 408), "{replies:?}");
 }

@@ -214,7 +214,7 @@ async fn a_rule_that_needs_a_lost_file_holds_back_only_the_alerts_that_rest_on_i
     for (second, is_firing) in [(70, true), (100, false)] {
         cluster.wait_until(second).await;
         assert_eq!(
-            ["OnCopy", "OnSound"].map(|own| cluster.alertmanager.is_firing(own)),
+            ["OnCopy", "OnSound"].map(|alert| cluster.alertmanager.is_firing(alert)),
             [true, is_firing]
         );
     }
@@ -293,7 +293,7 @@ async fn an_older_copy_of_a_group_applies_only_from_its_return() {
         cluster.wait(120).await;
         let after = cluster.samples("r").await;
         assert!(after.starts_with(&before) && after.last().unwrap().1 == 1.0, "{after:?}");
-        assert!(steps(&after).iter().all(|&own| own < 5000), "{after:?}");
+        assert!(steps(&after).iter().all(|&step| step < 5000), "{after:?}");
     }
 }
 
@@ -314,7 +314,7 @@ async fn backfilled_by_a_deleted_group(secs: u64, is_running: bool) -> usize {
     cluster.wait(400).await;
     let after = cluster.samples("r").await;
     assert!(after.last().unwrap().0 > restored_ms);
-    after.iter().filter(|own| own.0 < restored_ms && !before.contains(own)).count()
+    after.iter().filter(|sample| sample.0 < restored_ms && !before.contains(sample)).count()
 }
 
 #[tokio::test(start_paused = true)]

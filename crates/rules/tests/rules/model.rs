@@ -121,7 +121,7 @@ impl History {
     fn worked_since(&self, second: i64) -> i64 {
         // The end of an outage shows only at the next probe, and its start only at the last.
         let seconds = self.is_out.windows(4).skip(second as usize);
-        seconds.filter(|own| !own.contains(&true)).count() as i64
+        seconds.filter(|window| !window.contains(&true)).count() as i64
     }
 
     /// The first second from this one on at which the sender had delivered everything.
@@ -130,7 +130,7 @@ impl History {
     }
 
     fn is_calm_since(&self, second: i64) -> bool {
-        self.is_delivered.iter().skip(second.max(0) as usize).all(|&own| own)
+        self.is_delivered.iter().skip(second.max(0) as usize).all(|&is_delivered| is_delivered)
     }
 }
 
@@ -171,11 +171,17 @@ impl Shown {
             } else if now < spell.start + alert.hold && !gap_is_unseen {
                 return Err("it fires before its `for` is over");
             }
-        } else if has_changed && self.spell.is_some_and(|own| now < spells[own].end + alert.keep) {
+        } else if has_changed
+            && self.spell.is_some_and(|spell| now < spells[spell].end + alert.keep)
+        {
             return Err("it is resolved before its end");
         }
         // `for` counts from the last resend at the latest, and from the true start once that is settled.
-        let resent = history.is_delivered.iter().rposition(|own| !own).map_or(0, |at| at as i64);
+        let resent = history
+            .is_delivered
+            .iter()
+            .rposition(|is_delivered| !is_delivered)
+            .map_or(0, |at| at as i64);
         let is_settled = history.worked_since(spell.start) > RESOLVED_WITHIN + SLACK;
         let due = alert.hold + if is_settled { spell.start } else { spell.start.max(resent) };
         if !is_firing
@@ -216,7 +222,7 @@ async fn run(seed: u64, inputs: &[Input]) {
     for second in 0..END {
         let may_begin = (20..LAST_EVENT).contains(&second);
         let mut note = |event: String| history.events.push((second, event));
-        if let Some((kind, _)) = outage.take_if(|own| own.1 == second) {
+        if let Some((kind, _)) = outage.take_if(|outage| outage.1 == second) {
             note("back".into());
             NODES
                 .iter()
@@ -237,12 +243,12 @@ async fn run(seed: u64, inputs: &[Input]) {
             }
             NODES.iter().filter(|_| kind == Outage::AllNodes).for_each(|node| cluster.stop(node));
         }
-        let kind = outage.map(|own| own.0);
+        let kind = outage.map(|outage| outage.0);
         cluster.faults.writes.store(kind.is_some(), Relaxed);
         cluster.faults.reads.store(kind == Some(Outage::Store), Relaxed);
         cluster.faults.stored_failures.store(seed.is_multiple_of(2), Relaxed);
 
-        if let Some((node, _)) = down.take_if(|own| own.1 == second) {
+        if let Some((node, _)) = down.take_if(|down| down.1 == second) {
             note(format!("start {node}"));
             cluster.start_node(node);
             cluster.set_members(&NODES);
@@ -270,7 +276,9 @@ async fn run(seed: u64, inputs: &[Input]) {
                         store_at = Some(second + random.random_range(1..5));
                     }
                     1 => {
-                        spellings.iter_mut().for_each(|own| *own = random.random_range(0..4));
+                        spellings
+                            .iter_mut()
+                            .for_each(|spelling| *spelling = random.random_range(0..4));
                         note(format!("edit {spellings:?}"));
                     }
                     _ => {}
@@ -282,7 +290,7 @@ async fn run(seed: u64, inputs: &[Input]) {
         if back_off == 0 {
             let unsent = std::mem::replace(&mut sent, second + 1)..=second;
             for ((number, alert), pod) in
-                alerts.iter().enumerate().flat_map(|own| [(own, 0), (own, 1)])
+                alerts.iter().enumerate().flat_map(|numbered| [(numbered, 0), (numbered, 1)])
             {
                 let sample = |at: i64| {
                     let holds = alert.spells[pod].iter().any(|spell| spell.contains(&at));
@@ -298,7 +306,8 @@ async fn run(seed: u64, inputs: &[Input]) {
         cluster.wait_until(second + 1).await;
 
         let firing = cluster.alertmanager.firing();
-        for ((number, alert), pod) in alerts.iter().enumerate().flat_map(|own| [(own, 0), (own, 1)])
+        for ((number, alert), pod) in
+            alerts.iter().enumerate().flat_map(|numbered| [(numbered, 0), (numbered, 1)])
         {
             let labels =
                 json!({"alertname": format!("A{number}"), "pod": pod.to_string()}).to_string();
@@ -314,7 +323,7 @@ async fn run(seed: u64, inputs: &[Input]) {
         }
     }
     let firing = cluster.alertmanager.firing().len();
-    assert!(shown.values().any(|own| own.changes.len() > 1), "seed {seed} resolved nothing");
+    assert!(shown.values().any(|seen| seen.changes.len() > 1), "seed {seed} resolved nothing");
     assert_eq!(cluster.now("ALERTS{alertstate='firing'}").await, firing, "seed {seed}");
     assert_eq!(cluster.alerts().await.to_string().matches("firing").count(), firing, "seed {seed}");
     cluster.store(&format!("ns{namespace}"), &file([])).await;

@@ -124,8 +124,8 @@ async fn an_alert_that_lapses_and_returns_after_an_outage_is_pending_again() {
 
 #[tokio::test(start_paused = true)]
 async fn an_alert_that_reads_itself_holds_through_an_outage() {
-    for own in ["ALERTS{alertname='Hot'}", "{alertname='Hot', alertstate='firing'}"] {
-        let expr = format!("{} or vector(1) and on () {own}", between(34, 42));
+    for selector in ["ALERTS{alertname='Hot'}", "{alertname='Hot', alertstate='firing'}"] {
+        let expr = format!("{} or vector(1) and on () {selector}", between(34, 42));
         let cluster = through_an_outage(alert("Hot", &expr), 10..25).await;
         assert_eq!(cluster.alertmanager.ended(), NONE);
         assert!(cluster.alertmanager.is_firing("Hot"));
@@ -145,7 +145,7 @@ async fn each_of_many_alerts_may_make_a_query_in_its_template() {
 
 #[tokio::test(start_paused = true)]
 async fn a_rename_whose_node_fails_at_any_point_leaves_no_gap_and_doubles_nothing() {
-    for (tenths, is_retried) in (0..14).flat_map(|own| [(own, true), (own, false)]) {
+    for (tenths, is_retried) in (0..14).flat_map(|tenths| [(tenths, true), (tenths, false)]) {
         let mut cluster = Cluster::start(1).await;
         let rules = json!([record("beat", "vector(1)"), alert("On", "vector(1)")]);
         let [old, new] = ["old", "new"].map(|name| file([group(name, "10s", rules.clone())]));
@@ -161,7 +161,7 @@ async fn a_rename_whose_node_fails_at_any_point_leaves_no_gap_and_doubles_nothin
         cluster.wait_until(100).await;
         let beat = cluster.samples("beat").await;
         let is_whole =
-            (9..=11).contains(&beat.len()) && steps(&beat).iter().all(|&own| own < 20_000);
+            (9..=11).contains(&beat.len()) && steps(&beat).iter().all(|&step| step < 20_000);
         assert!(is_whole, "after {tenths} requests: {beat:?}");
         assert_eq!(cluster.alertmanager.ended(), NONE, "after {tenths} requests");
     }

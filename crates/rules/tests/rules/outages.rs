@@ -373,7 +373,10 @@ async fn a_group_waits_until_its_senders_have_resent_in_any_order_and_no_longer(
             cluster.wait(1).await;
         }
         let beats = cluster.samples("beats").await;
-        assert!(beats.iter().all(|own| own.1 == 10.0) && steps(&beats) == [5000], "{beats:?}");
+        assert!(
+            beats.iter().all(|sample| sample.1 == 10.0) && steps(&beats) == [5000],
+            "{beats:?}"
+        );
         assert!(cluster.now_ms() - beats.last().unwrap().0 < 6000, "{resend_at}: {beats:?}");
     }
 }
@@ -655,7 +658,7 @@ async fn after_an_outage_a_group_stays_behind_the_one_that_it_reads() {
     let groups = vec![group("base", "5s", base), group("reader", "5s", copy)];
     let copies = after_an_outage_with_a_dead_series(groups).await.samples("copy").await;
     assert!(copies.len() > 44 && steps(&copies) == [5000], "{copies:?}");
-    assert!(copies.iter().all(|own| own.0 as f64 / 1000.0 - own.1 <= 10.0), "{copies:?}");
+    assert!(copies.iter().all(|sample| sample.0 as f64 / 1000.0 - sample.1 <= 10.0), "{copies:?}");
 }
 
 #[tokio::test(start_paused = true)]
@@ -678,7 +681,7 @@ async fn a_group_waits_for_the_last_request_of_a_sender() {
         cluster.wait(1).await;
     }
     let sums = cluster.samples("sum").await;
-    assert!(sums.len() > 40 && sums.iter().all(|own| own.1 == 3.0), "{sums:?}");
+    assert!(sums.len() > 40 && sums.iter().all(|sample| sample.1 == 3.0), "{sums:?}");
 }
 
 #[tokio::test(start_paused = true)]

@@ -29,7 +29,7 @@ struct Edition {
 }
 
 impl Edition {
-    /// They end and begin series, read each other, need old files, and fail by their own fault.
+    /// Rules that end and begin series, read each other, need old files, and fail by their own fault.
     fn rules(self) -> [(&'static str, String); 7] {
         let last = "last_over_time(load[6s])";
         [
@@ -78,7 +78,8 @@ async fn assert_right(
     let ask = async |text, lookback| {
         let all = cluster.ask_steps(text, Grid::instant(millis), lookback).await.remove(0)?;
         let bare = |labels: Labels| labels.retain(|name| !["__name__", "team"].contains(&name));
-        let mut all = Vec::from_iter(all.into_iter().map(|own| (bare(own.0).to_string(), own.1)));
+        let mut all =
+            Vec::from_iter(all.into_iter().map(|series| (bare(series.0).to_string(), series.1)));
         all.sort_by(|a, b| a.0.cmp(&b.0));
         Some(all)
     };
@@ -183,7 +184,10 @@ async fn run(seed: u64) {
             16 | 17 => cluster.set_members(&addresses[random.random_range(0..2)..][..1]),
             18 => {
                 cluster.stop("a");
-                addresses.iter().filter(|own| **own == "a").for_each(|own| cluster.start_node(own));
+                addresses
+                    .iter()
+                    .filter(|address| **address == "a")
+                    .for_each(|address| cluster.start_node(address));
             }
             choice @ 19..28 => {
                 let databases = cluster.databases()[usize::from(random.random_ratio(1, 4))];
@@ -206,30 +210,37 @@ async fn run(seed: u64) {
 
     let end_ms = START_MS + 1000 * (busy_secs as i64 + 30);
     let times = async |name| {
-        let mut times = Vec::from_iter(cluster.samples(name).await.into_iter().map(|own| own.0));
+        let mut times =
+            Vec::from_iter(cluster.samples(name).await.into_iter().map(|sample| sample.0));
         times.sort_unstable();
-        times.retain(|&own| own < end_ms);
+        times.retain(|&time_ms| time_ms < end_ms);
         times
     };
     // Each edition begins where the one before ends, which is that one's offset before the edit.
-    let starts = editions.iter().scan(0, |offset_secs, own| {
-        Some((own.since_ms - 1000 * std::mem::replace(offset_secs, own.offset_secs), *own))
+    let starts = editions.iter().scan(0, |offset_secs, edition| {
+        Some((
+            edition.since_ms - 1000 * std::mem::replace(offset_secs, edition.offset_secs),
+            *edition,
+        ))
     });
     let starts = BTreeMap::from_iter(starts);
     let clock = times("clock").await;
     for ((&start_ms, edition), until_ms) in
         starts.iter().zip(starts.keys().skip(1).chain([&end_ms]))
     {
-        let own =
-            Vec::from_iter(clock.iter().copied().filter(|own| (start_ms..*until_ms).contains(own)));
+        let edition_times = Vec::from_iter(
+            clock.iter().copied().filter(|time_ms| (start_ms..*until_ms).contains(time_ms)),
+        );
         let step = 1000 * edition.interval_secs;
         assert!(
-            own.iter()
+            edition_times
+                .iter()
                 .copied()
-                .eq((start_ms + (own[0] - start_ms) % step..*until_ms).step_by(step as usize)),
-            "{case}: {own:?}"
+                .eq((start_ms + (edition_times[0] - start_ms) % step..*until_ms)
+                    .step_by(step as usize)),
+            "{case}: {edition_times:?}"
         );
-        for &millis in &own {
+        for &millis in &edition_times {
             // A rule that fails ends no series.
             for (name, expr) in edition.rules() {
                 let may_linger = name == "lone" && editions.len() > 1;
@@ -273,7 +284,7 @@ async fn a_backlog_of_an_hour_is_in_chained_sums_within_three_times() {
     let mut backlog = Vec::new();
     let groups = [("first", "sum(load)"), ("second", "first * 10")];
     cluster
-        .store("ns", &file(groups.map(|own| group(own.0, "1m", json!([record(own.0, own.1)])))))
+        .store("ns", &file(groups.map(|rule| group(rule.0, "1m", json!([record(rule.0, rule.1)])))))
         .await;
     for quarter in 0..240 {
         send(&cluster, "prompt", 0).await;
@@ -286,7 +297,7 @@ async fn a_backlog_of_an_hour_is_in_chained_sums_within_three_times() {
     cluster.write(&[("__name__", "load"), ("sender", "late")], &backlog).await;
     cluster.wait(180).await;
     let second = cluster.samples("second").await;
-    assert!(second.len() >= 59 && second.iter().all(|own| own.1 == 20.0), "{second:?}");
+    assert!(second.len() >= 59 && second.iter().all(|sample| sample.1 == 20.0), "{second:?}");
 }
 
 #[tokio::test(start_paused = true)]
@@ -311,7 +322,7 @@ async fn a_sender_that_is_always_late_costs_few_queries() {
     }
     println!("{costs:?}");
     assert!(
-        costs.iter().all(|own| own.1 <= 2 * costs[0].1 && own.2 <= 4 * costs[0].2),
+        costs.iter().all(|cost| cost.1 <= 2 * costs[0].1 && cost.2 <= 4 * costs[0].2),
         "{costs:?}"
     );
 }
@@ -333,7 +344,7 @@ async fn an_evaluator_that_wakes_replaces_no_later_revision_and_adds_no_series()
     send(&cluster, "late", 26).await;
     cluster.wait(20).await;
     for _ in 0..60 {
-        assert!(cluster.samples("sum").await.iter().all(|own| own.1 == 2.0));
+        assert!(cluster.samples("sum").await.iter().all(|sample| sample.1 == 2.0));
         assert_eq!(cluster.samples("few").await, []);
         cluster.wait(1).await;
     }
@@ -359,7 +370,7 @@ async fn a_senders_sample_in_a_recorded_series_stays() {
     cluster.wait(30).await;
     let samples = cluster.samples("count").await;
     assert!(
-        samples.iter().all(|own| own.1 == if own.0 == millis { 7.0 } else { 1.0 }),
+        samples.iter().all(|sample| sample.1 == if sample.0 == millis { 7.0 } else { 1.0 }),
         "{samples:?}"
     );
 }
@@ -386,7 +397,7 @@ async fn a_rule_that_reads_itself_counts_each_time_once_and_in_order() {
     for name in ["own", "ticks"] {
         let samples = cluster.samples(name).await;
         assert!(
-            samples.len() > 45 && (1..).zip(&samples).all(|(n, own)| own.1 == f64::from(n)),
+            samples.len() > 45 && (1..).zip(&samples).all(|(n, sample)| sample.1 == f64::from(n)),
             "{samples:?}"
         );
     }
@@ -404,7 +415,10 @@ async fn a_late_time_is_evaluated_as_an_instant_and_a_right_one_is_not_written_a
     cluster.wait(40).await;
     let times = (START_MS..START_MS + 40_000).step_by(1000);
     cluster
-        .write(&[("__name__", "load")], &Vec::from_iter(times.clone().map(|own| (own, 1.0))))
+        .write(
+            &[("__name__", "load")],
+            &Vec::from_iter(times.clone().map(|time_ms| (time_ms, 1.0))),
+        )
         .await;
     let mut batch = SampleBatch::new(&cluster.tenant);
     batch.series(Labels::from_pairs([("__name__", "latency")]).iter());
@@ -422,7 +436,9 @@ async fn a_late_time_is_evaluated_as_an_instant_and_a_right_one_is_not_written_a
     );
     cluster.databases()[0].write(Arc::new(batch)).await.unwrap();
     cluster.wait(60).await;
-    assert!(cluster.samples("pinned").await[..19].iter().all(|own| (0.0..1.0).contains(&own.1)));
+    assert!(
+        cluster.samples("pinned").await[..19].iter().all(|sample| (0.0..1.0).contains(&sample.1))
+    );
     for name in ["spread", "undefined"] {
         let count = |matchers| format!("count_over_time({name}{{{matchers}}}[1h] offset 5s)");
         let text = format!("sum({}) - sum({} > 40) <= 1", count("__recorded_by__!=''"), count(""));
@@ -444,7 +460,7 @@ async fn a_rule_whose_result_lacks_a_label_that_it_selects_by_is_revised() {
     cluster.wait(60).await;
     for name in ["all", "load{sender=''}"] {
         let samples = cluster.samples(name).await;
-        assert!(samples.len() > 15 && samples.iter().all(|own| own.1 == 2.0), "{samples:?}");
+        assert!(samples.len() > 15 && samples.iter().all(|sample| sample.1 == 2.0), "{samples:?}");
     }
 }
 
@@ -476,7 +492,7 @@ async fn a_late_record_revises_rules_that_read_themselves() {
     cluster.wait(90).await;
     for name in ["own", "copy"] {
         let samples = cluster.samples(name).await;
-        let is_right = |own: &(i64, f64)| own.1 == f64::from(own.0 >= START_MS + 20_000);
+        let is_right = |sample: &(i64, f64)| sample.1 == f64::from(sample.0 >= START_MS + 20_000);
         assert!(samples.len() > 35 && samples.iter().all(is_right), "{name}: {samples:?}");
     }
 }
@@ -494,9 +510,9 @@ async fn many_recursive_rules_catch_up_and_keep_back_no_other_revision() {
     cluster.wait(200).await;
     let plain = cluster.samples("plain").await;
     let last = cluster.samples("t9").await;
-    assert!(plain.len() > 30 && plain.iter().all(|own| own.1 == 2.0), "{plain:?}");
+    assert!(plain.len() > 30 && plain.iter().all(|sample| sample.1 == 2.0), "{plain:?}");
     assert!(
-        last.len() > 30 && last.iter().zip(1..).all(|(own, at)| own.1 == f64::from(2 * at)),
+        last.len() > 30 && last.iter().zip(1..).all(|(sample, at)| sample.1 == f64::from(2 * at)),
         "{last:?}"
     );
 }

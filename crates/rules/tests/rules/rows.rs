@@ -42,7 +42,7 @@ impl Row {
             let fails = self.failing_writes.iter().any(|outage| outage.contains(&second));
             cluster.faults.writes.store(fails, Relaxed);
             let mut outages = self.kills.iter().chain(&self.failing_writes);
-            if !outages.any(|own| (own.start..own.end + self.back_off).contains(&second)) {
+            if !outages.any(|outage| (outage.start..outage.end + self.back_off).contains(&second)) {
                 let unsent = std::mem::replace(&mut sent, second + 1)..=second;
                 for at in unsent.filter(|at| !(self.is_silent && self.gap.contains(at))) {
                     let millis = crate::START_MS + 1000 * i64::from(at);
