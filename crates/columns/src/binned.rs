@@ -135,8 +135,9 @@ pub(crate) fn encode(values: &[i64], out: &mut Vec<u8>) -> usize {
     let base = median.unwrap_or(least);
     let has_sides = median.is_some();
     let offsets = values.iter().map(|value| value.wrapping_sub(base));
-    let distances =
-        Vec::from_iter(offsets.map(|own| if has_sides { zigzag(own) } else { own as u64 }));
+    let distances = Vec::from_iter(
+        offsets.map(|offset| if has_sides { zigzag(offset) } else { offset as u64 }),
+    );
     let reach = distances.iter().fold(1, |all, distance| all | distance);
     let finest = match reach.ilog2() {
         ..EXACT_BITS => reach.ilog2(),
@@ -181,7 +182,8 @@ pub(crate) fn encode(values: &[i64], out: &mut Vec<u8>) -> usize {
     let [mut state, mut other] = [LEAST_STATE; 2];
     for &distance in distances.iter().rev() {
         let Share { start, width } = shares[bin_of(distance, fineness).0];
-        let (width, is_full) = (u32::from(width), state >> (32 - precision) >= width.into());
+        let width = u32::from(width);
+        let is_full = state >> (32 - precision) >= width;
         words[used] = (state as u16).to_le_bytes();
         used += usize::from(is_full);
         state >>= 16 * u32::from(is_full);

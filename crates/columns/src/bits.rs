@@ -30,7 +30,8 @@ impl BitWriter {
         let end = self.bytes.len() + self.used as usize / 8;
         self.bytes.extend_from_slice(&self.word.to_le_bytes());
         self.bytes.truncate(end);
-        (self.word, self.used) = (self.word >> (self.used & !7), self.used & 7);
+        self.word >>= self.used & !7;
+        self.used &= 7;
     }
 
     /// Elias's gamma code of one more than a number that is under 2^24.

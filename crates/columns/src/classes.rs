@@ -110,12 +110,13 @@ impl Classes {
     pub fn each_id(&self, mut visit: impl FnMut(std::ops::Range<usize>)) {
         let mut carry = 0;
         for (number, pair) in self.words.windows(2).enumerate() {
-            let own = pair[0][ALPHANUMERIC];
-            let ones = u128::from(pair[1][ALPHANUMERIC]) << WORD | u128::from(own);
+            let alphanumeric = pair[0][ALPHANUMERIC];
+            let ones = u128::from(pair[1][ALPHANUMERIC]) << WORD | u128::from(alphanumeric);
             let twos = ones & ones >> 1;
             let fours = twos & twos >> 2;
-            let mut starts = (fours & fours >> 4 & fours >> 8) as u64 & !(own << 1 | carry);
-            carry = own >> (WORD - 1);
+            let mut starts =
+                (fours & fours >> 4 & fours >> 8) as u64 & !(alphanumeric << 1 | carry);
+            carry = alphanumeric >> (WORD - 1);
             while starts != 0 {
                 let start = number * WORD + starts.trailing_zeros() as usize;
                 let end = self.run_end(start);

@@ -9,7 +9,7 @@ use self::ribbon::Ribbon;
 use crate::cursor::{damaged, take, take_byte, take_bytes};
 
 const EMPTY: u8 = 0;
-/// This and the next are of formats 1 and 2.
+/// Only formats 1 and 2 write `XOR` and `FUSE` filters.
 const XOR: u8 = 1;
 const FUSE: u8 = 2;
 const RIBBON: u8 = 3;
@@ -60,7 +60,7 @@ impl<'a> Filter<'a> {
                     }
                 }
             }
-            RIBBON => Ribbon::decode(input).map(|own| Self(Members::Ribbon(own))),
+            RIBBON => Ribbon::decode(input).map(|ribbon| Self(Members::Ribbon(ribbon))),
             FUSE => Self::fuse(take(input, BinaryFuse8::DESCRIPTOR_LEN)?, take_bytes(input)?),
             _ => Err(damaged("a filter")),
         }

@@ -98,8 +98,11 @@ impl Encoder {
     pub(crate) fn references(&mut self, references: &[Reference], out: &mut Vec<u8>) {
         let pairs = references.windows(2).step_by(references.len() / SAMPLE_ROWS + 1);
         let pairs: Vec<_> = pairs.map(|pair| (pair[0].id, pair[1])).collect();
-        let sample_bits =
-            |mode| mean_bits(pairs.iter().map(|&(previous, own)| own.code(previous, mode).into()));
+        let sample_bits = |mode| {
+            mean_bits(
+                pairs.iter().map(|&(previous, reference)| reference.code(previous, mode).into()),
+            )
+        };
         let modes = [STICKY, 0, BY_AGE, BY_AGE | STICKY].map(|mode| (sample_bits(mode), mode));
         let mode = modes.into_iter().min_by(|a, b| a.0.total_cmp(&b.0)).map_or(0, |best| best.1);
         let mut previous = u32::MAX;

@@ -68,8 +68,14 @@ pub(crate) struct IdKeys<'a> {
 
 impl<'a> IdKeys<'a> {
     pub fn new() -> Self {
-        let (longest, lanes, ranks, lower, long_ids) = Default::default();
-        Self { longest, lanes, recent: [(0, &[]); RECENT_IDS], ranks, lower, long_ids }
+        Self {
+            longest: Default::default(),
+            lanes: Default::default(),
+            recent: [(0, &[]); RECENT_IDS],
+            ranks: Default::default(),
+            lower: Default::default(),
+            long_ids: Default::default(),
+        }
     }
 
     #[inline]
@@ -198,13 +204,14 @@ fn long_minimizers(id: &[u8]) -> impl Iterator<Item = u32> {
     // A part that ranks least stays so until it leaves the span, or a lesser one enters.
     let mut least = None::<(u64, usize)>;
     id.windows(LONG_ID_BYTES).enumerate().filter_map(move |(start, span)| {
-        let mut parts = span.array_windows().enumerate().map(|(at, own)| (rank(own), start + at));
+        let mut parts = span.array_windows().enumerate().map(|(at, part)| (rank(part), start + at));
         let before = least;
-        least = match before.filter(|own| own.1 >= start) {
+        least = match before.filter(|minimizer| minimizer.1 >= start) {
             Some(kept) => parts.next_back().min(Some(kept)),
             None => parts.min(),
         };
-        let (rank, _) = least.filter(|own| before.is_none_or(|before| before.0 != own.0))?;
+        let (rank, _) =
+            least.filter(|minimizer| before.is_none_or(|before| before.0 != minimizer.0))?;
         Some(shorten(token_hash(&rank.to_le_bytes(), 0)))
     })
 }
@@ -242,13 +249,16 @@ fn minimizers(id: &[u8], span: usize, ranks: &mut [u64]) -> impl Iterator<Item =
 fn grams(text: &[u8], case: Case) -> impl Iterator<Item = u64> {
     let grams = text.array_windows::<GRAM_BYTES>().filter(move |gram| {
         // A capital T is the only letter that can keep a window out.
-        let gram =
-            &if case == Case::Any { gram.map(|own| own.to_ascii_uppercase()) } else { **gram };
+        let gram = &if case == Case::Any {
+            gram.map(|letter| letter.to_ascii_uppercase())
+        } else {
+            **gram
+        };
         is_word(gram) || is_mixed(gram) && !gram.iter().all(u8::is_ascii_hexdigit)
     });
     let grams = grams.map(move |gram| match case {
         Case::Kept => token_hash(gram, 0),
-        _ => token_hash(&gram.map(|own| own.to_ascii_lowercase()), 0),
+        _ => token_hash(&gram.map(|letter| letter.to_ascii_lowercase()), 0),
     });
     let rare = RARE_CASES.map(str::as_bytes).into_iter().filter(move |letter| {
         case != Case::Kept && !text.is_ascii() && memchr::memmem::find(text, letter).is_some()
@@ -259,11 +269,11 @@ fn grams(text: &[u8], case: Case) -> impl Iterator<Item = u64> {
 /// How a probe treats the case of ASCII letters.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Case {
-    /// It matters, and the sieve is of format 1 or 2, whose keys keep it.
+    /// Case matters, and the sieve is of format 1 or 2, whose keys keep it.
     Kept,
-    /// It matters, and the sieve's keys are of lower case.
+    /// Case matters, and the sieve's keys are of lower case.
     Folded,
-    /// It does not matter, and the sieve's keys are of lower case.
+    /// Case does not matter, and the sieve's keys are of lower case.
     Any,
 }
 

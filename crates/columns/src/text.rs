@@ -111,7 +111,11 @@ impl Text {
         {
             return Ok(verdicts);
         }
-        Ok(self.search(near.0, times)?.into_iter().map(|own| own.min(Verdict::Maybe)).collect())
+        Ok(self
+            .search(near.0, times)?
+            .into_iter()
+            .map(|verdict| verdict.min(Verdict::Maybe))
+            .collect())
     }
 
     /// Each template's text between its last `opening` and the next `closing`, or nothing if it has no `opening`.

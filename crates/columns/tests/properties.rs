@@ -218,7 +218,11 @@ fn independent_word_fields_cost_about_their_entropy_and_stay_searchable() {
     assert!(text.render(&(0..8000).collect::<Vec<_>>(), &times).unwrap().iter().eq(&rows));
     let needle = Needle::new(format!("path={}", words[0]).as_bytes(), None);
     let verdicts = text.search(&needle, &times).unwrap();
-    assert!(rows.iter().zip(verdicts).all(|(row, own)| own != !Verdict::from(needle.is_in(row))));
+    assert!(
+        rows.iter()
+            .zip(verdicts)
+            .all(|(row, verdict)| verdict != !Verdict::from(needle.is_in(row)))
+    );
 }
 
 #[test]

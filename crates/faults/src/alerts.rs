@@ -54,8 +54,12 @@ struct Watch<'a> {
 
 /// For each rule, one condition holds until `end`, and others come and go. Returns once all have resolved.
 pub async fn watch(client: &Client, manager: &str, end: Instant, mut random: StdRng) -> Result<()> {
-    let (next_condition, holding, firing) = Default::default();
-    let watch = Watch { client, next_condition, holding, firing };
+    let watch = Watch {
+        client,
+        next_condition: Default::default(),
+        holding: Default::default(),
+        firing: Default::default(),
+    };
     let mut fork = || StdRng::from_rng(&mut random);
     let lasting = join_all((0..RULES.len()).map(|rule| watch.hold(rule, None, end, fork())));
     let passing = join_all((0..RULES.len()).map(|rule| {

@@ -163,7 +163,7 @@ impl Client {
         self.read(reader, Query::covering(signal, Scope::All, form, (time_ms, time_ms), 1000)).await
     }
 
-    /// So that queries need the bucket, if the node answers.
+    /// Empties a node's caches, if it answers, so that queries need the bucket.
     pub async fn empty_caches(&self, node: usize) {
         let request = self.http.post(format!("{}/admin/empty-caches", self.urls[node]));
         let _ = exchange(request.timeout(BRIEF)).await;

@@ -97,7 +97,7 @@ pub struct Cluster {
     store_rules: tokio::sync::Mutex<Vec<Value>>,
     nodes: Vec<Mutex<Option<Process>>>,
     upgraded: Mutex<Vec<usize>>,
-    /// It starts with a short retention and a long max-future, which must never prevail.
+    /// The node that starts with a short retention and a long max-future, which must never prevail.
     pub misconfigured: Mutex<Option<usize>>,
     http: reqwest::Client,
 }
@@ -213,7 +213,7 @@ impl Cluster {
         Ok(())
     }
 
-    /// Its address, if the run has one.
+    /// The Alertmanager's address, if the run has one.
     pub fn alertmanager(&self) -> Option<String> {
         self.layout.alertmanager.as_ref().map(|_| url(self.store_port + PORTS - 2))
     }

@@ -100,7 +100,7 @@ pub enum Answer {
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Question {
     Sums,
-    /// The same, by a query so large that a node may refuse it.
+    /// The crowd's sums, by a query so large that a node may refuse it.
     HeavySums,
     /// The sums of one cohort, and of the series with one number. Both lean on the filters that prune labels.
     CohortSums(u64),
@@ -177,7 +177,7 @@ pub struct Database {
 impl Status {
     /// The first and last time of the database's epoch.
     pub fn times_ms(&self, database: &str) -> Option<(i64, i64)> {
-        let has_it = |epoch: &Epoch| epoch.databases.iter().any(|own| own.id == database);
+        let has_it = |epoch: &Epoch| epoch.databases.iter().any(|range| range.id == database);
         let index = self.epochs.iter().position(has_it)?;
         let start_ms = |index: usize| Some(self.epochs.get(index)?.start? / 1_000_000);
         Some((start_ms(index).unwrap_or(0), start_ms(index + 1).map_or(i64::MAX, |end| end - 1)))
@@ -222,7 +222,7 @@ pub enum Trial {
     Outage,
     /// Some nodes get SIGTERM together, and stay away.
     Leave,
-    /// They start again, and must be given ranges.
+    /// The nodes that left start again, and must be given ranges.
     Join,
     /// One node's PUTs fail, or take seconds, and its GETs work.
     CannotPut,
@@ -303,7 +303,7 @@ pub enum Event {
     Fault(String),
     /// These objects were lost, cut short or rolled back. The entry ends once the cure has worked.
     Damage(Vec<String>),
-    /// Those of them of which nothing was left.
+    /// The damaged objects of which nothing was left.
     Deleted(Vec<String>),
     /// The operator copied the last spare over the map.
     SpareRestored,

@@ -30,10 +30,10 @@ pub enum Fault {
     CutOff,
     CutFromNodes,
     CutFromOneNode,
-    /// Its calls to other nodes are lost, and theirs arrive.
+    /// The node's calls to others are lost, and theirs arrive.
     CannotCall,
     CannotBeCalled,
-    /// Its calls take effect, and the replies are lost.
+    /// The node's calls take effect, and the replies are lost.
     HearsNoReplies,
     CutFromStore,
     HearsNoStoreReplies,
@@ -45,10 +45,10 @@ pub enum Fault {
     /// A pause that the node's clocks do not show. It needs the `frozen` scenario's library.
     #[value(skip)]
     Freeze,
-    /// The same for all nodes but one, as when they share a hypervisor.
+    /// A freeze of all nodes but one, as when they share a hypervisor.
     #[value(skip)]
     FreezeOthers,
-    /// Its PUTs fail or take seconds, and its GETs work.
+    /// The node's PUTs fail or take seconds, and its GETs work.
     #[value(skip)]
     CannotPut,
     /// Every node's PUTs fail, and their GETs work.
@@ -235,7 +235,7 @@ impl Nemesis {
         Some(self.request(is_wanted).await?.0)
     }
 
-    /// The same, with the request's first line.
+    /// The next node to send the store a wanted request, and that request's first line.
     pub async fn request(
         &self,
         is_wanted: impl Fn(usize, &str) -> bool,

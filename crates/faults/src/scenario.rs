@@ -21,7 +21,7 @@ use crate::{Run, alerts, damage, trials};
 pub enum Scenario {
     /// Every fault, at every moment, two at a time
     Mixed,
-    /// The same faults, while 11 hours are replayed into one epoch, and series end and come back
+    /// Every fault, while 11 hours are replayed into one epoch, and series end and come back
     Churn,
     /// A writer is paused or cut off for 40 s in mid-flush, and wakes with writes, a manifest and queries in hand
     Zombie,
@@ -53,7 +53,7 @@ pub enum Scenario {
     Deletion,
     /// Objects of every kind are deleted, cut short or rolled back while nodes fail, and then restored
     Damage,
-    /// The same, but files, slots and manifests are given up with accept-loss
+    /// Objects are damaged while nodes fail, and files, slots and manifests are given up with accept-loss
     Loss,
     /// Alerts begin and end while their groups are renamed, nodes are killed and paused, and the store is away
     Alerts,

@@ -429,7 +429,7 @@ impl Workload {
         self.read(signal, record, times, step_ms, &mut random).await;
     }
 
-    /// The same few panels, over the last minutes, so that whatever a node remembers of them is used again.
+    /// Repeats a few panels over the last minutes, so that whatever a node remembers of them is used again.
     async fn refresh_dashboard(self: Arc<Self>, mut random: StdRng) {
         let signal = [Signal::Metrics, Signal::Logs, Signal::Traces][random.random_range(0..3)];
         let (scope, form) = if random.random() {

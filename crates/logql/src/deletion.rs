@@ -73,7 +73,9 @@ fn add_conjuncts(filter: LabelFilter, fields: &mut Vec<Matcher>) -> Result<()> {
             return Err(unsupported());
         }
         LabelFilter::Text(matcher) => fields.push(matcher),
-        LabelFilter::And(all) => all.into_iter().try_for_each(|own| add_conjuncts(own, fields))?,
+        LabelFilter::And(all) => {
+            all.into_iter().try_for_each(|conjunct| add_conjuncts(conjunct, fields))?
+        }
         _ => return Err(unsupported()),
     }
     Ok(())
@@ -105,7 +107,7 @@ mod tests {
             let fields =
                 subject(&format!("{{a=`b`}} {filters}"), &Default::default()).unwrap().fields;
             assert_eq!(
-                fields.iter().all(|own| own.matches(line)),
+                fields.iter().all(|field| field.matches(line)),
                 is_deleted,
                 "{filters} {line:?}"
             );

@@ -61,8 +61,12 @@ pub fn evaluate<'a>(
             };
             let apply = move |operands, kept| combine(op, operands, return_bool, kept);
             match (left_side, right_side) {
-                (&Metric::Scalar(scalar), _) => Ok(mapped(right, |own| apply([scalar, own], own))),
-                (_, &Metric::Scalar(scalar)) => Ok(mapped(left, |own| apply([own, scalar], own))),
+                (&Metric::Scalar(scalar), _) => {
+                    Ok(mapped(right, |value| apply([scalar, value], value)))
+                }
+                (_, &Metric::Scalar(scalar)) => {
+                    Ok(mapped(left, |value| apply([value, scalar], value)))
+                }
                 _ => matching
                     .join(source.query, [&left, &right], |_| true, |a, b| apply([a, b], a))
                     .await

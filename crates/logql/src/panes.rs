@@ -128,11 +128,11 @@ impl Cell {
     fn merge(&mut self, other: Self) {
         let order = |a: (i64, f64), b: (i64, f64)| a.0.cmp(&b.0).then(a.1.total_cmp(&b.1));
         match (&mut *self, other) {
-            (Self::Sum(own), Self::Sum(other)) => own.merge(other),
-            (Self::Mean(own), Self::Mean(other)) => own.merge(other),
-            (Self::Variance(own), Self::Variance(other)) => own.merge(other),
-            (Self::Min(own), Self::Min(other)) => *own = own.min(other),
-            (Self::Max(own), Self::Max(other)) => *own = own.max(other),
+            (Self::Sum(sum), Self::Sum(other)) => sum.merge(other),
+            (Self::Mean(mean), Self::Mean(other)) => mean.merge(other),
+            (Self::Variance(variance), Self::Variance(other)) => variance.merge(other),
+            (Self::Min(least), Self::Min(other)) => *least = least.min(other),
+            (Self::Max(most), Self::Max(other)) => *most = most.max(other),
             (Self::First(t, v), Self::First(u, w)) if order((u, w), (*t, *v)).is_lt() => {
                 *self = other
             }
@@ -183,7 +183,11 @@ impl Panes {
     /// Adds a value for a quantile. `focus` is asked once for each pane.
     #[inline]
     pub fn add_ranked(&mut self, pane: Pane, value: f64, focus: impl FnOnce() -> Bracket) {
-        self.change_distribution(pane, || Distribution::new(focus()), |own| own.add(value));
+        self.change_distribution(
+            pane,
+            || Distribution::new(focus()),
+            |distribution| distribution.add(value),
+        );
     }
 
     #[inline]
@@ -193,29 +197,29 @@ impl Panes {
         first: impl FnOnce() -> Distribution,
         change: impl FnOnce(&mut Distribution),
     ) {
-        let own = self.distributions.entry(pane).or_insert_with(|| {
+        let distribution = self.distributions.entry(pane).or_insert_with(|| {
             let first = first();
             self.distribution_bytes += DISTRIBUTION_OVERHEAD_BYTES + first.heap_bytes();
             first
         });
-        self.distribution_bytes -= own.heap_bytes();
-        change(own);
-        self.distribution_bytes += own.heap_bytes();
+        self.distribution_bytes -= distribution.heap_bytes();
+        change(distribution);
+        self.distribution_bytes += distribution.heap_bytes();
     }
 
     fn merge_distribution(&mut self, pane: Pane, other: Distribution) {
         let other = std::cell::Cell::new(Some(other));
         let first = || other.take().expect("it is taken once");
-        self.change_distribution(pane, first, |own| {
-            other.take().into_iter().for_each(|other| own.merge(other))
+        self.change_distribution(pane, first, |distribution| {
+            other.take().into_iter().for_each(|other| distribution.merge(other))
         });
     }
 
     pub fn coarsen(&mut self) {
-        for own in self.distributions.values_mut() {
-            self.distribution_bytes -= own.heap_bytes();
-            own.coarsen();
-            self.distribution_bytes += own.heap_bytes();
+        for distribution in self.distributions.values_mut() {
+            self.distribution_bytes -= distribution.heap_bytes();
+            distribution.coarsen();
+            self.distribution_bytes += distribution.heap_bytes();
         }
     }
 
@@ -230,7 +234,7 @@ impl Panes {
             if *bracket == Bracket::EMPTY {
                 continue;
             }
-            let panes: Vec<_> = window.iter().map(|(_, own)| *own).collect();
+            let panes: Vec<_> = window.iter().map(|(_, distribution)| *distribution).collect();
             match distribution::quantile(rank, &panes, &mut scratch) {
                 Ok(exact) => (*value, *bracket) = (exact, Bracket::EMPTY),
                 Err(narrower) => *bracket = narrower,
@@ -241,8 +245,8 @@ impl Panes {
 
     #[inline]
     fn add_cell(&mut self, pane: Pane, cell: Cell) {
-        if let Some((_, own)) = self.cells.last_mut().filter(|(last, _)| *last == pane) {
-            return own.merge(cell);
+        if let Some((_, last_cell)) = self.cells.last_mut().filter(|(last, _)| *last == pane) {
+            return last_cell.merge(cell);
         }
         if let Ok(index) = self.cells[..self.tidy].binary_search_by_key(&pane, |(pane, _)| *pane) {
             return self.cells[index].1.merge(cell);
@@ -255,7 +259,10 @@ impl Panes {
 
     pub fn merge(&mut self, other: Self) {
         other.cells.into_iter().for_each(|(pane, cell)| self.add_cell(pane, cell));
-        other.distributions.into_iter().for_each(|(pane, own)| self.merge_distribution(pane, own));
+        other
+            .distributions
+            .into_iter()
+            .for_each(|(pane, distribution)| self.merge_distribution(pane, distribution));
         self.samples.extend(other.samples);
     }
 
@@ -275,9 +282,9 @@ impl Panes {
                 cut.add_cell(pane, cell);
             }
         }
-        for (pane, own) in self.distributions {
+        for (pane, distribution) in self.distributions {
             if let Some(pane) = moved(pane) {
-                cut.merge_distribution(pane, own);
+                cut.merge_distribution(pane, distribution);
             }
         }
         self.samples.is_empty().then_some(cut)

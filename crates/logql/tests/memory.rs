@@ -63,7 +63,7 @@ async fn columns_take_what_they_are_charged() {
     };
     let mut store = Store::new(Layout::Head, &Vec::from_iter((0..2000).map(line))).await;
     store.limits.memory_bytes = (QUERY_MIB << 20) as u64;
-    let [start, end] = [START, START + 3600 * SECOND].map(|own| own.to_string());
+    let [start, end] = [START, START + 3600 * SECOND].map(|time| time.to_string());
     let params = [("query", "{app=`a`}"), ("start", &start), ("end", &end), ("step", "2")];
     let before = HEAP.current_usage();
     HEAP.reset_peak_usage();

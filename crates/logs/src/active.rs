@@ -58,7 +58,7 @@ enum Stage {
 struct Period {
     streams: HashSet<u64>,
     by_service: HashMap<u32, usize>,
-    /// Those that only [`Arrivals`] admitted. They take no room from the others.
+    /// The streams that only [`Arrivals`] admitted. They take no room from the others.
     carried: HashSet<u64>,
     past: Past,
 }
@@ -78,21 +78,21 @@ impl Past {
     /// Whether a stream is active at this time, by its old lines.
     fn had(&self, time: Timestamp, stream: u64) -> bool {
         let of = |back| self.by_period.get(&(Self::period_of(time) - back));
-        (0..2).filter_map(of).any(|own| own.contains(stream))
+        (0..2).filter_map(of).any(|arrivals| arrivals.contains(stream))
     }
 
     fn admit(&mut self, time: Timestamp, stream: u64, service: u32, limit: usize) -> bool {
         let period = Self::period_of(time);
         // History has no bound, and memory has. The period before says which streams go on.
         if (self.streams + self.by_period.len() * PAST_PERIOD_COST) / 4 > limit {
-            self.by_period.retain(|own, _| (period - 1..=period).contains(own));
+            self.by_period.retain(|kept, _| (period - 1..=period).contains(kept));
             self.by_period.shrink_to_fit();
             self.streams = self.by_period.values().map(Arrivals::len).sum();
         }
-        let own = self.by_period.entry(period).or_default();
-        let before = own.len();
-        let is_admitted = own.admit(stream, service, limit);
-        self.streams += own.len() - before;
+        let arrivals = self.by_period.entry(period).or_default();
+        let before = arrivals.len();
+        let is_admitted = arrivals.admit(stream, service, limit);
+        self.streams += arrivals.len() - before;
         is_admitted
     }
 }
@@ -138,7 +138,8 @@ impl ActiveStreams {
             {
                 continue;
             }
-            let has_arrived = arrivals.as_mut().is_some_and(|own| own.admit(hash, service, limit));
+            let has_arrived =
+                arrivals.as_mut().is_some_and(|arrivals| arrivals.admit(hash, service, limit));
             if recent.streams.contains(&hash) {
                 continue;
             } else if earlier.streams.remove(&hash) {

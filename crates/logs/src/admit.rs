@@ -36,12 +36,14 @@ pub(crate) fn admit(
     let tenant = Tenant::from_stored(part.tenant);
     let Checked { streams, sections, time } = check(part.clone(), tenant.seed(), bounds)?;
     // Of the internal tenants, only that of exemplars has streams that a sender's labels make.
-    let is_limited = part.tenant.split_once('/').is_none_or(|(_, own)| own == internal::EXEMPLARS);
+    let is_limited =
+        part.tenant.split_once('/').is_none_or(|(_, suffix)| suffix == internal::EXEMPLARS);
     let refused =
         if is_limited { active.admit(tenant.seed(), &streams, now, tenure) } else { Vec::new() };
     let mut refusals = Refusals::default();
-    let admitted = sections.iter().enumerate().filter(|own| refused.binary_search(&own.0).is_err());
-    let first_rows = admitted.map(|(_, own)| own.rows.start).collect();
+    let admitted =
+        sections.iter().enumerate().filter(|numbered| refused.binary_search(&numbered.0).is_err());
+    let first_rows = admitted.map(|(_, section)| section.rows.start).collect();
     if refused.is_empty() {
         return Ok(Admitted { record, time, refusals, first_rows });
     }
@@ -100,9 +102,9 @@ fn check(part: Part<'_>, tenant_seed: u64, bounds: Bounds) -> Result<Checked<'_>
         let mut last = Timestamp::MIN;
         let first_row = row;
         for entry in body {
-            let own = Timestamp(entry?.time);
-            first = first.min(own);
-            last = last.max(own);
+            let entry_time = Timestamp(entry?.time);
+            first = first.min(entry_time);
+            last = last.max(entry_time);
             row += 1;
         }
         if (first, last) != (section.first, section.last) || first > last {

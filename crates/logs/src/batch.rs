@@ -47,7 +47,7 @@ pub struct Line<'a> {
 /// The rules by which a request's lines are told from repeats.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Identity {
-    /// Those of 0.4.0, for lines that it may have stored. Keys and positions hold all the same.
+    /// The identities of 0.4.0, for lines that it may have stored. Keys and positions hold all the same.
     Format2 { key: Option<u64> },
     /// `key` is the hash of the request's `Idempotency-Key`.
     Current { key: Option<u64> },
@@ -211,7 +211,8 @@ impl LogBatch {
             text: moved(row.text.clone(), texts),
             ..row
         }));
-        self.streams.extend(later.streams.into_iter().map(|(key, own)| (key, moved(own, labels))));
+        self.streams
+            .extend(later.streams.into_iter().map(|(key, place)| (key, moved(place, labels))));
         self.labels.push_str(&later.labels);
         self.texts.extend(later.texts);
         self.with_places()

@@ -132,7 +132,8 @@ impl Draft {
             let first = Timestamp(first);
             let last = Timestamp(self.times.nanos[self.rows() - 1]);
             self.label_bytes += stream.labels.packed().len();
-            let (row, count) = (row as u32, (self.rows() - row) as u32);
+            let count = (self.rows() - row) as u32;
+            let row = row as u32;
             let run = RunEntry { stream: 0, row, count, first, last, line_bytes };
             self.runs.push((stream.clone(), run));
         }
@@ -144,7 +145,7 @@ impl Draft {
         let mut columns: [Vec<u8>; COLUMNS] = array::from_fn(|_| Vec::new());
         encoder.integers(&self.steps(second_of), &mut columns[LEVELS]);
         self.levels.encode(&mut encoder, &mut columns[LEVELS]);
-        let runs = self.runs.iter().map(|own| &own.1);
+        let runs = self.runs.iter().map(|run| &run.1);
         let mut sizes = Vec::new();
         let length = |row: usize| self.line_lengths[row];
         each_cell(runs, &self.times, &self.levels, length, |cell| sizes.push(cell.sum.into()));

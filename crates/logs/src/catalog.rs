@@ -44,7 +44,7 @@ pub async fn each_stream(
         streams.iter().try_for_each(&mut visit)?;
     }
     survey.list_streams(&mut candidates, &mut visit).await?;
-    candidates.retain(|own| !own.partitions.is_empty());
+    candidates.retain(|candidate| !candidate.partitions.is_empty());
     let mut files = survey.load(candidates, present_streams);
     while let Some(streams) = files.try_next().await? {
         streams.iter().try_for_each(&mut visit)?;
@@ -54,7 +54,7 @@ pub async fn each_stream(
 
 async fn present_streams(mut pieces: Vec<Piece>, time: TimeRange) -> Result<Vec<Labels>> {
     let mut found = Vec::new();
-    for piece in Vec::from_iter(pieces.extract_if(.., |own| !own.holes.is_empty())) {
+    for piece in Vec::from_iter(pieces.extract_if(.., |piece| !piece.holes.is_empty())) {
         let Opened { rows, repeats } = overlap::open(&[&piece], Columns::TIMES).await?.remove(0);
         let is_kept = |row: usize| repeats.binary_search(&(row as u32)).is_err();
         let present = piece.runs().filter(|run| rows.within(run, time).any(is_kept));
@@ -75,7 +75,7 @@ async fn present_streams(mut pieces: Vec<Piece>, time: TimeRange) -> Result<Vec<
             }
         }
         let streams = source.index.streams.iter().zip(present);
-        found.extend(streams.filter(|own| own.1).map(|own| own.0.labels.clone()));
+        found.extend(streams.filter(|stream| stream.1).map(|stream| stream.0.labels.clone()));
     }
     Ok(found)
 }
@@ -89,7 +89,7 @@ fn sizes_of(kept: Kept<'_>, _: &Projection) -> Result<Vec<(usize, u64, u64)>> {
     Ok(sizes.collect())
 }
 
-/// The same streams with their exact sizes.
+/// The streams that match and have lines in `time`, with their exact sizes.
 pub async fn volumes(
     shard: &Shard,
     matchers: &[Matcher],
@@ -99,10 +99,10 @@ pub async fn volumes(
     let mut volumes = HashMap::<_, StreamVolume>::new();
     let mut charge = Charge::new(&shard.query);
     let mut add = |more: StreamVolume| {
-        if let Some(own) = volumes.get_mut(&more.labels) {
-            own.blocks += more.blocks;
-            own.entries += more.entries;
-            own.line_bytes += more.line_bytes;
+        if let Some(volume) = volumes.get_mut(&more.labels) {
+            volume.blocks += more.blocks;
+            volume.entries += more.entries;
+            volume.line_bytes += more.line_bytes;
         } else if more.entries > 0 {
             charge.add(size_of::<StreamVolume>() + more.labels.packed().len())?;
             volumes.insert(more.labels.clone(), more);
@@ -110,8 +110,8 @@ pub async fn volumes(
         Result::<_>::Ok(())
     };
     let take = |labels: &Labels, totals: &[Totals<'_>]| {
-        let entries = totals.iter().flat_map(|own| own.lines).sum::<i64>() as u64;
-        let line_bytes = totals.iter().flat_map(|own| own.line_bytes).sum::<i64>() as u64;
+        let entries = totals.iter().flat_map(|level| level.lines).sum::<i64>() as u64;
+        let line_bytes = totals.iter().flat_map(|level| level.line_bytes).sum::<i64>() as u64;
         add(StreamVolume { labels: labels.clone(), blocks: 1, entries, line_bytes }).map(|()| true)
     };
     let mut scans = Scans::summing(shard, select, |_| true, take).await?;

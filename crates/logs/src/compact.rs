@@ -24,7 +24,7 @@ use crate::{
 const PARALLEL_INDEXES: usize = 16;
 /// How many stored bytes are fetched at once.
 const WINDOW_BYTES: usize = 8 << 20;
-/// The same for rows whose times are decoded, which may be stored in next to nothing.
+/// How many rows' times are decoded at once. They may be stored in next to nothing.
 const WINDOW_ROWS: usize = 2 << 20;
 /// Past this much decoded text, services are written before all their entries are in.
 const MAX_PENDING_BYTES: usize = 48 << 20;
@@ -73,7 +73,7 @@ pub(crate) async fn merge(
 
     let stored_bytes = |Piece { source, block, .. }: &Piece| {
         let stored =
-            source.index.blocks[*block].columns.iter().map(|own| own.length as usize).sum();
+            source.index.blocks[*block].columns.iter().map(|extent| extent.length as usize).sum();
         source.held().get(*block).map_or(stored, Held::memory_bytes)
     };
     let expected_bytes = pieces.iter().map(stored_bytes).sum();
@@ -130,7 +130,7 @@ async fn fetch(window: &[Piece], floor: Timestamp) -> Result<Vec<Fetched>> {
     by_source.sort_by_key(|(_, piece)| Arc::as_ptr(&piece.source).addr());
     let fetches = by_source
         .chunk_by(|a, b| a.1.shares_source(b.1))
-        .map(|own| fetch_from_one_source(own, floor));
+        .map(|of_source| fetch_from_one_source(of_source, floor));
     let mut fetched: Vec<_> =
         try_join_all(fetches.collect::<Vec<_>>()).await?.into_iter().flatten().collect();
     fetched.sort_by_key(|(position, _)| *position);
@@ -147,15 +147,16 @@ async fn fetch_from_one_source<'a>(
     };
     let (mut moving, opening): (Vec<_>, Vec<_>) =
         pieces.iter().copied().partition(|(_, piece)| is_settled(piece) && !piece.is_contested());
-    let (settled, loose): (Vec<_>, Vec<_>) = opening.into_iter().partition(|own| is_settled(own.1));
+    let (settled, loose): (Vec<_>, Vec<_>) =
+        opening.into_iter().partition(|member| is_settled(member.1));
     let open = |some: &[(usize, &'a Piece)], columns| {
         let pieces: Vec<_> = some.iter().map(|(_, piece)| *piece).collect();
         async move { overlap::open(&pieces, columns).await }
     };
     // A settled block's text is opened only if it turns out to hold a repeat.
     let mut opening = loose;
-    for (own, opened) in settled.iter().zip(open(&settled, Columns::TIMES).await?) {
-        if opened.repeats.is_empty() { moving.push(*own) } else { opening.push(*own) }
+    for (member, opened) in settled.iter().zip(open(&settled, Columns::TIMES).await?) {
+        if opened.repeats.is_empty() { moving.push(*member) } else { opening.push(*member) }
     }
 
     let wanted: Vec<_> =

@@ -45,7 +45,9 @@ impl Crowd {
             let is_due = |instant: u64| ((instant >> 32) * rounds) >> 32 == round;
             let mut all = Vec::new();
             self.each_block(Columns::TIMES, |_, piece, rows| {
-                all.extend(instants(piece, rows).map(|own| own.2).filter(|&own| is_due(own)));
+                all.extend(
+                    instants(piece, rows).map(|instant| instant.2).filter(|&time| is_due(time)),
+                );
                 Ok(())
             })
             .await?;
@@ -58,7 +60,8 @@ impl Crowd {
 
             let mut seen = Seen::default();
             self.each_block(Columns::TEXT, |member, piece, rows| {
-                let ties = instants(piece, rows).filter(|own| tied.contains(&own.2)).collect_vec();
+                let ties =
+                    instants(piece, rows).filter(|instant| tied.contains(&instant.2)).collect_vec();
                 let texts = rows.texts(&ties.iter().map(|tie| tie.0).collect_vec())?;
                 for (&(row, stream, _), text) in ties.iter().zip(texts.iter()) {
                     let time = rows.times.nanos[row as usize];
@@ -81,7 +84,7 @@ impl Crowd {
         mut visit: impl FnMut(usize, &Piece, &Rows) -> Result<()>,
     ) -> Result<()> {
         let of_sources = self.members.chunk_by(Piece::shares_source);
-        let batches = of_sources.flat_map(|own| own.chunks(BLOCKS_AT_ONCE)).collect_vec();
+        let batches = of_sources.flat_map(|pieces| pieces.chunks(BLOCKS_AT_ONCE)).collect_vec();
         let mut member = 0;
         for pieces in batches {
             let source = &pieces[0].source;

@@ -29,12 +29,12 @@ impl Edge {
         let first_side = if last.is_some() { FIRST } else { FIRST | LAST };
         for (instant, side) in [(first, first_side), (last, LAST)] {
             let instant = instant.unwrap_or_default();
-            let chain = |all, own: &Entry<'_>| xxh3_64_with_seed(identity_of(own.text), all);
+            let chain = |all, entry: &Entry<'_>| xxh3_64_with_seed(identity_of(entry.text), all);
             let hash = match instant.len() {
                 0 | 1 => 0,
                 _ => 1 + instant.iter().fold(0, chain) % HASHES,
             };
-            instant.iter_mut().for_each(|own| own.edge = Self((hash as u16) << 2 | side));
+            instant.iter_mut().for_each(|entry| entry.edge = Self((hash as u16) << 2 | side));
         }
     }
 }

@@ -124,7 +124,8 @@ impl Engine for LogEngine {
             next.level = job.inputs[0].level;
             (floor, erased) = wire::decode(&job.detail)?;
         }
-        let erased = erased.into_iter().map(|(tenant, own)| (tenant, own.compiled())).collect();
+        let erased =
+            erased.into_iter().map(|(tenant, erased)| (tenant, erased.compiled())).collect();
         compact(&job.inputs, (next, floor), &erased, files, out).await
     }
 
@@ -223,8 +224,9 @@ async fn verify(source: &Source, file: &FileMeta, bounds: Bounds) -> Result<u64>
             }
             let mut levels = Levels::default();
             texts.iter().for_each(|text| levels.push(&text[line_of(text).len()..]));
-            let differs =
-                |own: &Arc<Levels>| own.kinds != levels.kinds || own.values != levels.values;
+            let differs = |stored: &Arc<Levels>| {
+                stored.kinds != levels.kinds || stored.values != levels.values
+            };
             if rows.levels.as_ref().is_some_and(differs) {
                 return fault("a block's levels differ from its text");
             }

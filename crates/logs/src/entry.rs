@@ -132,7 +132,7 @@ pub(crate) fn field_of<'a>(stream: &LabelsRef<'a>, text: &'a [u8], name: &str) -
             .filter_map(|(key, value)| str::from_utf8(key).ok().zip(str::from_utf8(value).ok()))
     };
     let in_stream = |name: &str| stream.get(name).is_some();
-    let in_metadata = |name: &str| metadata().any(|own| own.0 == name);
+    let in_metadata = |name: &str| metadata().any(|pair| pair.0 == name);
     let mut names = MetadataNames::default();
     let is_it =
         |&(key, _): &(&str, _)| names.renamed(key, in_stream, in_metadata).unwrap_or(key) == name;

@@ -17,7 +17,7 @@ impl Piece {
             let run = &index.runs[pick.run as usize];
             let stream = index.stream_of(run);
             let time = run.time();
-            let Some(erased) = erased(&stream.tenant).filter(|own| own.reaches(time)) else {
+            let Some(erased) = erased(&stream.tenant).filter(|erased| erased.reaches(time)) else {
                 return true;
             };
             let holes = erased.holes(&stream.labels.iter());
@@ -46,8 +46,10 @@ impl Piece {
         let rows = source.open(&[self.block], columns).await?.remove(0);
         // Each call decodes the whole block's columns, so all runs share one.
         let all = runs().flat_map(|(run, _)| run.rows()).map(|row| row as u32).collect_vec();
-        let texts =
-            needs_text.then(|| rows.texts(&all)).transpose().map_err(|own| source.blame(own))?;
+        let texts = needs_text
+            .then(|| rows.texts(&all))
+            .transpose()
+            .map_err(|error| source.blame(error))?;
         let each = runs().flat_map(|(run, holes)| run.rows().map(move |row| (run, holes, row)));
         for (at, (run, holes, row)) in each.enumerate() {
             let labels = &source.index.stream_of(run).labels;
@@ -68,10 +70,12 @@ pub(crate) async fn found_in(
     erased: &ErasedOf<'_>,
 ) -> Result<Option<ErasedByTenant>> {
     let sources = sources_of(files, file).await?;
-    let tenants = sources.iter().flat_map(|own| &own.index.streams).map(|own| &own.tenant);
-    let mut all =
-        ErasedByTenant::from_iter(tenants.dedup().unique().map(|own| (own.clone(), erased(own))));
-    all.retain(|_, own| own.reaches(file.time));
+    let tenants =
+        sources.iter().flat_map(|source| &source.index.streams).map(|stream| &stream.tenant);
+    let mut all = ErasedByTenant::from_iter(
+        tenants.dedup().unique().map(|tenant| (tenant.clone(), erased(tenant))),
+    );
+    all.retain(|_, erased| erased.reaches(file.time));
     for source in sources.iter().filter(|_| !all.is_empty()).collect_vec() {
         for mut piece in Piece::select(source, |_| true) {
             let runs = piece.picks.len();

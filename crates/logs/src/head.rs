@@ -55,9 +55,9 @@ impl Head {
     }
 
     pub fn memory_bytes(&self) -> usize {
-        let of_generation = |own: &Generation| {
-            let packed = own.packed.iter().map(|packed| packed.memory_bytes);
-            packed.chain(own.chunks.iter().map(|chunk| chunk.bytes)).sum::<usize>()
+        let of_generation = |generation: &Generation| {
+            let packed = generation.packed.iter().map(|packed| packed.memory_bytes);
+            packed.chain(generation.chunks.iter().map(|chunk| chunk.bytes)).sum::<usize>()
         };
         of_generation(&self.frozen) + of_generation(&self.live) + self.open.bytes
     }
@@ -73,7 +73,8 @@ impl Head {
         let mut sources = Vec::new();
         for (generation, open) in [(&self.frozen, None), (&self.live, Some(&*self.open))] {
             sources.extend(generation.sources());
-            let chunks: Vec<_> = generation.chunks.iter().map(|own| &**own).chain(open).collect();
+            let chunks: Vec<_> =
+                generation.chunks.iter().map(|chunk| &**chunk).chain(open).collect();
             for batch in batches(&chunks) {
                 let packed = select(batch, search, time).await?.pack(Purpose::Read, &[]).await?;
                 charge.add(packed.memory_bytes)?;

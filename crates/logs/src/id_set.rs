@@ -29,7 +29,7 @@ pub(crate) struct IdSet {
     count: usize,
     /// Each has an equal share of the possible keys.
     pages: Vec<Extent>,
-    /// Those of all blocks. An escape can spell an id, which then has no key.
+    /// The escapes of all blocks. An escape can spell an id, which then has no key.
     pub escapes: u128,
 }
 
@@ -80,8 +80,14 @@ pub(crate) struct Input {
 impl Input {
     fn new(files: &Files, file: &FileMeta, set: &IdSet) -> Self {
         let pages = set.pages.clone().into();
-        let (fetched, keys) = Default::default();
-        Self { files: files.clone(), file: file.clone(), count: set.count, pages, fetched, keys }
+        Self {
+            files: files.clone(),
+            file: file.clone(),
+            count: set.count,
+            pages,
+            fetched: Default::default(),
+            keys: Default::default(),
+        }
     }
 
     async fn take(&mut self, is_due: impl Fn(u32) -> bool, out: &mut Vec<u32>) -> Result<()> {
@@ -94,7 +100,7 @@ impl Input {
                 let next = std::iter::from_fn(|| {
                     self.pages
                         .pop_front_if(|_| bytes < FETCH_BYTES)
-                        .inspect(|own| bytes += own.length)
+                        .inspect(|page| bytes += page.length)
                 });
                 let next = Vec::from_iter(next);
                 self.fetched = self.files.blocks(&self.file, &next).await?.into();
@@ -149,9 +155,9 @@ impl IdSetWriter {
         let mut encoder = Encoder::new(Effort::Fast);
         for page in 0..pages {
             let is_due = |key| page_of(key, pages) <= page;
-            let own;
-            (own, fresh) = fresh.split_at(fresh.partition_point(|&key| is_due(key)));
-            let mut keys = own.to_vec();
+            let due;
+            (due, fresh) = fresh.split_at(fresh.partition_point(|&key| is_due(key)));
+            let mut keys = due.to_vec();
             let mut stored = Vec::new();
             for input in &mut inputs {
                 input.take(is_due, &mut keys).await?;

@@ -58,9 +58,16 @@ pub(crate) struct Derived {
 
 impl Default for Derived {
     fn default() -> Self {
-        let (services, service_span, serial, cleared, label_bytes, signatures) = Default::default();
         let time = TimeRange::EMPTY;
-        Self { services, service_span, time, serial, cleared, label_bytes, signatures }
+        Self {
+            services: Default::default(),
+            service_span: Default::default(),
+            time,
+            serial: Default::default(),
+            cleared: Default::default(),
+            label_bytes: Default::default(),
+            signatures: Default::default(),
+        }
     }
 }
 
@@ -71,9 +78,9 @@ pub(crate) struct BlockEntry {
     pub longest_id: u32,
     /// A bit for each ASCII character that the text spells as `\u00XX`.
     pub escapes: u128,
-    /// It is large and of one service, so compaction moves it as it is.
+    /// Whether the block is large and of one service, so that compaction moves it as it is.
     pub settled: bool,
-    /// Its filters' keys are of lower case.
+    /// Whether the keys of the block's filters are of lower case.
     pub folds_case: bool,
     /// The keys of its long ids, unless they are too many, until it is in a file.
     #[serde(skip)]
@@ -165,7 +172,7 @@ impl Index {
     }
 
     /// The memory that it holds, without its streams' labels.
-    pub fn own_bytes(&self) -> usize {
+    pub fn bytes_without_labels(&self) -> usize {
         STREAM_BYTES * self.streams.len() + size_of_val(&*self.blocks) + size_of_val(&*self.runs)
     }
 
@@ -318,7 +325,7 @@ pub(crate) fn decode_streams(input: &mut &[u8], count: usize) -> Result<Vec<Stre
 
 impl Weigh for Index {
     fn weight_bytes(&self) -> usize {
-        self.own_bytes() + self.derived.label_bytes
+        self.bytes_without_labels() + self.derived.label_bytes
     }
 }
 

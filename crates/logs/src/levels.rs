@@ -17,7 +17,7 @@ use crate::entry::END;
 
 /// The names of metadata that the column holds. Part of the storage format.
 pub(crate) const NAMES: [&str; 2] = ["detected_level", "level"];
-/// This many kinds are searched one by one.
+/// Up to this many kinds of level are searched one by one.
 const FEW_KINDS: usize = 8;
 
 /// Whether metadata of this name is known without reading lines.
@@ -27,7 +27,7 @@ pub fn is_level(name: &str) -> bool {
 
 /// Which of the column's two values has this name.
 pub(crate) fn slot_of(name: &str) -> Option<usize> {
-    NAMES.iter().position(|own| *own == name)
+    NAMES.iter().position(|known| *known == name)
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -44,11 +44,12 @@ impl Levels {
     /// Adds a row, given what follows its line.
     #[inline]
     pub fn push(&mut self, after_line: &[u8]) {
-        let own = values_in(after_line);
-        let is_same = |known: &[u8], own: &[u8]| known.len() == own.len() && known.iter().eq(own);
+        let values = values_in(after_line);
+        let is_same =
+            |known: &[u8], value: &[u8]| known.len() == value.len() && known.iter().eq(value);
         let mut few = self.values.iter().take(FEW_KINDS);
-        let kind = few.position(|[a, b]| is_same(a, own[0]) && is_same(b, own[1]));
-        let kind = kind.map_or_else(|| self.rare_kind(own), |kind| kind as u32);
+        let kind = few.position(|[a, b]| is_same(a, values[0]) && is_same(b, values[1]));
+        let kind = kind.map_or_else(|| self.rare_kind(values), |kind| kind as u32);
         self.kinds.push(kind);
     }
 
@@ -107,11 +108,11 @@ fn values_in(after_line: &[u8]) -> [&[u8]; 2] {
     let mut values = [&[][..]; 2];
     for at in ENDING.find_iter(after_line) {
         let before = &after_line[..at];
-        let own = value(&after_line[at + ENDING.needle().len()..]);
+        let found = value(&after_line[at + ENDING.needle().len()..]);
         if before.ends_with(b"\xffdetected_") {
-            values[0] = own;
+            values[0] = found;
         } else if before.ends_with(&[END]) {
-            values[1] = own;
+            values[1] = found;
         }
     }
     values

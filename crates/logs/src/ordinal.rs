@@ -54,7 +54,7 @@ pub(crate) struct Request {
 /// Where a line that is known by its request lies, as format 2 judged it.
 #[derive(Clone, Copy)]
 pub(crate) enum Place {
-    /// Its request does not show a clock of whole seconds.
+    /// The line's request does not show a clock of whole seconds.
     Unsure,
     First,
     Later,
@@ -92,14 +92,14 @@ impl Origin {
         Self(KEYED | ((request.lines ^ key) % KEYED))
     }
 
-    /// The same before the identity switch. If the line's clock `is_coarse`, its twins in other
+    /// The origin of a keyed line before the identity switch. If its clock `is_coarse`, its twins in other
     /// requests that have no key are no copies of it.
     pub fn keyed_early(request: Request, key: u64, is_coarse: bool) -> Self {
-        let own = GAPS
+        let bits = GAPS
             | KEYED_EARLY
             | (xxh3_64_with_seed(&key.to_le_bytes(), request.lines) % KEYED_EARLY);
         let unkeyed = Self::of(request, Place::Unsure).0 & EARLY_MASK;
-        Self(if is_coarse { GAPS_OBSERVED | own & !EARLY_MASK | unkeyed } else { own })
+        Self(if is_coarse { GAPS_OBSERVED | bits & !EARLY_MASK | unkeyed } else { bits })
     }
 
     fn is_keyed_early(self) -> bool {
@@ -220,10 +220,10 @@ impl Origin {
 
     /// With its names and aliases in the roles given.
     fn marks(self, name: Role, alias: Role) -> impl Iterator<Item = (Role, Self)> {
-        let names = self.names().into_iter().flatten().map(move |own| (name, own));
-        let aliases = self.aliases().into_iter().flatten().map(move |own| (alias, own));
+        let names = self.names().into_iter().flatten().map(move |origin| (name, origin));
+        let aliases = self.aliases().into_iter().flatten().map(move |origin| (alias, origin));
         let role = if self.is_keyed_early() { alias } else { name };
-        let unkeyed = self.apart_from_key().map(|own| (role, own));
+        let unkeyed = self.apart_from_key().map(|origin| (role, origin));
         [(Role::Own, self)].into_iter().chain(names).chain(aliases).chain(unkeyed)
     }
 
@@ -287,7 +287,7 @@ pub(crate) fn are_copies(first: u64, second: u64) -> bool {
     let (first, count) = split(first);
     let (second, other_count) = split(second);
     count == other_count
-        && (first == second || second.sought().any(|mark| first.left().any(|own| own == mark)))
+        && (first == second || second.sought().any(|mark| first.left().any(|left| left == mark)))
 }
 
 impl<K: Copy + Hash + Eq> Seen<K> {
@@ -298,7 +298,9 @@ impl<K: Copy + Hash + Eq> Seen<K> {
     pub fn contains(&self, key: K, line: Digests) -> bool {
         line.into_iter().flatten().any(|(digest, ordinal)| {
             let (origin, count) = split(ordinal);
-            self.firsts.get(&(key, digest, count)).is_some_and(|&own| self.has_copy(own, origin))
+            self.firsts
+                .get(&(key, digest, count))
+                .is_some_and(|&first| self.has_copy(first, origin))
         })
     }
 
@@ -323,9 +325,9 @@ impl<K: Copy + Hash + Eq> Seen<K> {
     }
 
     fn has_copy(&self, (first, number): (Origin, u32), origin: Origin) -> bool {
-        origin
-            .sought()
-            .any(|mark| first.left().any(|own| own == mark) || self.marks.contains(&(number, mark)))
+        origin.sought().any(|mark| {
+            first.left().any(|left| left == mark) || self.marks.contains(&(number, mark))
+        })
     }
 }
 

@@ -67,11 +67,11 @@ pub(crate) fn set_origins(
         let is_coarse = all_are_coarse || has_coarse_clock(stream);
         let first_until = is_coarse.then(|| edges(stream.iter().filter(|row| is_whole(row))).0);
         let storm = Storm::of(stream, texts);
-        let own_hash = stream_hash(stream[0].stream);
+        let stream_id = stream_hash(stream[0].stream);
         if !is_coarse && !stream.iter().all(is_whole) {
-            fine_clocks.insert(own_hash);
+            fine_clocks.insert(stream_id);
         }
-        let has_unknown_clock = stream.len() == 1 && !fine_clocks.contains(own_hash);
+        let has_unknown_clock = stream.len() == 1 && !fine_clocks.contains(stream_id);
         let offsets = if has_positions { count_offsets(stream, texts) } else { 0 };
         for (at, row) in (start..).zip(stream) {
             let text = &texts[row.text.clone()];
@@ -148,9 +148,9 @@ fn hash(rows: &[Row], texts: &[u8], stream_hash: impl Fn(u32) -> u64) -> Request
         let seed = stream_hash(stream[0].stream);
         let mut chain = 0;
         for row in stream {
-            let own = row.hash(texts, seed ^ row.time.0 as u64);
-            request.lines = request.lines.wrapping_add(own);
-            chain = xxh3_64_with_seed(&own.to_le_bytes(), chain);
+            let row_hash = row.hash(texts, seed ^ row.time.0 as u64);
+            request.lines = request.lines.wrapping_add(row_hash);
+            chain = xxh3_64_with_seed(&row_hash.to_le_bytes(), chain);
         }
         request.order = request.order.wrapping_add(chain);
     }
@@ -205,8 +205,8 @@ fn has_coarse_clock(rows: &[Row]) -> bool {
     }
     // A stream may mix both clocks, as when only some of its lines have a time to parse.
     let [seconds, finer_instants] = [true, false].map(|wanted| {
-        let own = rows.iter().filter(|row| is_whole(row) == wanted);
-        own.map(|row| row.time).collect::<HashSet<_>>().len()
+        let alike = rows.iter().filter(|row| is_whole(row) == wanted);
+        alike.map(|row| row.time).collect::<HashSet<_>>().len()
     });
     // One dense second may be a fine clock's burst, such as a stack trace.
     seconds >= 2 && whole * finer_instants > 2 * (rows.len() - whole) * seconds
@@ -251,7 +251,8 @@ impl<'a> Storm<'a> {
         for row in rows {
             let again = |seen: &mut Sightings| {
                 let is_tied = std::mem::replace(&mut seen.last, row.time) == row.time;
-                (seen.at_once, seen.apart) = (seen.at_once || is_tied, seen.apart || !is_tied);
+                seen.at_once |= is_tied;
+                seen.apart |= !is_tied;
             };
             let first = Sightings { last: row.time, at_once: false, apart: false };
             texts

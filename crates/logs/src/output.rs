@@ -13,7 +13,7 @@ use crate::{
     rows::Rows,
 };
 
-/// This many kinds of metadata are searched one by one, before any text is made.
+/// Up to this many kinds of metadata are searched one by one, before any text is made.
 const FEW_KINDS: usize = 8;
 
 pub(crate) struct Projection {
@@ -46,7 +46,7 @@ impl Projection {
     }
 
     fn has(&self, name: &[u8]) -> bool {
-        self.names.as_ref().is_none_or(|names| names.iter().any(|own| own.as_bytes() == name))
+        self.names.as_ref().is_none_or(|names| names.iter().any(|wanted| wanted.as_bytes() == name))
     }
 
     /// The slot of each wanted name, if the column of levels has all that is wanted.
@@ -165,14 +165,13 @@ impl Block {
     pub(crate) fn new(mut kept: Kept<'_>, projection: &Projection) -> Result<Self> {
         let runs = std::mem::take(&mut kept.runs);
         let times = std::mem::take(&mut kept.times);
-        let (text, lines, metadata, kinds) = Default::default();
         let mut block = Self {
             runs,
             times,
-            text,
-            lines,
-            metadata,
-            kinds,
+            text: Default::default(),
+            lines: Default::default(),
+            metadata: Default::default(),
+            kinds: Default::default(),
             is_abridged: kept.is_abridged,
             measures: std::mem::take(&mut kept.measures),
         };

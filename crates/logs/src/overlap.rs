@@ -48,13 +48,15 @@ impl StreamNumbers {
                 while let Some(pick) =
                     picks.next_if(|p| index.streams[stream_of(p)].tenant == *tenant)
                 {
-                    let own = stream_of(pick);
+                    let in_index = stream_of(pick);
                     let labels = &mut self.labels;
-                    pick.stream = *known[own].get_or_insert_with(|| {
-                        *numbers.entry(index.streams[own].id.label_hash()).or_insert_with(|| {
-                            labels.push(index.streams[own].labels.clone());
-                            labels.len() as u32 - 1
-                        })
+                    pick.stream = *known[in_index].get_or_insert_with(|| {
+                        *numbers.entry(index.streams[in_index].id.label_hash()).or_insert_with(
+                            || {
+                                labels.push(index.streams[in_index].labels.clone());
+                                labels.len() as u32 - 1
+                            },
+                        )
                     });
                 }
             }
@@ -92,9 +94,14 @@ pub(crate) async fn find_rivals(pieces: &mut [Piece], stream_count: usize) {
                 let source = theirs.source.clone();
                 let block = theirs.block;
                 let run = theirs.picks[earlier.pick].run;
-                let own = &mut pieces[later.piece];
-                own.picks[later.pick].contested = true;
-                own.rivals.push(Rival { source, block, run, own_run: own.picks[later.pick].run });
+                let contested = &mut pieces[later.piece];
+                contested.picks[later.pick].contested = true;
+                contested.rivals.push(Rival {
+                    source,
+                    block,
+                    run,
+                    contested_run: contested.picks[later.pick].run,
+                });
             }
         }
     }
@@ -121,7 +128,7 @@ pub(crate) async fn find_rivals(pieces: &mut [Piece], stream_count: usize) {
 /// Names a set of rivals, in any order. It is never zero.
 fn fingerprint(rivals: &[Rival]) -> u64 {
     let hashes = rivals.iter().map(|rival| {
-        let runs = u64::from(rival.run) << 32 | u64::from(rival.own_run);
+        let runs = u64::from(rival.run) << 32 | u64::from(rival.contested_run);
         token_hash(
             &(u128::from(rival.source.index.derived.serial) << 64 | u128::from(runs)).to_le_bytes(),
             0,
@@ -134,9 +141,9 @@ fn fingerprint(rivals: &[Rival]) -> u64 {
 async fn suspects(pieces: &[Piece], stream_count: usize) -> Vec<Suspect> {
     let mut earlier = vec![TimeRange::EMPTY; stream_count];
     let mut shared = earlier.clone();
-    for own in pieces.chunk_by(|a, b| a.shares_source(b) || a.source.is_sibling(&b.source)) {
+    for siblings in pieces.chunk_by(|a, b| a.shares_source(b) || a.source.is_sibling(&b.source)) {
         give_way().await;
-        let runs = own.iter().flat_map(|piece| {
+        let runs = siblings.iter().flat_map(|piece| {
             piece.picks.iter().map(|pick| (pick.stream as usize, piece.run(pick).time()))
         });
         for (stream, time) in runs.clone().filter(|run| earlier[run.0].overlaps(run.1)) {
@@ -146,10 +153,10 @@ async fn suspects(pieces: &[Piece], stream_count: usize) -> Vec<Suspect> {
     }
     let mut suspects = Vec::new();
     for (at, piece) in pieces.iter().enumerate() {
-        for (pick, own) in piece.picks.iter().enumerate() {
-            let time = piece.run(own).time();
-            if shared[own.stream as usize].overlaps(time) {
-                suspects.push(Suspect { stream: own.stream, time, piece: at, pick });
+        for (pick, picked) in piece.picks.iter().enumerate() {
+            let time = piece.run(picked).time();
+            if shared[picked.stream as usize].overlaps(time) {
+                suspects.push(Suspect { stream: picked.stream, time, piece: at, pick });
             }
         }
     }
@@ -177,9 +184,9 @@ pub(crate) async fn open(pieces: &[&Piece], columns: Columns) -> Result<Vec<Open
         }
         // One very late entry stretches a run over many others, none of which need be opened.
         let is_reached = |rival: &&Rival| {
-            let own = &first.source.index.runs[rival.own_run as usize];
+            let our_run = &first.source.index.runs[rival.contested_run as usize];
             let time = rival.source.index.runs[rival.run as usize].time();
-            !opened[at].rows.within(own, time).is_empty()
+            !opened[at].rows.within(our_run, time).is_empty()
         };
         contests.extend(piece.rivals.iter().filter(is_reached).map(|rival| (rival, at)));
     }
@@ -201,18 +208,19 @@ pub(crate) async fn open(pieces: &[&Piece], columns: Columns) -> Result<Vec<Open
             }
             while !tied.is_empty() {
                 let tied = tied.drain(..tied.len().min(TIES_AT_ONCE)).collect_vec();
-                let (own, theirs): (Vec<_>, Vec<_>) =
+                let (ours, theirs): (Vec<_>, Vec<_>) =
                     tied.iter().map(|&(at, block, _)| (pieces[at].block, block)).unzip();
-                let [own, theirs] = [own, theirs].map(|all| all.into_iter().unique().collect_vec());
+                let [ours, theirs] =
+                    [ours, theirs].map(|all| all.into_iter().unique().collect_vec());
                 let texts = futures::try_join!(
-                    first.source.open(&own, Columns::TEXT),
+                    first.source.open(&ours, Columns::TEXT),
                     source.open(&theirs, Columns::TEXT)
                 )?;
-                let own: HashMap<_, _> = own.into_iter().zip(texts.0).collect();
+                let ours: HashMap<_, _> = ours.into_iter().zip(texts.0).collect();
                 let theirs: HashMap<_, _> = theirs.into_iter().zip(texts.1).collect();
                 for (at, block, ties) in tied {
                     let sides =
-                        [(&*first.source, &own[&pieces[at].block]), (&**source, &theirs[&block])];
+                        [(&*first.source, &ours[&pieces[at].block]), (&**source, &theirs[&block])];
                     let known = &mut opened[at].repeats;
                     let more = shared_rows(sides, ties)?;
                     *known = known.iter().copied().merge(more).dedup().collect();
@@ -243,18 +251,18 @@ type Ties = [Vec<(u32, u32)>; 2];
 fn ties<'a>(sides: [(&Source, &Rows); 2], rivals: impl Iterator<Item = &'a Rival>) -> Ties {
     let mut ties = [Vec::new(), Vec::new()];
     for rival in rivals {
-        let runs = [(0, rival.own_run), (1, rival.run)]
+        let runs = [(0, rival.contested_run), (1, rival.run)]
             .map(|(side, run)| &sides[side].0.index.runs[run as usize]);
-        let [mut own, mut theirs] =
+        let [mut ours, mut theirs] =
             [0, 1].map(|side| sides[side].1.within(runs[side], runs[1 - side].time()));
         let times = sides.map(|(_, rows)| &rows.times.nanos);
-        while !own.is_empty() && !theirs.is_empty() {
-            let time = times[0][own.start];
+        while !ours.is_empty() && !theirs.is_empty() {
+            let time = times[0][ours.start];
             let their_time = times[1][theirs.start];
-            for (side, rows) in [&mut own, &mut theirs].into_iter().enumerate() {
+            for (side, rows) in [&mut ours, &mut theirs].into_iter().enumerate() {
                 while rows.start < rows.end && times[side][rows.start] == time.min(their_time) {
                     if time == their_time {
-                        ties[side].push((rows.start as u32, rival.own_run));
+                        ties[side].push((rows.start as u32, rival.contested_run));
                     }
                     rows.start += 1;
                 }
@@ -266,7 +274,7 @@ fn ties<'a>(sides: [(&Source, &Rows); 2], rivals: impl Iterator<Item = &'a Rival
 
 /// The rows of the first block that the second has too.
 fn shared_rows(sides: [(&Source, &Rows); 2], mut ties: Ties) -> Result<Vec<u32>> {
-    let [own, theirs] = [0, 1].map(|side| {
+    let [ours, theirs] = [0, 1].map(|side| {
         let (source, rows) = sides[side];
         let ties = &mut ties[side];
         ties.sort_unstable();
@@ -283,6 +291,6 @@ fn shared_rows(sides: [(&Source, &Rows); 2], mut ties: Ties) -> Result<Vec<u32>>
     });
     let mut seen = Seen::default();
     theirs?.into_iter().for_each(|(_, key, line)| _ = seen.insert(key, line));
-    let shared = own?.into_iter().filter(|&(_, key, line)| seen.contains(key, line));
-    Ok(shared.map(|own| own.0).collect())
+    let shared = ours?.into_iter().filter(|&(_, key, line)| seen.contains(key, line));
+    Ok(shared.map(|tie| tie.0).collect())
 }

@@ -30,7 +30,7 @@ pub(crate) struct Gathered<'a>(Vec<(StreamId, &'a str, Body<'a>)>);
 pub(crate) enum Purpose {
     /// Pages are compressed. A large service is encoded as a file will have it.
     Keep,
-    /// The same, for a flush that is about to decode the pages.
+    /// Like `Keep`, for a flush that is about to decode the pages.
     Flush,
     /// Everything is in plain pages.
     Read,
@@ -136,7 +136,7 @@ impl Packer {
     }
 
     fn add<T>(&mut self, Finished { entry, runs, content }: Finished<T>, hold: fn(T) -> Held) {
-        self.packed.memory_bytes += entry.long_ids.as_ref().map_or(0, |own| size_of_val(&own[..]));
+        self.packed.memory_bytes += entry.long_ids.as_ref().map_or(0, |ids| size_of_val(&ids[..]));
         self.index.push(entry, runs);
         self.held.push(hold(content));
         if self.index.is_full() {
@@ -150,7 +150,7 @@ impl Packer {
         if !held.is_empty() {
             let blocks: usize = held.iter().map(Held::memory_bytes).sum();
             // Labels are counted where they are made.
-            self.packed.memory_bytes += blocks + builder.index.own_bytes();
+            self.packed.memory_bytes += blocks + builder.index.bytes_without_labels();
             self.packed.sources.push(Source::in_memory(builder.index, held));
         }
     }

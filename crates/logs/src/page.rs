@@ -37,10 +37,17 @@ impl Page {
             times.edges.shrink_to_fit();
             ends.shrink_to_fit();
         }
-        let (was_searched, sieve) = Default::default();
         let times = Arc::new(times);
         let levels = Arc::new(levels);
-        Self { times, levels, text: text.into(), is_compressed, ends, was_searched, sieve }
+        Self {
+            times,
+            levels,
+            text: text.into(),
+            is_compressed,
+            ends,
+            was_searched: Default::default(),
+            sieve: Default::default(),
+        }
     }
 
     pub fn texts(&self) -> Result<Strings> {

@@ -88,7 +88,9 @@ impl EntryWriter {
         put_signed(&mut self.bytes, time.wrapping_sub(self.previous));
         put_varint(&mut self.bytes, ordinal);
         put_bytes(&mut self.bytes, text);
-        (self.first, self.last, self.previous) = (self.first.min(time), self.last.max(time), time);
+        self.first = self.first.min(time);
+        self.last = self.last.max(time);
+        self.previous = time;
     }
 
     pub fn is_empty(&self) -> bool {

@@ -24,7 +24,7 @@ pub(crate) struct Piece {
 pub(crate) struct Pick {
     /// A position in the index's runs.
     pub run: u32,
-    /// The same for one stream in every source.
+    /// A number that is equal for one stream in every source.
     pub stream: u32,
     /// Whether it has a rival or holes, or is in a crowd.
     pub contested: bool,
@@ -35,7 +35,7 @@ pub(crate) struct Rival {
     pub source: Arc<Source>,
     pub block: usize,
     pub run: u32,
-    pub own_run: u32,
+    pub contested_run: u32,
 }
 
 impl Piece {
@@ -55,19 +55,19 @@ impl Piece {
         &self.source.index.derived.cleared[self.block]
     }
 
-    /// It is known to hold no repeat.
+    /// Notes that the piece is known to hold no repeat.
     pub fn acquit(&mut self) {
         (self.rivals, self.crowd) = Default::default();
         self.picks
             .iter_mut()
-            .for_each(|pick| pick.contested = self.holes.iter().any(|own| own.0 == pick.run));
+            .for_each(|pick| pick.contested = self.holes.iter().any(|hole| hole.0 == pick.run));
     }
 
     #[inline]
     pub fn summed_of(&self, run: &RunEntry) -> TimeRange {
         self.summed
             .as_ref()
-            .map_or(TimeRange::EMPTY, |own| own.of(self.source.index.stream_of(run)))
+            .map_or(TimeRange::EMPTY, |summed| summed.of(self.source.index.stream_of(run)))
     }
 
     /// Whether totals stand for all of a run's entries in `time`.
@@ -80,7 +80,7 @@ impl Piece {
         let mut rivals = std::mem::take(&mut self.rivals);
         let is_left = |run: u32| !self.is_summed(&self.source.index.runs[run as usize], time);
         picks.retain(|pick| is_left(pick.run));
-        rivals.retain(|rival| is_left(rival.own_run));
+        rivals.retain(|rival| is_left(rival.contested_run));
         self.picks = picks;
         self.rivals = rivals;
     }

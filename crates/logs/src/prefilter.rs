@@ -79,7 +79,8 @@ impl Leaf {
     /// What can be said of each row without putting its text together.
     pub fn search(&self, block: &BlockEntry, rows: &Rows) -> Result<Vec<Verdict>> {
         if let Some(((slot, value), levels)) = self.level().zip(rows.levels.as_ref()) {
-            let kinds = levels.values.iter().map(|own| (own[slot] == value.as_bytes()).into());
+            let kinds =
+                levels.values.iter().map(|values| (values[slot] == value.as_bytes()).into());
             let kinds: Vec<Verdict> = kinds.collect();
             return Ok(levels.kinds.iter().map(|&kind| kinds[kind as usize]).collect());
         } else if !self.may_be_in(block) {
@@ -197,7 +198,7 @@ impl Node {
             for node in nodes {
                 match node.verdict(leaf) {
                     Verdict::Maybe => verdict = Verdict::Maybe,
-                    own if own == decisive => return decisive,
+                    found if found == decisive => return decisive,
                     _ => {}
                 }
             }
@@ -227,7 +228,8 @@ impl Test {
     /// Whether no entry passes in files with these escapes, whose texts and streams have only these ids.
     pub fn rules_out_files(&self, escapes: u128, has_id: impl Fn(u32) -> bool) -> bool {
         let may_hold = |leaf: &Leaf| {
-            leaf.long_id.is_none_or(&has_id) && leaf.escapes.is_none_or(|own| own & escapes != 0)
+            leaf.long_id.is_none_or(&has_id)
+                && leaf.escapes.is_none_or(|sought| sought & escapes != 0)
         };
         self.root.verdict(&|leaf| Verdict::from(may_hold(&self.leaves[leaf])).min(Verdict::Maybe))
             == Verdict::No
@@ -280,15 +282,19 @@ impl StreamTest<'_> {
             }
             Node::Leaf(leaf) => return leaves[*leaf][rows].to_vec(),
             Node::Not(inner) => {
-                return self.verdicts_of(inner, leaves, rows).into_iter().map(|own| !own).collect();
+                return self
+                    .verdicts_of(inner, leaves, rows)
+                    .into_iter()
+                    .map(|verdict| !verdict)
+                    .collect();
             }
             Node::And(all) => (all, Verdict::Yes),
             Node::Or(any) => (any, Verdict::No),
         };
         let mut all = vec![neutral; rows.len()];
         for node in nodes {
-            for (all, own) in all.iter_mut().zip(self.verdicts_of(node, leaves, rows.clone())) {
-                *all = if neutral == Verdict::Yes { own.min(*all) } else { own.max(*all) };
+            for (all, verdict) in all.iter_mut().zip(self.verdicts_of(node, leaves, rows.clone())) {
+                *all = if neutral == Verdict::Yes { verdict.min(*all) } else { verdict.max(*all) };
             }
         }
         all

@@ -46,7 +46,7 @@ pub(crate) fn second_of(nanos: i64) -> i64 {
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Times {
     pub nanos: Vec<i64>,
-    /// Those past its end are zero.
+    /// Each row's ordinal. Those past the end of this list are zero.
     pub ordinals: Vec<u64>,
     /// Empty before format 3.
     pub edges: Vec<Edge>,
@@ -74,13 +74,15 @@ impl Times {
     }
 
     pub fn encode_ordinals_and_edges(&self, encoder: &mut Encoder, out: &mut Vec<u8>) {
-        let halves: [fn(u64) -> u64; 2] = [|own| own % (1 << COUNT_BITS), |own| own >> COUNT_BITS];
+        let halves: [fn(u64) -> u64; 2] =
+            [|ordinal| ordinal % (1 << COUNT_BITS), |ordinal| ordinal >> COUNT_BITS];
         for half in halves {
-            let mut values: Vec<_> = self.ordinals.iter().map(|&own| half(own) as i64).collect();
+            let mut values: Vec<_> =
+                self.ordinals.iter().map(|&ordinal| half(ordinal) as i64).collect();
             values.resize(if values.is_empty() { 0 } else { self.nanos.len() }, 0);
             encoder.integers(&values, out);
         }
-        encoder.integers(&Vec::from_iter(self.edges.iter().map(|own| own.0.into())), out);
+        encoder.integers(&Vec::from_iter(self.edges.iter().map(|edge| edge.0.into())), out);
     }
 
     pub fn decode(mut input: &[u8], runs: &[RunEntry]) -> Result<Self> {
@@ -93,7 +95,7 @@ impl Times {
             [] => Vec::new(),
             _ => decode_integers(&mut input, nanos.len())?,
         };
-        let edges = edges.iter().map(|&own| Edge(own as u16)).collect();
+        let edges = edges.iter().map(|&edge| Edge(edge as u16)).collect();
         Ok(Self { edges, ..Self::new(nanos, ordinals) })
     }
 
@@ -126,11 +128,11 @@ pub(crate) fn sum_steps(
     let mut steps = &steps[..];
     let mut times = Vec::with_capacity(count);
     for run in runs {
-        let (mut time, own);
+        let (mut time, run_steps);
         time = unit(run.first.0);
-        (own, steps) = steps.split_at(run.count as usize - 1);
+        (run_steps, steps) = steps.split_at(run.count as usize - 1);
         times.push(time);
-        times.extend(own.iter().map(|&step| {
+        times.extend(run_steps.iter().map(|&step| {
             time = time.wrapping_add(step);
             time
         }));
@@ -173,7 +175,7 @@ impl Rows {
             return run.rows();
         }
         let times = &self.times.nanos[run.rows()];
-        let before = |end: Timestamp| times.partition_point(|&own| own < end.0);
+        let before = |end: Timestamp| times.partition_point(|&nanos| nanos < end.0);
         run.row as usize + before(time.start)..run.row as usize + before(time.end)
     }
 

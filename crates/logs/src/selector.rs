@@ -37,7 +37,7 @@ impl Selector {
         let sought = sought.collect();
         let (of_service, others) =
             matchers.iter().cloned().partition(|matcher| matcher.name() == SERVICE_NAME);
-        let is_named = keys.ranges().iter().all(|own| is_one_service(*own));
+        let is_named = keys.ranges().iter().all(|range| is_one_service(*range));
         let services = keys.ranges().iter().map(|range| service_of(range.first)).sorted().dedup();
         let services = is_named.then(|| services.collect());
         Self { tenant: tenant.clone(), keys, services, of_service, others, sought }
@@ -102,13 +102,13 @@ impl Selector {
             }
             return wanted;
         }
-        for (service, own) in &index.derived.services {
-            let first = &index.streams[own.start];
+        for (service, streams) in &index.derived.services {
+            let first = &index.streams[streams.start];
             if self.may_want_services(*service, *service, KeyRange::ALL)
                 && first.tenant == self.tenant
                 && pacer.all_match(&self.of_service, &first.labels.iter()).await
             {
-                for at in own.clone() {
+                for at in streams.clone() {
                     let stream = &index.streams[at];
                     if self.keys.contains(stream.id.key())
                         && pacer.all_match(&self.others, &stream.labels.iter()).await

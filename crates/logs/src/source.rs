@@ -110,7 +110,7 @@ impl Source {
     /// Whether the two are known to share no entry, having been written together.
     pub fn is_sibling(&self, other: &Self) -> bool {
         match (&self.home, &other.home) {
-            (Home::File(_, own), Home::File(_, other)) => own.stem() == other.stem(),
+            (Home::File(_, file), Home::File(_, other)) => file.stem() == other.stem(),
             _ => std::ptr::eq(self, other),
         }
     }
@@ -216,7 +216,7 @@ impl Source {
             let mut columns = [false; COLUMNS];
             for probe in probes(source, block).flatten() {
                 let lanes = probe.lanes(source.index.blocks[block].longest_id);
-                columns.iter_mut().zip(lanes).for_each(|(all, own)| *all |= own);
+                columns.iter_mut().zip(lanes).for_each(|(all, lane)| *all |= lane);
             }
             (source, block, columns)
         });
@@ -227,7 +227,7 @@ impl Source {
                 Some(Held::Page(_)) if !probes(source, block).flatten().any(Probe::has_id) => None,
                 Some(Held::Page(page)) => {
                     let sieve = page.sieve()?;
-                    sieve.map(|own| (own.longest_id, own.lanes.each_ref().map(Vec::as_slice)))
+                    sieve.map(|sieve| (sieve.longest_id, sieve.lanes.each_ref().map(Vec::as_slice)))
                 }
                 _ => {
                     let lanes = std::array::from_fn(|lane| &stored[lane][..]);

@@ -66,24 +66,26 @@ impl Scans {
         let edges = [select.time.start, select.time.end];
         let mut scans = Self::new(shard, select, Order::OldestFirst).await?;
         // What the ends cut off is scanned, which is little only beside a long time.
-        let fits = |&own: &i64| {
-            let cuts_none = edges.iter().all(|edge| edge.0.rem_euclid(own * MINUTE_NANOS) == 1);
-            fits(own * MINUTE_NANOS)
-                && (own == 1 || cuts_none || own == 10 && minutes >= LEAST_CELLS * own)
+        let fits = |&length: &i64| {
+            let cuts_none = edges.iter().all(|edge| edge.0.rem_euclid(length * MINUTE_NANOS) == 1);
+            fits(length * MINUTE_NANOS)
+                && (length == 1 || cuts_none || length == 10 && minutes >= LEAST_CELLS * length)
         };
         if let Some(table) = CELL_MINUTES.iter().rposition(fits)
             && scans.survey.search.test.tests_only_labels()
         {
             scans.summed =
                 scans.survey.sum(scans.unread.make_contiguous(), table, &mut take).await?;
-            scans.unread.retain(|own| !own.partitions.is_empty());
+            scans.unread.retain(|candidate| !candidate.partitions.is_empty());
         }
         Ok(scans)
     }
 
     /// The next stage, unless nothing is left that may have an entry in `time`.
     pub async fn next(&mut self, time: TimeRange) -> Result<Option<Scan>> {
-        if self.found.heads.is_empty() && !self.unread.iter().any(|own| own.time.overlaps(time)) {
+        if self.found.heads.is_empty()
+            && !self.unread.iter().any(|candidate| candidate.time.overlaps(time))
+        {
             return Ok(None);
         }
         let share = self.survey.query.limits().memory_bytes / STAGES_IN_MEMORY;
@@ -96,9 +98,10 @@ impl Scans {
     }
 
     fn unread_lines(&self) -> f64 {
-        let each = self.unread.iter().filter_map(|own| {
-            let share = own.partitions.len() as f64 / own.summary.partitions.len() as f64;
-            Some(self.survey.file(own.place)?.records as f64 * share)
+        let each = self.unread.iter().filter_map(|candidate| {
+            let share =
+                candidate.partitions.len() as f64 / candidate.summary.partitions.len() as f64;
+            Some(self.survey.file(candidate.place)?.records as f64 * share)
         });
         each.sum()
     }
@@ -108,7 +111,7 @@ impl Scans {
         let survey = &self.survey;
         let order = self.survey.search.order;
         let loading = self.loading.get_or_insert_with(|| {
-            sort_in(order, self.unread.make_contiguous(), |own| own.time);
+            sort_in(order, self.unread.make_contiguous(), |candidate| candidate.time);
             survey.load(self.unread.clone().into(), |pieces, _| std::future::ready(Ok(pieces)))
         });
         let mut stage = Stage { charge: Charge::new(&survey.query), ..Stage::default() };
@@ -117,14 +120,17 @@ impl Scans {
         }
         let mut read = HashMap::new();
         while (read.is_empty() || stage.bytes < most_bytes)
-            && let Some((mut pieces, own)) = loading.try_next().await?.zip(self.unread.pop_front())
+            && let Some((mut pieces, candidate)) =
+                loading.try_next().await?.zip(self.unread.pop_front())
         {
-            pieces.iter_mut().for_each(|piece| piece.summed = self.summed.get(&own.place).cloned());
-            stage.add(own.place, pieces, true)?;
-            read.insert(own.place, own.partitions);
+            pieces
+                .iter_mut()
+                .for_each(|piece| piece.summed = self.summed.get(&candidate.place).cloned());
+            stage.add(candidate.place, pieces, true)?;
+            read.insert(candidate.place, candidate.partitions);
         }
         let others = stage.neighbours(survey, &self.found.candidates, &read).await;
-        let places = Vec::from_iter(others.iter().map(|own| own.place));
+        let places = Vec::from_iter(others.iter().map(|other| other.place));
         let mut others = survey.load(others, |pieces, _| std::future::ready(Ok(pieces)));
         for place in places {
             stage.add(place, others.try_next().await?.unwrap_or_default(), false)?;
@@ -143,9 +149,10 @@ struct Stage {
 
 impl Stage {
     fn add(&mut self, place: Place, pieces: Vec<Piece>, is_read: bool) -> Result<()> {
-        for own in pieces.chunk_by(Piece::shares_source) {
-            let picks = own.iter().map(|piece| size_of::<Piece>() + size_of_val(&*piece.picks));
-            self.bytes += own[0].source.index.weight_bytes() + picks.sum::<usize>();
+        for of_source in pieces.chunk_by(Piece::shares_source) {
+            let picks =
+                of_source.iter().map(|piece| size_of::<Piece>() + size_of_val(&*piece.picks));
+            self.bytes += of_source[0].source.index.weight_bytes() + picks.sum::<usize>();
         }
         self.sources.extend((!pieces.is_empty()).then_some((place, pieces, is_read)));
         self.charge.raise_to(self.bytes.saturating_sub(FREE_INDEX_BYTES))
@@ -160,27 +167,29 @@ impl Stage {
     ) -> Vec<Candidate> {
         let mut neighbours = Vec::new();
         let mut spans = None;
-        for other in all.iter().filter(|own| read.get(&own.place) != Some(&own.partitions)) {
-            let later = spans.get_or_insert_with(|| self.spans(survey)).iter().filter(|own| {
-                own.0.database == other.place.database
-                    && own.0 > other.place
-                    && own.1.overlaps(other.time)
-                    && !survey.are_siblings(own.0, other.place)
+        for other in
+            all.iter().filter(|candidate| read.get(&candidate.place) != Some(&candidate.partitions))
+        {
+            let later = spans.get_or_insert_with(|| self.spans(survey)).iter().filter(|span| {
+                span.0.database == other.place.database
+                    && span.0 > other.place
+                    && span.1.overlaps(other.time)
+                    && !survey.are_siblings(span.0, other.place)
             });
-            let later = Vec::from_iter(later.flat_map(|own| &own.2));
+            let later = Vec::from_iter(later.flat_map(|span| &span.2));
             if later.is_empty() {
                 continue;
             }
             let mut neighbour = other.clone();
             let mut time = TimeRange::EMPTY;
-            neighbour
-                .partitions
-                .retain(|at| read.get(&other.place).is_none_or(|own| !own.contains(at)));
+            neighbour.partitions.retain(|at| {
+                read.get(&other.place).is_none_or(|partitions| !partitions.contains(at))
+            });
             neighbour.keep_partitions(|services| {
-                let shared = later
-                    .iter()
-                    .filter(|own| services.contains(own.0) && own.1.overlaps(other.time));
-                shared.map(|own| time = time.hull(own.1.intersect(other.time))).count() > 0
+                let shared = later.iter().filter(|service| {
+                    services.contains(service.0) && service.1.overlaps(other.time)
+                });
+                shared.map(|service| time = time.hull(service.1.intersect(other.time))).count() > 0
             });
             neighbours.extend((!time.is_empty()).then_some(Candidate { time, ..neighbour }));
             give_way().await;
@@ -196,8 +205,8 @@ impl Stage {
             for piece in pieces {
                 for run in piece.runs().filter(|run| !piece.is_summed(run, time)) {
                     let service = piece.source.index.stream_of(run).id.service();
-                    let own = services.entry(service).or_insert(TimeRange::EMPTY);
-                    *own = own.hull(run.time());
+                    let span = services.entry(service).or_insert(TimeRange::EMPTY);
+                    *span = span.hull(run.time());
                 }
             }
             (*place, services.values().copied().fold(TimeRange::EMPTY, TimeRange::hull), services)
@@ -206,7 +215,7 @@ impl Stage {
     }
 
     async fn into_scan(mut self, survey: &Survey, unflushed: Charge) -> Scan {
-        self.sources.sort_by_key(|own| own.0);
+        self.sources.sort_by_key(|source| source.0);
         let search = survey.search.clone();
         let order = survey.search.order;
         let query = survey.query.clone();
@@ -218,8 +227,8 @@ impl Stage {
             let time = survey.time_in(database[0].0.database);
             let mut pieces = Vec::new();
             let mut are_read = Vec::new();
-            for (_, own, is_read) in database {
-                pieces.append(own);
+            for (_, of_source, is_read) in database {
+                pieces.append(of_source);
                 are_read.resize(pieces.len(), *is_read);
             }
             numbers.assign(&mut pieces).await;
@@ -231,11 +240,11 @@ impl Stage {
             });
             while let Some(last) = pieces.last() {
                 let others = pieces.iter().rposition(|piece| !piece.shares_source(last));
-                let mut own = pieces.split_off(others.map_or(0, |other| other + 1));
-                sort_in(order, &mut own, Piece::time);
-                let mut own = own.into_iter();
-                while own.len() > 0 {
-                    let some = own.by_ref().take(UNIT_BLOCKS).collect();
+                let mut of_source = pieces.split_off(others.map_or(0, |other| other + 1));
+                sort_in(order, &mut of_source, Piece::time);
+                let mut of_source = of_source.into_iter();
+                while of_source.len() > 0 {
+                    let some = of_source.by_ref().take(UNIT_BLOCKS).collect();
                     units.push(Unit::new(context.clone(), some, time));
                 }
             }

@@ -23,7 +23,7 @@ pub(crate) struct Summary {
     pub index_memory_bytes: u64,
     /// Only the last file of a flush or compaction has one.
     pub directory: Option<Extent>,
-    /// Likewise. It is stored after the rest, since format 2 has none.
+    /// Only the last file of a run has a rollup. It is stored after the rest, since format 2 has none.
     #[serde(skip)]
     pub rollup: Rollup,
 }

@@ -56,8 +56,9 @@ impl Survey {
     ) -> Result<Option<(&FileMeta, Vec<Bytes>)>> {
         let Some((file, summary, listed)) = self.last_sibling(place) else { return Ok(None) };
         let snapshot = &self.snapshots[place.database];
-        let has_erased =
-            |own: &FileMeta| own.sequence == file.sequence && snapshot.erased.reaches(own.time);
+        let has_erased = |listed: &FileMeta| {
+            listed.sequence == file.sequence && snapshot.erased.reaches(listed.time)
+        };
         let has_erased = !snapshot.is_purged && snapshot.list.iter().any(has_erased);
         let has_table = |page: &TotalsPage| table.is_none_or(|table| page.cells[table].is_some());
         if has_erased
@@ -95,10 +96,11 @@ impl Survey {
         visit: &mut impl FnMut(&Labels) -> Result<()>,
     ) -> Result<()> {
         let fetches = candidates.chunk_by_mut(|a, b| self.are_siblings(a.place, b.place));
-        let fetches =
-            Vec::from_iter(fetches.filter(|own| is_worth_a_summary(own)).map(|own| async {
-                self.fetch_totals(own[0].place, None).await.map(|found| (own, found))
-            }));
+        let fetches = Vec::from_iter(fetches.filter(|siblings| is_worth_a_summary(siblings)).map(
+            |siblings| async {
+                self.fetch_totals(siblings[0].place, None).await.map(|found| (siblings, found))
+            },
+        ));
         let mut fetched = stream::iter(fetches).buffer_unordered(4 * PARALLEL_FETCHES).boxed();
         let mut pacer = MatchPacer::default();
         while let Some((siblings, found)) = fetched.try_next().await? {
@@ -133,12 +135,13 @@ impl Survey {
         take: &mut impl FnMut(&Labels, &[Totals<'_>]) -> Result<bool>,
     ) -> Result<HashMap<Place, Arc<Summed>>> {
         let fetches = candidates.chunk_by_mut(|a, b| self.are_siblings(a.place, b.place));
-        let fetches = Vec::from_iter(fetches.map(|own| async {
-            let found = match is_worth_a_summary(own) || !self.search.selector.keys.is_named() {
-                true => self.fetch_totals(own[0].place, Some(table)).await?,
+        let fetches = Vec::from_iter(fetches.map(|siblings| async {
+            let found = match is_worth_a_summary(siblings) || !self.search.selector.keys.is_named()
+            {
+                true => self.fetch_totals(siblings[0].place, Some(table)).await?,
                 false => None,
             };
-            Result::<_>::Ok((own, found))
+            Result::<_>::Ok((siblings, found))
         }));
         let mut fetched = stream::iter(fetches).buffered(PARALLEL_FETCHES).boxed();
         let mut all = HashMap::new();
@@ -153,7 +156,8 @@ impl Survey {
                 unknown = TimeRange::EMPTY;
             }
             let Some((file, stored)) = found else {
-                unknown = siblings.iter().map(|own| own.time).fold(unknown, TimeRange::hull);
+                unknown =
+                    siblings.iter().map(|candidate| candidate.time).fold(unknown, TimeRange::hull);
                 continue;
             };
             let with_bytes = self.search.select.lines;
@@ -198,7 +202,7 @@ impl Survey {
             }
             keep_services(siblings, &open);
             let left = Arc::new(Summed(left));
-            all.extend(siblings.iter().map(|own| (own.place, left.clone())));
+            all.extend(siblings.iter().map(|candidate| (candidate.place, left.clone())));
         }
         Ok(all)
     }
@@ -206,11 +210,11 @@ impl Survey {
 
 /// One partition is as quick to read as a summary.
 pub(crate) fn is_worth_a_summary(siblings: &[Candidate]) -> bool {
-    siblings.iter().map(|own| own.partitions.len()).sum::<usize>() > 1
+    siblings.iter().map(|candidate| candidate.partitions.len()).sum::<usize>() > 1
 }
 
 fn keep_services(candidates: &mut [Candidate], services: &BTreeSet<u32>) {
     for candidate in candidates {
-        candidate.keep_partitions(|own| services.range(own).next().is_some());
+        candidate.keep_partitions(|range| services.range(range).next().is_some());
     }
 }

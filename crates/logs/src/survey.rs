@@ -81,7 +81,8 @@ impl Survey {
             let filter = wire::encode(&(&select, order));
             snapshots = shard.snapshots(Signal::Logs, time, filter).await?;
             // Owners and indexes would count erased lines towards a limit.
-            if snapshots.iter().any(|own| !own.is_purged) && select.limit.take().is_some() {
+            if snapshots.iter().any(|snapshot| !snapshot.is_purged) && select.limit.take().is_some()
+            {
                 snapshots =
                     shard.snapshots(Signal::Logs, time, wire::encode(&(&select, order))).await?;
             }
@@ -124,7 +125,7 @@ impl Survey {
             heads.extend((!pieces.is_empty()).then_some((place, pieces)));
             candidates.extend(self.candidates(database, time)?);
         }
-        candidates.sort_by_key(|own| own.place);
+        candidates.sort_by_key(|candidate| candidate.place);
         if self.search.selector.seeks_labels() {
             self.consult_directories(&mut candidates).await?;
         }
@@ -142,9 +143,9 @@ impl Survey {
         candidates: Vec<Candidate>,
         work: fn(Vec<Piece>, TimeRange) -> F,
     ) -> BoxStream<'static, Result<T>> {
-        let largest = candidates.iter().map(|own| {
-            let all = own.summary.partitions.len() as u64;
-            own.summary.index_memory_bytes * own.partitions.len() as u64 / all
+        let largest = candidates.iter().map(|candidate| {
+            let all = candidate.summary.partitions.len() as u64;
+            candidate.summary.index_memory_bytes * candidate.partitions.len() as u64 / all
         });
         let width = PARALLEL_INDEX_BYTES / largest.max().unwrap_or(0).max(1);
         let survey = self.clone();
@@ -186,9 +187,10 @@ impl Survey {
                     let found =
                         Vec::from_iter(keys.iter().map(|&key| set.contains(files, file, key)));
                     let found = try_join_all(found).await?;
-                    let has_id = |key| keys.iter().zip(&found).any(|own| own == (&key, &true));
+                    let has_id =
+                        |key| keys.iter().zip(&found).any(|answer| answer == (&key, &true));
                     if test.rules_out_files(set.escapes, has_id) {
-                        siblings.iter_mut().for_each(|own| own.partitions.clear());
+                        siblings.iter_mut().for_each(|sibling| sibling.partitions.clear());
                     }
                     Ok(())
                 });
@@ -261,7 +263,7 @@ impl Survey {
         for (database, Snapshot { files, list, .. }) in self.snapshots.iter().enumerate() {
             let run = |file: &FileMeta| by_run.get(&(database, file.sequence));
             for (file, members) in list.iter().filter_map(|file| Some((file, run(file)?))) {
-                loads.extend(Summary::of(file).ok().and_then(|own| own.directory).map(
+                loads.extend(Summary::of(file).ok().and_then(|summary| summary.directory).map(
                     |extent| async move {
                         let decode = |stored: bytes::Bytes| Directory::decode(&stored);
                         (members, files.decoded(file, extent, decode).await)

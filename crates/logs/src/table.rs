@@ -47,7 +47,7 @@ struct Named(Refusals);
 
 impl Weigh for Named {
     fn weight_bytes(&self) -> usize {
-        let examples: usize = self.0.iter().map(|own| own.example.len()).sum();
+        let examples: usize = self.0.iter().map(|refusal| refusal.example.len()).sum();
         size_of::<Self>() + examples + 2 * size_of_val(&*self.0.rows)
     }
 }
@@ -77,8 +77,8 @@ impl LogTable {
             let suspects = recent.suspects(Part::parse(record)?, first_rows)?;
             (suspects, list.clone(), self.search_seed.load(Relaxed))
         };
-        if !suspects.iter().any(|own| own.may_be_in_files) {
-            suspects.iter().for_each(|own| own.name_repeats(refusals));
+        if !suspects.iter().any(|suspect| suspect.may_be_in_files) {
+            suspects.iter().for_each(|suspect| suspect.name_repeats(refusals));
             return Ok(());
         }
         let search = async {
@@ -86,7 +86,9 @@ impl LogTable {
             match self.searches.find_in_files(&mut suspects, &self.files, &list).await {
                 Err(error @ (Error::Unavailable(_) | Error::Overloaded(_))) => return Err(error),
                 // A damaged file fails the queries that need it, and stops no write.
-                Ok(()) | Err(_) => suspects.iter().for_each(|own| own.name_repeats(&mut named)),
+                Ok(()) | Err(_) => {
+                    suspects.iter().for_each(|suspect| suspect.name_repeats(&mut named))
+                }
             }
             Ok(Named(named))
         };

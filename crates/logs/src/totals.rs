@@ -111,7 +111,7 @@ impl TotalsWriter {
         mut stored: &[u8],
         workspace: Workspace,
     ) -> Option<Self> {
-        let entries = runs.iter().map(|own| own.1).collect_vec();
+        let entries = runs.iter().map(|run| run.1).collect_vec();
         let times = Times::decode_rounded(&mut stored, &entries).ok()?;
         let levels = Levels::decode(&mut stored, times.nanos.len()).ok()?;
         let mut cells = Vec::new();
@@ -120,7 +120,7 @@ impl TotalsWriter {
         let sizes = decode_integers(&mut stored, cells.len()).ok()?;
         let mut names = vec![String::new(); levels.values.len()];
         for (packed, values) in names.iter_mut().zip(&levels.values) {
-            for (name, value) in NAMES.iter().zip(values).filter(|own| !own.1.is_empty()) {
+            for (name, value) in NAMES.iter().zip(values).filter(|field| !field.1.is_empty()) {
                 Labels::pack(packed, name, str::from_utf8(value).ok()?);
             }
         }
@@ -128,17 +128,19 @@ impl TotalsWriter {
         for cells in cells.chunk_by_mut(|a, b| a.0.run == b.0.run) {
             let (stream, run) = &runs[cells[0].0.run];
             let empty = StreamCells { time: TimeRange::EMPTY, series: BTreeMap::new() };
-            let own = self.streams.entry(stream.clone()).or_insert(empty);
-            own.time = own.time.hull(run.time());
-            cells.sort_by_key(|own| own.0.kind);
+            let of_stream = self.streams.entry(stream.clone()).or_insert(empty);
+            of_stream.time = of_stream.time.hull(run.time());
+            cells.sort_by_key(|cell| cell.0.kind);
             for cells in cells.chunk_by(|a, b| a.0.kind == b.0.kind) {
-                let series =
-                    own.series.entry(names[cells[0].0.kind].clone()).or_insert_with_key(|level| {
+                let series = of_stream
+                    .series
+                    .entry(names[cells[0].0.kind].clone())
+                    .or_insert_with_key(|level| {
                         self.series_cells += CELLS_PER_SERIES + level.len() / LEVEL_BYTES_PER_CELL;
                         Vec::new()
                     });
                 series.extend(
-                    cells.iter().map(|(own, size)| (own.minute as i32, own.sum, *size as u32)),
+                    cells.iter().map(|(cell, size)| (cell.minute as i32, cell.sum, *size as u32)),
                 );
             }
         }
@@ -157,7 +159,7 @@ impl TotalsWriter {
         self.finest += 1;
         self.cells = 0;
         let minutes = *CELL_MINUTES.get(self.finest)?;
-        for cells in self.streams.values_mut().flat_map(|own| own.series.values_mut()) {
+        for cells in self.streams.values_mut().flat_map(|stream| stream.series.values_mut()) {
             let number = |cell: Cell| cell_of(cell.0.into(), minutes);
             let join = |a: Cell, b: Cell| match a.1.checked_add(b.1).zip(a.2.checked_add(b.2)) {
                 Some((lines, bytes)) if number(a) == number(b) => Ok((a.0, lines, bytes)),
@@ -178,13 +180,13 @@ impl TotalsWriter {
         let room = ALWAYS_BYTES.max(file_bytes / MAX_SHARE);
         let mut sizes = [0; 4];
         let mut finest = self.finest;
-        let fills_page = |(_, own): &(Stream, StreamCells)| {
-            cells += CELLS_PER_STREAM + own.series.values().map(Vec::len).sum::<usize>();
+        let fills_page = |(_, stream): &(Stream, StreamCells)| {
+            cells += CELLS_PER_STREAM + stream.series.values().map(Vec::len).sum::<usize>();
             cells >= PAGE_CELLS && std::mem::take(&mut cells) > 0
         };
         for streams in streams.split_inclusive_mut(fills_page) {
             let stored = encode(streams, finest);
-            sizes.iter_mut().zip(&stored).for_each(|(size, own)| *size += own.len());
+            sizes.iter_mut().zip(&stored).for_each(|(size, part)| *size += part.len());
             let fits = |table: &usize| sizes[0] + sizes[1 + table..].iter().sum::<usize>() <= room;
             let Some(table) = (finest..CELL_MINUTES.len()).find(fits) else { return Vec::new() };
             finest = table;
@@ -210,11 +212,17 @@ fn encode(streams: &mut [(Stream, StreamCells)], finest: usize) -> [Vec<u8>; 4] 
     let mut encoder = Encoder::new(Effort::Tight);
     let mut head = Vec::new();
     put_varint(&mut head, streams.len() as u64);
-    encode_streams(&streams.iter().map(|own| own.0.clone()).collect_vec(), &mut encoder, &mut head);
-    let times = || streams.iter().map(|own| own.1.time);
-    encoder.integers(&times().map(|own| own.start.0).collect_vec(), &mut head);
-    encoder
-        .integers(&times().map(|own| own.end.0.wrapping_sub(own.start.0)).collect_vec(), &mut head);
+    encode_streams(
+        &streams.iter().map(|stream| stream.0.clone()).collect_vec(),
+        &mut encoder,
+        &mut head,
+    );
+    let times = || streams.iter().map(|stream| stream.1.time);
+    encoder.integers(&times().map(|stream| stream.start.0).collect_vec(), &mut head);
+    encoder.integers(
+        &times().map(|stream| stream.end.0.wrapping_sub(stream.start.0)).collect_vec(),
+        &mut head,
+    );
     let mut all = [head, Vec::new(), Vec::new(), Vec::new()];
     for (table, minutes) in all[1..].iter_mut().zip(CELL_MINUTES).skip(finest) {
         *table = encode_cells(streams, minutes, &mut encoder);
@@ -236,7 +244,7 @@ fn encode_cells(
     let mut body = Vec::new();
     let [mut lengths, mut firsts, mut steps, mut lines, mut bytes] =
         [const { Vec::<i64>::new() }; 5];
-    for cells in streams.iter_mut().flat_map(|own| own.1.series.values_mut()) {
+    for cells in streams.iter_mut().flat_map(|stream| stream.1.series.values_mut()) {
         cells.sort_by_key(|cell| cell.0);
         let start = steps.len();
         let mut minute = number(&cells[0]);
@@ -248,8 +256,11 @@ fn encode_cells(
         }
         lengths.push((steps.len() - start) as i64);
     }
-    let levels = streams.iter().flat_map(|own| own.1.series.keys()).map(String::as_bytes);
-    encoder.integers(&streams.iter().map(|own| own.1.series.len() as i64).collect_vec(), &mut body);
+    let levels = streams.iter().flat_map(|stream| stream.1.series.keys()).map(String::as_bytes);
+    encoder.integers(
+        &streams.iter().map(|stream| stream.1.series.len() as i64).collect_vec(),
+        &mut body,
+    );
     encoder.strings(&levels.collect_vec(), &mut body);
     for column in [lengths, firsts, steps, lines, bytes] {
         encoder.integers(&column, &mut body);
@@ -281,7 +292,7 @@ pub(crate) struct Cells {
 
 /// One stream's lines of one level, by minute.
 pub struct Totals<'a> {
-    /// Its `detected_level` and `level`.
+    /// The lines' `detected_level` and `level`.
     pub metadata: LabelsRef<'a>,
     /// Each cell's last [minute](Timestamp::minute). They rise.
     pub minutes: &'a [i64],
@@ -295,8 +306,8 @@ fn take_stretches(input: &mut &[u8], count: usize) -> Result<(Vec<Range<usize>>,
     let lengths = decode_integers(input, count)?;
     let mut end = 0usize;
     let stretch = |length| std::mem::replace(&mut end, length)..end;
-    let ends = lengths.iter().scan(0usize, |end, &own| {
-        *end = end.saturating_add(own as usize);
+    let ends = lengths.iter().scan(0usize, |end, &length| {
+        *end = end.saturating_add(length as usize);
         Some(*end)
     });
     let stretches = ends.map(stretch).collect();
@@ -336,16 +347,16 @@ impl Cells {
         let wanted = last_minute(time.start)..=last_minute(time.end.plus_nanos(-1));
         let each = self.series[self.streams[stream].clone()].iter().map(|(level, cells)| {
             let all = &self.minutes[cells.clone()];
-            let own = cells.start + all.partition_point(|minute| minute < wanted.start())
+            let within = cells.start + all.partition_point(|minute| minute < wanted.start())
                 ..cells.start + all.partition_point(|minute| minute <= wanted.end());
             Totals {
                 metadata: LabelsRef::from_packed(level),
-                minutes: &self.minutes[own.clone()],
-                lines: &self.lines[own.clone()],
-                line_bytes: self.bytes.get(own).unwrap_or_default(),
+                minutes: &self.minutes[within.clone()],
+                lines: &self.lines[within.clone()],
+                line_bytes: self.bytes.get(within).unwrap_or_default(),
             }
         });
-        each.filter(|own| !own.minutes.is_empty()).collect()
+        each.filter(|totals| !totals.minutes.is_empty()).collect()
     }
 }
 

@@ -63,10 +63,10 @@ impl Unit {
     /// may then give one line and metadata, true in those names, for all entries that are alike.
     /// They may differ in the number that is `measured`: see [`Block::measures`].
     pub fn abridge(&mut self, names: &[String], measured: Option<&[String]>) {
-        let own = &mut self.projection;
-        own.measured = measured.and_then(FieldNames::new);
-        own.fields =
-            FieldNames::new(names).filter(|_| own.measured.is_some() == measured.is_some());
+        let projection = &mut self.projection;
+        projection.measured = measured.and_then(FieldNames::new);
+        projection.fields =
+            FieldNames::new(names).filter(|_| projection.measured.is_some() == measured.is_some());
     }
 
     /// Says that the reader treats all times in `(second - 1, second]` alike. A block may then give
@@ -96,9 +96,9 @@ impl Unit {
                     entries: run.count.into(),
                     line_bytes: run.line_bytes,
                 };
-                let is_cut = summed
-                    .as_ref()
-                    .is_some_and(|own| own.of(source.index.stream_of(run)).overlaps(run.time()));
+                let is_cut = summed.as_ref().is_some_and(|summed| {
+                    summed.of(source.index.stream_of(run)).overlaps(run.time())
+                });
                 !(!pick.contested
                     && !is_cut
                     && self.time.covers(run.time())
@@ -112,11 +112,12 @@ impl Unit {
     /// Compares the times of contested blocks, so that those without a repeat can be tallied.
     pub(crate) async fn settle_contests(&mut self) -> Result<()> {
         let mut contested: Vec<_> =
-            self.pieces.iter_mut().filter(|own| own.is_contested()).collect();
+            self.pieces.iter_mut().filter(|piece| piece.is_contested()).collect();
         let opened =
-            overlap::open(&Vec::from_iter(contested.iter().map(|own| &**own)), Columns::TIMES)
+            overlap::open(&Vec::from_iter(contested.iter().map(|piece| &**piece)), Columns::TIMES)
                 .await?;
-        for (piece, _) in contested.iter_mut().zip(opened).filter(|own| own.1.repeats.is_empty()) {
+        for (piece, _) in contested.iter_mut().zip(opened).filter(|pair| pair.1.repeats.is_empty())
+        {
             piece.acquit();
         }
         Ok(())
@@ -130,10 +131,10 @@ impl Unit {
         };
         let is_between_seconds = |edge: Timestamp| edge.0.rem_euclid(SECOND_NANOS) == 1;
         let is_cut_well = |piece: &Piece| {
-            let own = piece.time();
+            let piece_time = piece.time();
             let TimeRange { start, end } = self.time;
-            (start <= own.start || is_between_seconds(start))
-                && (end >= own.end || is_between_seconds(end))
+            (start <= piece_time.start || is_between_seconds(start))
+                && (end >= piece_time.end || is_between_seconds(end))
         };
         let rounded = self.may_round
             && self.pieces.iter().all(|piece| is_cut_well(piece) && !piece.is_contested());
@@ -214,25 +215,26 @@ impl Blocks {
         }
 
         let runs = runs.into_iter().map(|(run, _)| run).filter(|run| !run.rows.is_empty());
-        let own_times = kept.iter().map(|&row| Timestamp(times[row as usize])).collect();
-        let (mut is_abridged, mut measures) = Default::default();
+        let kept_times = kept.iter().map(|&row| Timestamp(times[row as usize])).collect();
+        let mut is_abridged = false;
+        let mut measures = Default::default();
         let (texts, places) = if let Some(whole) = whole {
             whole
         } else if fields.is_some() || kept.is_empty() {
             (Strings::default(), kept)
         } else if let Some(names) = names
-            && let Some((classes, texts, own)) =
+            && let Some((classes, texts, found_measures)) =
                 rows.text()?.classes((names, self.projection.measured.as_ref()), &kept, times)?
         {
             is_abridged = true;
-            measures = own;
+            measures = found_measures;
             (texts, classes)
         } else {
             (rows.texts(&kept)?, (0..kept.len() as u32).collect())
         };
         Ok(Kept {
             runs: runs.collect(),
-            times: own_times,
+            times: kept_times,
             places,
             fields,
             texts,

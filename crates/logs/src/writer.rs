@@ -25,7 +25,7 @@ use crate::{
 
 const LOOSE_ROWS: usize = 8192;
 const FILE_BYTES: usize = 64 << 20;
-/// These keep a summary short and an index small, however few entries each stream has.
+/// A file's limits, which keep a summary short and an index small, however few entries each stream has.
 const FILE_PARTITIONS: usize = 64;
 const FILE_INDEX_BYTES: usize = 24 << 20;
 /// Blocks being encoded at once, so that one busy database can use several cores.
@@ -60,7 +60,8 @@ struct OpenFile {
 
 impl OpenFile {
     fn is_full(&self, workspace: Workspace) -> bool {
-        let index_bytes = self.partitions.iter().map(|own| own.index.weight_bytes()).sum::<usize>();
+        let index_bytes =
+            self.partitions.iter().map(|partition| partition.index.weight_bytes()).sum::<usize>();
         self.bytes.size() + self.column_bytes >= workspace.scaled(FILE_BYTES)
             || self.partitions.len() >= FILE_PARTITIONS
             || index_bytes >= workspace.scaled(FILE_INDEX_BYTES)
@@ -74,17 +75,16 @@ impl<'a> SegmentWriter<'a> {
         ids: IdSetWriter,
         expected_bytes: usize,
     ) -> Self {
-        let (loose, encoding, file, directory, written) = Default::default();
         let totals = (meta.level > 0).then(TotalsWriter::default);
         Self {
             out,
             meta,
             expected_bytes,
-            loose,
-            encoding,
-            file,
-            directory,
-            written,
+            loose: Default::default(),
+            encoding: Default::default(),
+            file: Default::default(),
+            directory: Default::default(),
+            written: Default::default(),
             ids,
             escapes: 0,
             totals,
@@ -137,10 +137,10 @@ impl<'a> SegmentWriter<'a> {
         self.totals = self
             .totals
             .take()
-            .and_then(|own| own.with(&runs, &columns[LEVELS], self.out.workspace()));
+            .and_then(|totals| totals.with(&runs, &columns[LEVELS], self.out.workspace()));
         self.escapes |= entry.escapes;
         match (entry.long_ids.take(), &mut self.ids) {
-            (Some(own), IdSetWriter::Fresh(all)) => all.extend_from_slice(&own),
+            (Some(long_ids), IdSetWriter::Fresh(all)) => all.extend_from_slice(&long_ids),
             (None, IdSetWriter::Fresh(_)) => self.ids = IdSetWriter::Unknown,
             _ => {}
         }
@@ -163,13 +163,14 @@ impl<'a> SegmentWriter<'a> {
 
     async fn close_file(&mut self, is_last: bool) -> Result<()> {
         let OpenFile { mut bytes, columns, partitions, .. } = std::mem::take(&mut self.file);
-        let mut indexes = partitions.into_iter().map(|own| own.index.for_readers()).collect_vec();
+        let mut indexes =
+            partitions.into_iter().map(|partition| partition.index.for_readers()).collect_vec();
         let keys = indexes.iter().flat_map(|index| &index.streams).map(|stream| stream.id.key());
         let Some((first, last)) = keys.minmax().into_option() else { return Ok(()) };
         for column in 0..TEXT {
             let blocks = indexes.iter_mut().flat_map(|index| &mut index.blocks).zip(&columns);
-            for (block, own) in blocks.filter(|(_, own)| !own[column].is_empty()) {
-                block.columns[column] = bytes.push(&own[column]);
+            for (block, encoded) in blocks.filter(|(_, encoded)| !encoded[column].is_empty()) {
+                block.columns[column] = bytes.push(&encoded[column]);
             }
         }
         drop(columns);

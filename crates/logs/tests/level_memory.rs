@@ -10,7 +10,7 @@ use treering_logs::{LogBatchBuilder, LogEngine};
 #[global_allocator]
 static HEAP: PeakAlloc = PeakAlloc;
 
-/// That of a node with 128 MiB.
+/// The workspace of a node with 128 MiB.
 const WORKSPACE: Workspace = Workspace { bytes: 32 << 20 };
 
 #[tokio::test]

@@ -261,7 +261,7 @@ impl World {
             [&select.metadata, &names]
                 .into_iter()
                 .flatten()
-                .all(|all| all.iter().any(|own| own == name))
+                .all(|all| all.iter().any(|wanted| wanted == name))
         };
         let projected = selected.filter(|line| passes(&select.prefilter, line)).map(|line| Line {
             line: if select.lines { line.line.clone() } else { String::new() },
@@ -286,7 +286,7 @@ impl World {
             unit.project(true, names.as_deref());
             let time = unit.time();
             for block in unit.read().await.unwrap().map(Result::unwrap) {
-                assert!(block.times().iter().all(|&own| time.contains(own)));
+                assert!(block.times().iter().all(|&line_time| time.contains(line_time)));
                 for run in block.runs() {
                     assert!(block.times()[run.rows.clone()].is_sorted());
                     found.extend(run.rows.clone().map(|row| Line {

@@ -187,7 +187,7 @@ async fn overlapping_runs_are_compared_once_unless_they_hold_a_repeat() {
                 true
             });
             entries +=
-                unit.read().await.unwrap().map(|own| own.unwrap().times().len()).sum::<usize>();
+                unit.read().await.unwrap().map(|block| block.unwrap().times().len()).sum::<usize>();
         }
         (entries, query.stats().records_scanned)
     };
@@ -219,14 +219,14 @@ fn joined_parts_hold_the_same_sections_unless_they_are_damaged_or_of_two_tenants
         }
         builder.finish()
     };
-    let own = of_tenant(&Tenant::default());
+    let part = of_tenant(&Tenant::default());
     let other = of_tenant(&Tenant::from_stored("other"));
     let join = |first: Bytes| {
-        LogEngine::default().join(&mut [first, own.encode(&[2, 3, 4, 5], &[])].iter())
+        LogEngine::default().join(&mut [first, part.encode(&[2, 3, 4, 5], &[])].iter())
     };
-    assert_eq!(join(own.encode(&[0, 1], &[])), Some(own.encode(&[0, 1, 2, 3, 4, 5], &[])));
+    assert_eq!(join(part.encode(&[0, 1], &[])), Some(part.encode(&[0, 1, 2, 3, 4, 5], &[])));
     assert_eq!(join(other.encode(&[0, 1], &[])), None);
-    assert_eq!(join(own.encode(&[0, 1], &[]).slice(..4)), None);
+    assert_eq!(join(part.encode(&[0, 1], &[]).slice(..4)), None);
 }
 
 /// Lines of many services, whose text escapes `<` as Go's JSON does. Each is a flush.
@@ -345,7 +345,7 @@ async fn one_pod_of_a_large_service_is_read_from_a_small_share_of_its_bytes() {
             scan(&local.cold().shard(&query), select, Order::OldestFirst).await.unwrap().units
         {
             lines +=
-                unit.read().await.unwrap().map(|own| own.unwrap().times().len()).sum::<usize>();
+                unit.read().await.unwrap().map(|block| block.unwrap().times().len()).sum::<usize>();
         }
         (lines, query.stats().bytes_fetched)
     };
@@ -395,7 +395,7 @@ async fn a_long_read_holds_the_indexes_of_only_a_few_files() {
     let limits = treering_core::QueryLimits { memory_bytes: 4 << 20, ..Default::default() };
     let shard = local.shard(&Query::new(Tenant::default(), limits));
     let sizes = volumes(&shard, &[], TimeRange::ALL).await.unwrap();
-    assert!(sizes.len() == 2000 && sizes.iter().all(|own| own.entries == 61));
+    assert!(sizes.len() == 2000 && sizes.iter().all(|volume| volume.entries == 61));
     let at_once = scan(&shard, Select::all(Vec::new(), TimeRange::ALL), Order::NewestFirst).await;
     assert!(matches!(at_once, Err(Error::Limit(_))));
 }

@@ -33,7 +33,7 @@ pub struct Subject<'a> {
 
 pub enum Expansion {
     Text(String),
-    /// It calls `query` with this, which the subject does not have yet.
+    /// The template calls `query` with this text, whose result the subject does not have yet.
     Needs(String),
     Failed(String),
 }

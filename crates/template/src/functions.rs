@@ -279,8 +279,8 @@ fn decimals<'a>(
     call: &Call<'_, 'a>,
     fold: fn(BigDecimal, BigDecimal) -> Option<BigDecimal>,
 ) -> Outcome<Value<'a>> {
-    let is_small = |own: &BigDecimal| {
-        own.digits() + own.fractional_digit_count().unsigned_abs() <= MAX_DECIMAL_DIGITS
+    let is_small = |number: &BigDecimal| {
+        number.digits() + number.fractional_digit_count().unsigned_abs() <= MAX_DECIMAL_DIGITS
     };
     let each = call.floats().map(|number| format!("{number:e}").parse().ok());
     let result = each.reduce(|a, b| fold(a?, b?).filter(is_small)).flatten();

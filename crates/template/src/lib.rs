@@ -67,9 +67,9 @@ enum Term {
 
 /// Why a template gave no text.
 enum Failure {
-    /// It does not suit this line, which is marked and goes on.
+    /// The template does not suit this line, which is marked and goes on.
     Line(String),
-    /// It passed a limit, which ends the query.
+    /// The template passed a limit, which ends the query.
     Query(Error),
     /// An alert's template needs the result of this query.
     Needs(String),

@@ -72,11 +72,12 @@ impl<'a> Printer<'_, '_, 'a> {
         let mut style = Style { flags, pads_right: flags.contains('-'), ..Style::default() };
         let mut is_sound = self.index();
         let width = self.number("%!(BADWIDTH)").unwrap_or(0);
-        (style.width, style.pads_right) =
-            (width.unsigned_abs() as usize, style.pads_right || width < 0);
+        style.width = width.unsigned_abs() as usize;
+        style.pads_right |= width < 0;
         if self.eat(".") {
             is_sound &= self.index();
-            style.precision = self.number("%!(BADPREC)").and_then(|own| own.try_into().ok());
+            style.precision =
+                self.number("%!(BADPREC)").and_then(|precision| precision.try_into().ok());
         }
         is_sound &= self.index();
         let mut characters = self.rest.chars();

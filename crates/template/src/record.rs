@@ -50,7 +50,7 @@ pub struct Record<'a> {
     stream: &'a StreamLabels<'a>,
     /// Names of stream labels that were dropped or overwritten.
     hidden: Vec<'a, &'a str>,
-    /// Those that were dropped, which a parser may use again.
+    /// The names that were dropped, which a parser may use again.
     freed: Vec<'a, &'a str>,
     added: Vec<'a, Label<'a>>,
     /// One bit for each name that was ever in `stream` or `added`, so most misses cost no search.
@@ -106,7 +106,7 @@ impl<'a> Record<'a> {
         if let Some(label) = self.added.iter().find(|label| label.name == name) {
             return Some(label.value);
         }
-        let (_, value) = self.stream.iter().find(|(own, _)| *own == name)?;
+        let (_, value) = self.stream.iter().find(|(stream_name, _)| *stream_name == name)?;
         (!self.hidden.contains(&name)).then_some(value)
     }
 
@@ -164,7 +164,7 @@ impl<'a> Record<'a> {
         while self.is_stored(name) {
             name = self.clashing(name);
             // Loki's tests require that a field takes the place of metadata of the same key.
-            if self.added.iter().any(|own| own.name == name && own.key == key) {
+            if self.added.iter().any(|label| label.name == name && label.key == key) {
                 break;
             }
         }
@@ -245,7 +245,7 @@ impl<'a> Record<'a> {
     }
 
     fn in_stream(&self, name: &str) -> bool {
-        self.may_have(name) && self.stream.iter().any(|(own, _)| *own == name)
+        self.may_have(name) && self.stream.iter().any(|(stream_name, _)| *stream_name == name)
     }
 
     pub fn clashing(&self, name: &str) -> &'a str {

@@ -101,7 +101,7 @@ fn translate(layout: &str, zone: &str, zulu: bool, parsing: bool) -> String {
     let mut rest = layout;
     while let Some(first) = rest.chars().next() {
         let mut length = first.len_utf8();
-        let digits = |digit: u8| rest.bytes().skip(1).take_while(|&own| own == digit).count();
+        let digits = |digit: u8| rest.bytes().skip(1).take_while(|&byte| byte == digit).count();
         let places = if first == '.' || first == ',' { digits(b'0').max(digits(b'9')) } else { 0 };
         if places > 0 && !rest[1 + places..].starts_with(|c: char| c.is_ascii_digit()) {
             match (first, &rest[1..2], parsing) {

@@ -57,8 +57,8 @@ impl<'a> Ribbon<'a> {
                 *word = *word << 1 | (others ^ u64::from(sums[slot] >> bit)) & 1;
             }
             if slot.is_multiple_of(WIDTH) {
-                let own = ahead.map(u64::to_le_bytes);
-                words[slot / WIDTH * bits..][..bits].copy_from_slice(&own[..bits]);
+                let solved = ahead.map(u64::to_le_bytes);
+                words[slot / WIDTH * bits..][..bits].copy_from_slice(&solved[..bits]);
             }
         }
         unplaced.sort_unstable();
@@ -78,7 +78,8 @@ impl<'a> Ribbon<'a> {
 
     pub fn contains(&self, hash: u64) -> bool {
         let (slot, row, sum) = equation(hash, self.words.len() / self.bits * WIDTH);
-        let word = |at: usize| self.words.get(at).map_or(0, |&own| u64::from_le_bytes(own).into());
+        let word =
+            |at: usize| self.words.get(at).map_or(0, |&bytes| u64::from_le_bytes(bytes).into());
         let adds_up = |bit: usize| {
             let at = slot / WIDTH * self.bits + bit;
             let both: u128 = word(at + self.bits) << WIDTH | word(at);

@@ -144,8 +144,8 @@ impl Templates {
             pieces[piece] = Some(values.refer(&rest[..memchr::memchr(closing, rest)?]).id);
         }
         for (template, id) in ids.iter_mut().enumerate().filter(|_| !pieces.is_empty()) {
-            let mut own = self.pieces_of(template).iter().rev();
-            *id = own.find_map(|&piece| pieces[piece as usize]).unwrap_or(0);
+            let mut template_pieces = self.pieces_of(template).iter().rev();
+            *id = template_pieces.find_map(|&piece| pieces[piece as usize]).unwrap_or(0);
         }
         let mut field = Dictionary { ids, ..Dictionary::default() };
         values.values().iter().for_each(|value| field.values.push(value));
@@ -154,7 +154,8 @@ impl Templates {
 
     /// Whether each row holds the needle. No row is put together.
     pub fn search(&self, variables: &[u8], needle: &Needle, times: &[i64]) -> Result<Vec<Verdict>> {
-        let [words, texts] = [&self.words, &self.piece_texts].map(|own| needle.folded(&own.bytes));
+        let [words, texts] =
+            [&self.words, &self.piece_texts].map(|strings| needle.folded(&strings.bytes));
         let in_words = |finder: &Finder<'_>| finder.find(&words).is_some();
         let holders = match &needle.run {
             Some(run) => {
@@ -174,11 +175,11 @@ impl Templates {
         let from_words = mask(&in_words);
         let pieces = self.piece_columns.iter().enumerate().map(|(piece, &column)| {
             let text = &texts[self.piece_texts.span(piece)];
-            let own = mask(&|word| word.find(text).is_some());
+            let in_text = mask(&|word| word.find(text).is_some());
             let (scope, stops) = needle.scope(text);
             let is_word = self.kinds[column as usize] == Kind::Word;
-            let holds = own == all_words && needle.finder.find(scope).is_some();
-            (if is_word { own | from_words } else { own }, holds, stops)
+            let holds = in_text == all_words && needle.finder.find(scope).is_some();
+            (if is_word { in_text | from_words } else { in_text }, holds, stops)
         });
         let pieces: Vec<_> = pieces.collect();
 
@@ -199,7 +200,7 @@ impl Templates {
         let mut rows: Vec<_> = self.rows.iter().map(|&t| verdicts[t as usize]).collect();
         rows.iter_mut()
             .zip(holders.into_iter().flatten())
-            .for_each(|(row, own)| *row = own.min(*row));
+            .for_each(|(row, holder)| *row = holder.min(*row));
         Ok(rows)
     }
 }

@@ -32,7 +32,7 @@ impl<'a> Digits<'a> {
         let mut text = Vec::new();
         let mut places = Vec::new();
         let is_clock = matches!(kind, Kind::Clock { .. });
-        for (place, number) in numbers.iter().map(|&own| own as u64).enumerate() {
+        for (place, number) in numbers.iter().map(|&number| number as u64).enumerate() {
             // Only a clock's fraction is a long run.
             if self.may_be_in(if is_clock { number % 1_000_000_000 } else { number }) {
                 text.clear();

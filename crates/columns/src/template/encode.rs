@@ -240,10 +240,11 @@ impl<'a> Split<'a> {
     /// Ends a row whose pieces start at `first`, and keeps them if its template is new.
     fn add_template(&mut self, first: usize, mut known_pieces: u32) {
         let all = &self.template_pieces;
-        let own = &all[first..];
+        let added = &all[first..];
         let known = self.templates.len() as u32;
-        let hash = self.hasher.hash_one(own);
-        if let Some(&(id, ..)) = self.templates.find(hash, |&(_, from, to)| all[from..to] == *own) {
+        let hash = self.hasher.hash_one(added);
+        if let Some(&(id, ..)) = self.templates.find(hash, |&(_, from, to)| all[from..to] == *added)
+        {
             self.rows.push(Reference { id, known });
             return self.template_pieces.truncate(first);
         }
@@ -252,7 +253,7 @@ impl<'a> Split<'a> {
             self.hasher.hash_one(&all[from..to])
         });
         let mut previous = END;
-        for &id in own {
+        for &id in added {
             self.columns[previous as usize].successors.push(Reference { id, known: known_pieces });
             known_pieces += u32::from(id == known_pieces);
             previous = self.pieces[id as usize].column;

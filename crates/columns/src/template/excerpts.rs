@@ -37,7 +37,7 @@ impl Templates {
             let mut found = pieces
                 .iter()
                 .enumerate()
-                .filter_map(|(at, &own)| Some((2 * at, places[own as usize]?)));
+                .filter_map(|(at, &piece)| Some((2 * at, places[piece as usize]?)));
             let Some(first) = found.next() else { return 0..0 };
             let last = found.next_back().unwrap_or(first);
             let mut start = first.0;

@@ -24,7 +24,7 @@ impl Measures {
     #[inline]
     pub fn get(&self, class: usize, row: usize) -> Option<f64> {
         let Some((_, Kind::Number { scale, .. })) = self.places.get(class)? else { return None };
-        let digits = Some(self.digits[row]).filter(|&own| own < 1 << f64::MANTISSA_DIGITS)?;
+        let digits = Some(self.digits[row]).filter(|&digits| digits < 1 << f64::MANTISSA_DIGITS)?;
         Some(digits as f64 / POWERS[usize::from(*scale)] as f64)
     }
 

@@ -41,7 +41,7 @@ enum Values {
 
 /// The pooled values that first appear in one column.
 enum Fresh {
-    /// Those of the block's words from this one on.
+    /// The block's words from `first` on.
     Words {
         first: usize,
         count: usize,
@@ -120,7 +120,7 @@ impl Templates {
         let digits = Digits::new(run);
         let is_in_words = run.find(words).is_some();
         let may_hold =
-            |column: usize| digits.as_ref().is_some_and(|own| own.fit(self.kinds[column]));
+            |column: usize| digits.as_ref().is_some_and(|digits| digits.fit(self.kinds[column]));
         let mut cursor = self.cursor(variables, may_hold, true)?;
         // For each column, which of its numbers or new values have it. Empty if none has.
         let mut holders = Vec::with_capacity(cursor.columns.len());
@@ -163,7 +163,7 @@ impl Templates {
                 }
             }
         }
-        let is_in_pool = holders.iter().any(|own| !own.is_empty());
+        let is_in_pool = holders.iter().any(|pool_holders| !pool_holders.is_empty());
         for (row, verdict) in verdicts.iter_mut().enumerate().filter(|_| is_in_pool) {
             let visit = |(column, index): Origin| {
                 if holders[column as usize].binary_search(&(index as usize)).is_ok() {
@@ -225,7 +225,7 @@ impl Templates {
         let mut masks = self.relevant_pieces(names);
         let mut measured_at = vec![usize::MAX; masks.len()];
         for (template, more) in
-            measured.iter().flat_map(|own| self.relevant_pieces(own)).enumerate()
+            measured.iter().flat_map(|names| self.relevant_pieces(names)).enumerate()
         {
             let at = more.trailing_zeros() as usize;
             if more.is_power_of_two()
@@ -312,8 +312,8 @@ impl Templates {
     ) -> Result<Option<Vec<Verdict>>> {
         let Some(near) = self.near(needle, bytes) else { return Ok(None) };
         let mut is_read = vec![false; self.kinds.len()];
-        for (template, own) in near.iter().enumerate() {
-            for &piece in &self.pieces_of(template)[own.start / 2..own.end / 2] {
+        for (template, excerpt) in near.iter().enumerate() {
+            for &piece in &self.pieces_of(template)[excerpt.start / 2..excerpt.end / 2] {
                 is_read[self.piece_columns[piece as usize] as usize] = true;
             }
         }
@@ -434,7 +434,7 @@ impl Cursor<'_> {
             let columns = pieces.map(|&piece| templates.piece_columns[piece as usize]).zip(0..);
             let start = self.active.len() as u32;
             self.active.extend(
-                columns.filter(|own| !matches!(self.columns[own.0 as usize], Values::None)),
+                columns.filter(|column| !matches!(self.columns[column.0 as usize], Values::None)),
             );
             self.spans[template] = (start, self.active.len() as u32);
         }
@@ -550,8 +550,10 @@ impl Cursor<'_> {
                     out.extend_from_slice(templates.piece_texts.get(piece))
                 }
                 Kind::Cut | Kind::End => {}
-                kind if kind.is_pooled() => self
-                    .write_pooled(rest.next().map(|own| ((own >> 32) as u32, own as u32))?, out)?,
+                kind if kind.is_pooled() => self.write_pooled(
+                    rest.next().map(|place| ((place >> 32) as u32, place as u32))?,
+                    out,
+                )?,
                 kind => kind.write(rest.next()?, out),
             }
         }

@@ -107,10 +107,10 @@ fn class(row: &[u8], at: usize) -> u8 {
 #[inline(always)]
 fn classes_of(run: &[u8]) -> u8 {
     let of_byte = |&byte: &u8| CLASSES[usize::from(byte)];
-    let of_eight = |bytes: &[u8; 8]| bytes.iter().map(of_byte).fold(0, |all, own| all | own);
+    let of_eight = |bytes: &[u8; 8]| bytes.iter().map(of_byte).fold(0, |all, class| all | class);
     let classes = match run.last_chunk() {
         Some(last) => run.as_chunks().0.iter().map(of_eight).fold(of_eight(last), |a, b| a | b),
-        None => run.iter().map(of_byte).fold(0, |all, own| all | own),
+        None => run.iter().map(of_byte).fold(0, |all, class| all | class),
     };
     classes & !DIGIT
 }
@@ -129,9 +129,9 @@ fn digits(row: &[u8], mut at: usize) -> (usize, u64) {
         let word = word << (4 * (8 - length)) << (4 * (8 - length));
         let pairs = (word.wrapping_mul(2561) >> 8) & 0x00ff_00ff_00ff_00ff;
         let fours = (pairs.wrapping_mul(6_553_601) >> 16) & 0x0000_ffff_0000_ffff;
-        let own = fours.wrapping_mul(42_949_672_960_001) >> 32;
+        let eights = fours.wrapping_mul(42_949_672_960_001) >> 32;
         at += length;
-        value = value.wrapping_mul(POWERS[length]).wrapping_add(own);
+        value = value.wrapping_mul(POWERS[length]).wrapping_add(eights);
         if length < 8 {
             return (at, value);
         }

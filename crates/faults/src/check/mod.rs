@@ -44,7 +44,7 @@ pub enum Violation {
     WrongTotal,
     /// A list of label or tag values lacks one that a visible record has.
     PartialLookUp,
-    /// It names a series or stream that can have had no record in its range.
+    /// A look-up names a series or stream that can have had no record in its range.
     PhantomLookUp,
     /// A probe did not get its one right answer.
     WrongAnswer,

@@ -36,13 +36,15 @@ fn is_followed(selection: &Selection, line: &Record) -> bool {
 
 /// Whether a tail never sent a line that was acknowledged long before its silence ended.
 fn withheld_a_line(history: &[Entry], silence: &Entry, selection: &Selection) -> bool {
-    let own_looks = history.iter().filter_map(|entry| match &entry.event {
-        Event::Tail { selection: own, looks } if entry.node == silence.node && own == selection => {
+    let looks_of_tail = history.iter().filter_map(|entry| match &entry.event {
+        Event::Tail { selection: tailed, looks }
+            if entry.node == silence.node && tailed == selection =>
+        {
             Some(looks)
         }
         _ => None,
     });
-    let sent = BTreeSet::from_iter(own_looks.flatten().flatten());
+    let sent = BTreeSet::from_iter(looks_of_tail.flatten().flatten());
     history.iter().any(|entry| {
         matches!(&entry.event, Event::Write { signal: Signal::Logs, records, reply: Ok((0, _)) }
             if entry.end_us + SENT_WITHIN_US < silence.end_us

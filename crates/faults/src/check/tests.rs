@@ -579,8 +579,8 @@ fn a_pause_of_over_15_s_in_an_upgrade_is_caught() {
             let entry = story.entries.last_mut().unwrap();
             entry.start_us = end_us - 1;
             entry.end_us = end_us;
-            if let Event::Write { signal: own, .. } = &mut entry.event {
-                *own = signal;
+            if let Event::Write { signal: written, .. } = &mut entry.event {
+                *written = signal;
             }
         }
         story

@@ -30,7 +30,7 @@ fn shows_whole_seconds(request: &[Record], stream: u32) -> bool {
 #[derive(Default)]
 struct Guises {
     coarse: BTreeSet<Vec<Record>>,
-    /// It was its stream's only line. A copy beside finer times is a repeat of any of these.
+    /// Requests where the line was its stream's only one. A copy beside finer times repeats any of them.
     alone: BTreeSet<Vec<Record>>,
     has_fine: bool,
 }
@@ -53,6 +53,7 @@ pub fn allowances<'a>(requests: impl Iterator<Item = &'a [Record]>) -> BTreeMap<
             }
         }
     }
-    let times = |own: Guises| own.coarse.len() + own.alone.len().max(own.has_fine.into());
+    let times =
+        |guises: Guises| guises.coarse.len() + guises.alone.len().max(guises.has_fine.into());
     all.into_iter().map(|(id, guises)| (id, times(guises) as u64)).collect()
 }

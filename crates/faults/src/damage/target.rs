@@ -8,7 +8,7 @@ use rand::prelude::*;
 use super::harm::{Manner, list, read};
 use crate::history::{Database, Status};
 
-/// So many slots may be in flight together, and none of them need say that an earlier one was stored.
+/// How many slots may be in flight together. None of them need say that an earlier one was stored.
 const SLOTS_IN_FLIGHT: usize = 8;
 /// A log's end is noted within this.
 const NOTED_WITHIN_MS: i64 = 3000;
@@ -53,7 +53,7 @@ pub struct Aim {
 }
 
 impl Target {
-    /// Those whose loss `accept-loss` is for.
+    /// The targets whose loss `accept-loss` is for.
     pub const LOSABLE: &[Self] =
         &[Self::File, Self::Files, Self::Slot, Self::Slots, Self::Log, Self::ManifestAndSpare];
 

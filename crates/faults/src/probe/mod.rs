@@ -101,8 +101,13 @@ pub struct Prober {
 
 impl Prober {
     pub fn new(client: Arc<Client>, settings: Settings) -> Self {
-        let (settled, rules) = Default::default();
-        Self { client, settings, next_number: AtomicU64::new(0), settled, rules }
+        Self {
+            client,
+            settings,
+            next_number: AtomicU64::new(0),
+            settled: Default::default(),
+            rules: Default::default(),
+        }
     }
 
     fn tenant(&self) -> String {

@@ -96,7 +96,8 @@ impl Samples {
 
     /// What the first so many writes hold of one replica.
     fn stored(&self, done: usize, replica: &str) -> BTreeMap<i64, Option<f64>> {
-        let scrapes = self.writes[..done].iter().flatten().filter(|own| own.replica == replica);
+        let scrapes =
+            self.writes[..done].iter().flatten().filter(|scrape| scrape.replica == replica);
         scrapes.map(|scrape| (self.time_ms(scrape), scrape.value)).collect()
     }
 
@@ -110,7 +111,7 @@ impl Samples {
     fn latest(&self, done: usize, time_ms: i64) -> Option<f64> {
         let replicas = self.replicas(done);
         let window = time_ms - LOOKBACK_MS + 1..=time_ms;
-        let [first, second] = replicas.each_ref().map(|own| own.range(window.clone()));
+        let [first, second] = replicas.each_ref().map(|replica| replica.range(window.clone()));
         match (first.last(), second.last()) {
             (Some((&first_ms, &Some(value))), Some((&second_ms, &newer))) => {
                 let is_overdue = time_ms - first_ms > MAX_HOLE_MS;

@@ -41,14 +41,14 @@ impl Buckets {
         let whole = Grid { start: self.whole.time(steps.start), len, ..self.whole };
         let rest = Grid { len: self.rest.len.min(steps.len() - len), ..self.rest };
         let mut all = Vec::new();
-        for (grid, first) in [(whole, 0), (rest, len)].into_iter().filter(|own| own.0.len > 0) {
+        for (grid, first) in [(whole, 0), (rest, len)].into_iter().filter(|part| part.0.len > 0) {
             let range =
                 RangeQuery::by_bucket(self.op, self.logs.clone(), self.grouping.clone(), grid);
             let found = evaluate(source, &Metric::Range(range), grid).await?;
             source.query.charge(found.len() * (steps.len() - grid.len) * size_of::<f64>())?;
-            for Series { labels, values: own } in found {
+            for Series { labels, values: in_grid } in found {
                 let mut values = vec![ABSENT; steps.len()];
-                values[first..][..grid.len].copy_from_slice(&own);
+                values[first..][..grid.len].copy_from_slice(&in_grid);
                 all.push(Series { labels, values });
             }
         }

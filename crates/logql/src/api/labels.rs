@@ -13,7 +13,7 @@ use crate::{
     worker::{Shape, Streams},
 };
 
-/// These are listed even if their values look like ids.
+/// Labels that are listed even if their values look like ids.
 const ALWAYS_DETECTED: [&str; 4] = ["cluster", "namespace", "instance", "pod"];
 
 async fn find(request: &Request, shape: Shape) -> Result<BTreeSet<Labels>> {

@@ -53,7 +53,8 @@ impl FromRequest<Arc<dyn Backend>> for Request {
         let categorizes =
             flags.iter().flat_map(|v| v.to_str()).any(|v| v.contains("categorize-labels"));
         let agent = request.headers().get("user-agent");
-        let is_from_logcli = agent.is_some_and(|own| own.as_bytes().starts_with(b"loki-logcli/"));
+        let is_from_logcli =
+            agent.is_some_and(|agent| agent.as_bytes().starts_with(b"loki-logcli/"));
         let parts = request.extract_parts::<(Extension<Query>, Option<Path<String>>)>();
         let (Extension(query), name) = parts.await?;
         let params: Params = request.extract().await.map_err(IntoResponse::into_response)?;

@@ -53,9 +53,9 @@ const REGEXP: Unsupported =
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// Every poll counts the seconds this near to the node's clock, and this many older ones.
 const REACH_SECONDS: i64 = 300;
-/// This many seconds before the tail's opening are counted singly, and the rest in as many stretches.
+/// How many seconds before the tail's opening are counted singly. The rest are counted in as many stretches.
 const PAST_COUNTS: i64 = 3600;
-/// Those stretches may hold weeks of lines, so counting them rests this many times as long as it took,
+/// The distant past may hold weeks of lines, so counting it rests this many times as long as it took,
 /// by the quicker of its last two times: one may have waited for the store.
 const DISTANT_REST: u32 = 20;
 const LEAST_DISTANT_REST: Duration = Duration::from_secs(2);
@@ -120,7 +120,7 @@ struct Second {
     /// The [`Overrides::last_removal`] before that count.
     removal: u64,
     seen: BTreeSet<LineId>,
-    /// Its lines before this were counted but are not in `seen`, so new ones cannot be told apart.
+    /// The second's lines before this time were counted but are not in `seen`, so new ones cannot be told apart.
     known_from: Option<Timestamp>,
 }
 
@@ -306,7 +306,8 @@ impl Tail {
             known.entry(counted / ENTRIES_PER_PAGE).or_default().push(time);
             counted += if is_opening { 0 } else { count as usize };
         }
-        let known = known.into_values().flat_map(|own| spans(own.into_iter())).collect_vec();
+        let known =
+            known.into_values().flat_map(|seconds| spans(seconds.into_iter())).collect_vec();
         let remembered: usize = self.seconds.values().map(|second| second.seen.len()).sum();
         let bytes = remembered * REMEMBERED_LINE_BYTES + self.seconds.len() * SECOND_BYTES;
         self.request.query.charge(bytes)?;
@@ -378,7 +379,7 @@ impl Tail {
         Ok(News { entries, dropped })
     }
 
-    /// Those of these rising seconds whose unread part has a line that passes every stage. Their
+    /// Keeps the rising `seconds` whose unread part has a line that passes every stage. Their
     /// counts may have left stages out.
     async fn with_matches(&self, mut seconds: Vec<i64>) -> Result<Vec<i64>> {
         if seconds.first().is_none_or(|&first| self.counted(first).len() == self.logs.stages.len())
@@ -427,7 +428,7 @@ impl Tail {
         self.seconds.get(&second)?.known_from
     }
 
-    /// Those of these sorted entries that are known to be new. Adds the ids to remember to `ids`.
+    /// Keeps the sorted `entries` that are known to be new. Adds the ids to remember to `ids`.
     fn unseen(&self, mut entries: Vec<Entry>, ids: &mut Vec<LineId>) -> Result<Vec<Entry>> {
         let mut instant = None;
         let mut copies = BTreeMap::new();
@@ -476,7 +477,8 @@ impl Tail {
         let count =
             Metric::Range(RangeQuery::by_bucket(RangeOp::Count, logs, Grouping::default(), grid));
         let series = evaluate(self.request.source(), &count, grid).await?.pop();
-        let count_at = |step| series.as_ref().and_then(|own| own.values.float(step)).unwrap_or(0.0);
+        let count_at =
+            |step| series.as_ref().and_then(|series| series.values.float(step)).unwrap_or(0.0);
         let counts = (0..grid.len).map(|step| (first + step as i64 * width, count_at(step)));
         let has_changed = |&(second, count): &(i64, f64)| match self.seconds.get(&second) {
             Some(known) => (known.stored, known.removal) != (count, self.removal),
@@ -514,7 +516,7 @@ impl Tail {
         if page.len() < MAX_ENTRIES { Ok(page) } else { Err(too_far_behind()) }
     }
 
-    /// It reads as a query of its own, since the tasks of a failed read hold memory until they are dropped.
+    /// Reads the newest lines as a separate query, since the tasks of a failed read hold memory until they are dropped.
     async fn newest(&self, time: TimeRange, limit: usize) -> Result<Vec<Entry>> {
         let source = Source { query: &self.request.query.renewed(), ..self.request.source() };
         let task = Entries { logs: self.logs.clone(), time, order: Order::NewestFirst, limit };

@@ -37,9 +37,9 @@ impl Wanted {
     /// The metadata that can matter, or `None` for all. It cannot take a name that the stream has.
     pub fn metadata(&self, in_stream: impl Fn(&str) -> bool) -> Option<Vec<String>> {
         let Self::Only(names) = self else { return None };
-        let own = names.iter().map(String::as_str).filter(|name| !in_stream(name));
+        let outside_stream = names.iter().map(String::as_str).filter(|name| !in_stream(name));
         let clashing = names.iter().flat_map(|name| stems(name));
-        Some(own.chain(clashing).sorted().dedup().map(str::to_owned).collect())
+        Some(outside_stream.chain(clashing).sorted().dedup().map(str::to_owned).collect())
     }
 
     /// Whether a parser has nothing left to find. A failure may come at the line's very end, even

@@ -47,7 +47,7 @@ impl LabelTest {
             }
             Self::Number { label, op, unit, value } => {
                 record.get(label).is_some_and(|text| match unit.read(text) {
-                    Ok(own) => op.apply(own, *value) == 1.0,
+                    Ok(number) => op.apply(number, *value) == 1.0,
                     Err(cause) => {
                         if record.error.is_empty() {
                             record.fail("LabelFilterErr", record.arena.alloc_str(&cause));
@@ -61,13 +61,14 @@ impl LabelTest {
                 !record.error.is_empty() || record.get(label).is_some_and(passes)
             }
             // Every operand runs, since its failure shows if an `or` then passes the line.
-            Self::And(tests) => {
-                tests.iter().map(|test| test.passes(record)).fold_ok(true, |all, own| all & own)?
-            }
+            Self::And(tests) => tests
+                .iter()
+                .map(|test| test.passes(record))
+                .fold_ok(true, |all, passes| all & passes)?,
             Self::Or(tests) => tests
                 .iter()
                 .map(|test| test.passes(record))
-                .process_results(|mut each| each.any(|own| own))?,
+                .process_results(|mut each| each.any(|passes| passes))?,
         })
     }
 

@@ -64,7 +64,7 @@ impl LineTest {
         self.any.iter().any(|test| test.finds(line)) != self.negated
     }
 
-    /// The same for a line whose work may be timed.
+    /// Whether a line passes, within the time that `work` allows.
     #[inline]
     pub fn passes_in_time(&self, line: &str, work: &Work) -> treering_core::Result<bool> {
         for test in &self.any {

@@ -40,7 +40,11 @@ impl Logfmt {
             };
             if !self.fields.is_empty() {
                 let name = label_name(arena, "", key);
-                for (label, _) in self.fields.iter().filter(|(_, own)| own == name || own == key) {
+                for (label, _) in self
+                    .fields
+                    .iter()
+                    .filter(|(_, field_key)| field_key == name || field_key == key)
+                {
                     record.set(record.parsed_name(label), value);
                 }
             } else if (self.keep_empty || !value.is_empty()) && wanted.may_start_with(key) {

@@ -40,7 +40,7 @@ pub struct Pipeline {
     line_tests: Vec<LineTest>,
     steps: Vec<Step>,
     wanted: Wanted,
-    /// Those that are wanted for anything but `unwrap`.
+    /// The labels that are wanted for anything but `unwrap`.
     wanted_as_text: Wanted,
     /// Whether one line may take long.
     is_timed: bool,
@@ -159,7 +159,9 @@ impl Pipeline {
     }
 
     pub fn unwraps(&self, unit: Unit) -> bool {
-        self.steps.iter().any(|step| matches!(step, Step::Unwrap(_, own) if *own == unit))
+        self.steps
+            .iter()
+            .any(|step| matches!(step, Step::Unwrap(_, unwrapped) if *unwrapped == unit))
     }
 
     /// Whether any stage follows `unwrap`, and so may drop the lines on which that fails.

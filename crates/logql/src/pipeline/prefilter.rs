@@ -76,11 +76,12 @@ pub fn near_literal(pattern: &str, expression: &Hir) -> Option<Prefilter> {
         HirKind::Literal(literal) => Some((at, str::from_utf8(&literal.0).ok()?)),
         _ => None,
     });
-    let (at, text) = literals.filter(|own| own.1.len() >= MIN_LITERAL_BYTES).exactly_one().ok()?;
+    let (at, text) =
+        literals.filter(|literal| literal.1.len() >= MIN_LITERAL_BYTES).exactly_one().ok()?;
     let most_bytes = |at: usize| match parts[at].kind() {
         // At either end, the fewest repeats are a match too.
-        HirKind::Repetition(own) if at == 0 || at + 1 == parts.len() => {
-            own.sub.properties().maximum_len()?.checked_mul(own.min as usize)
+        HirKind::Repetition(repetition) if at == 0 || at + 1 == parts.len() => {
+            repetition.sub.properties().maximum_len()?.checked_mul(repetition.min as usize)
         }
         _ => parts[at].properties().maximum_len(),
     };

@@ -167,9 +167,11 @@ impl Step {
             Self::Filter(test) => test.width(),
             Self::Regexp(regex) => regex.width(),
             Self::JsonPaths(fields) => fields.len(),
-            Self::Drop(choices) | Self::Keep(choices) => {
-                choices.iter().filter_map(|own| own.condition.as_ref()).map(Matcher::width).sum()
-            }
+            Self::Drop(choices) | Self::Keep(choices) => choices
+                .iter()
+                .filter_map(|choice| choice.condition.as_ref())
+                .map(Matcher::width)
+                .sum(),
             _ => 1,
         }
     }
@@ -209,7 +211,10 @@ impl Step {
             Self::Unwrap(label, _) => names.push(label),
             Self::Drop(choices) | Self::Keep(choices) => {
                 names.extend(
-                    choices.iter().filter(|own| own.condition.is_some()).map(|own| &*own.name),
+                    choices
+                        .iter()
+                        .filter(|choice| choice.condition.is_some())
+                        .map(|choice| &*choice.name),
                 );
             }
             Self::LabelFormat(assignments) => {

@@ -13,7 +13,7 @@ use super::{
 use crate::convert::{SECOND, Unit, quote};
 
 fn spelling<T: PartialEq>(table: &[(&'static str, T)], meaning: T) -> &'static str {
-    table.iter().find(|(_, own)| *own == meaning).map_or("", |(text, _)| text)
+    table.iter().find(|(_, spelled)| *spelled == meaning).map_or("", |(text, _)| text)
 }
 
 fn matcher(matcher: &Matcher) -> String {
@@ -104,7 +104,7 @@ impl Display for LabelChoice {
 impl Display for LabelFilter {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
         match self {
-            Self::Text(own) => f.write_str(&matcher(own)),
+            Self::Text(text) => f.write_str(&matcher(text)),
             Self::Number { label, op, unit, value } => {
                 let amount = match unit {
                     Unit::Number => value.to_string(),

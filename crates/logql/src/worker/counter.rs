@@ -38,11 +38,19 @@ impl Counter {
         });
         // With a buffer, as an empty string without one is slow to compare.
         let recent = (String::with_capacity(GROUP_OVERHEAD_BYTES), None);
-        let (numbers, sums, uncharged_bytes, charged_bytes) = Default::default();
         let open = Box::new([(NO_KEY, 0); OPEN_SUMS]);
         let query = query.clone();
         let slots = slots.collect();
-        Self { query, slots, numbers, recent, sums, open, uncharged_bytes, charged_bytes }
+        Self {
+            query,
+            slots,
+            numbers: Default::default(),
+            recent,
+            sums: Default::default(),
+            open,
+            uncharged_bytes: Default::default(),
+            charged_bytes: Default::default(),
+        }
     }
 
     /// The slot of one of the task's times, which is `from` or a later one.

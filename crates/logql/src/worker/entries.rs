@@ -74,7 +74,8 @@ impl Entry {
 
     pub fn bytes(&self) -> usize {
         // Entries share their stream's labels, but a reply spells them out for each.
-        let labels = [&self.stream, &self.metadata, &self.parsed].map(|own| own.packed().len());
+        let labels =
+            [&self.stream, &self.metadata, &self.parsed].map(|labels| labels.packed().len());
         ENTRY_OVERHEAD_BYTES + self.line.len() + labels.iter().sum::<usize>()
     }
 }

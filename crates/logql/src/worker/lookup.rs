@@ -32,7 +32,7 @@ pub enum Shape {
     Labels,
     /// Each label alone, with an empty value.
     Names,
-    /// This label alone.
+    /// Only the label of this name.
     Label(String),
 }
 

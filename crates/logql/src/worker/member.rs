@@ -27,16 +27,17 @@ impl Scans {
         fits: impl Fn(i64) -> bool,
         mut take: impl FnMut(&Labels, &[Totals<'_>]) -> Result<bool>,
     ) -> Result<Self> {
-        let ((shard, matchers), query) = (stored(shard, &select.matchers), &shard.query);
+        let query = &shard.query;
+        let (shard, matchers) = stored(shard, &select.matchers);
         let scans = treering_logs::Scans::summing(
             &shard,
             Select { matchers, ..select },
             fits,
-            |own, totals| {
+            |stored_labels, totals| {
                 if query.is_member() {
-                    take(&query.member_labels(own), totals)
+                    take(&query.member_labels(stored_labels), totals)
                 } else {
-                    take(own, totals)
+                    take(stored_labels, totals)
                 }
             },
         );
@@ -50,7 +51,11 @@ impl Scans {
     pub async fn next(&mut self, time: TimeRange) -> Result<Option<Scan>> {
         let mut next = self.0.next(time).await?;
         if let Some(scan) = next.as_mut().filter(|_| self.1.is_member()) {
-            scan.streams = scan.streams.iter().map(|own| self.1.member_labels(own)).collect();
+            scan.streams = scan
+                .streams
+                .iter()
+                .map(|stored_labels| self.1.member_labels(stored_labels))
+                .collect();
         }
         Ok(next)
     }
@@ -62,9 +67,14 @@ pub async fn each_stream(
     time: TimeRange,
     mut visit: impl FnMut(&Labels) -> Result<()>,
 ) -> Result<()> {
-    let ((shard, matchers), query) = (stored(shard, matchers), &shard.query);
-    let visit = |own: &Labels| {
-        if query.is_member() { visit(&query.member_labels(own)) } else { visit(own) }
+    let query = &shard.query;
+    let (shard, matchers) = stored(shard, matchers);
+    let visit = |stored_labels: &Labels| {
+        if query.is_member() {
+            visit(&query.member_labels(stored_labels))
+        } else {
+            visit(stored_labels)
+        }
     };
     treering_logs::each_stream(&shard, &matchers, time, visit).await
 }
@@ -77,7 +87,7 @@ pub async fn volumes(
     let (shard, matchers) = stored(shard, matchers);
     let mut all = treering_logs::volumes(&shard, &matchers, time).await?;
     if shard.query.is_member() {
-        all.iter_mut().for_each(|own| own.labels = shard.query.member_labels(&own.labels));
+        all.iter_mut().for_each(|volume| volume.labels = shard.query.member_labels(&volume.labels));
     }
     Ok(all)
 }

@@ -60,7 +60,7 @@ impl Partials {
             let before = std::mem::take(&mut self.bytes[0]);
             for (labels, mut panes) in std::mem::take(&mut self.groups) {
                 panes.coarsen();
-                self.update(labels.iter(), |own| own.merge(panes));
+                self.update(labels.iter(), |group| group.merge(panes));
             }
             if self.bytes[0] > before / 8 * 7 {
                 *room_bytes = 2 * before;
@@ -70,7 +70,7 @@ impl Partials {
 
     pub fn merge(&mut self, other: Self, query: &Query) -> Result<()> {
         for (labels, panes) in other.groups {
-            self.update(labels.iter(), |own| own.merge(panes));
+            self.update(labels.iter(), |group| group.merge(panes));
         }
         query.release(other.bytes[1]);
         self.charge(query)

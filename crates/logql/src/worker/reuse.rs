@@ -98,7 +98,7 @@ impl Stepped for Samples {
             for (labels, panes) in wire::decode::<Partials>(&piece.reply)?.into_groups() {
                 let Some(panes) = panes.cut(piece) else { return Ok(None) };
                 if !panes.is_empty() {
-                    all.update(labels.iter(), |own| own.merge(panes));
+                    all.update(labels.iter(), |group| group.merge(panes));
                 }
             }
         }

@@ -154,7 +154,7 @@ enum Settled {
     /// Streams with the same number treat equal metadata alike.
     Open(usize),
     Dropped,
-    /// Its place in [`Streams::groups`].
+    /// The place of the stream's group in [`Streams::groups`].
     Group(Range<usize>),
 }
 
@@ -229,17 +229,21 @@ impl Plan {
             });
             let stream = Vec::from_iter(labels.iter());
             let mut groups = Vec::new();
-            for own in totals {
+            for level_totals in totals {
                 arena.reset();
                 let mut record = Record::new(&arena, &stream, Timestamp(0), "");
-                record.add_metadata(own.metadata.clone());
+                record.add_metadata(level_totals.metadata.clone());
                 // It is a failure only if such a line is in some window, which a scan finds out.
                 let Ok(sample) = self.sample(record, &mut group) else { return Ok(false) };
-                groups.extend(sample.map(|_| (own, counter.group(&group))));
+                groups.extend(sample.map(|_| (level_totals, counter.group(&group))));
             }
-            for (own, group) in groups {
-                let amounts = if self.measure == Measure::One { own.lines } else { own.line_bytes };
-                counter.add_minutes(group, own.minutes, amounts);
+            for (level_totals, group) in groups {
+                let amounts = if self.measure == Measure::One {
+                    level_totals.lines
+                } else {
+                    level_totals.line_bytes
+                };
+                counter.add_minutes(group, level_totals.minutes, amounts);
             }
             if counter.is_full() {
                 counter.drain_into(total, self.op);
@@ -265,7 +269,9 @@ impl Plan {
             let labels = &all[number];
             let Some(read) = &read else { return Settled::Open(number) };
             stream.clear();
-            stream.extend(labels.iter().filter(|(name, _)| read.iter().any(|own| own == name)));
+            stream.extend(
+                labels.iter().filter(|(name, _)| read.iter().any(|read_name| read_name == name)),
+            );
             if !can_settle || stream.len() < read.len() {
                 return Settled::Open(*first_alike.entry(stream.clone()).or_insert(number));
             }

@@ -15,7 +15,7 @@ use crate::{
 fn files(folder: &str, extension: &str) -> Vec<PathBuf> {
     let Some(folder) = corpus(folder) else { return Vec::new() };
     let paths = fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
-    paths.filter(|path| path.extension().is_some_and(|own| own == extension)).collect()
+    paths.filter(|path| path.extension().is_some_and(|found| found == extension)).collect()
 }
 
 #[tokio::test(flavor = "multi_thread")]

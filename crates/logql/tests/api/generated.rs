@@ -311,7 +311,8 @@ async fn expressions_that_storage_answers_match_as_the_regex_library_does() {
             let passing = lines.iter().filter(|line| regex.is_match(&line.text) == (*op == "|~"));
             let query = format!("{{app=`a`}} {op} `{pattern}`");
             let found = store.range(&query, &[("limit", "5000")]).await.unwrap();
-            let count: usize = items(&found).iter().map(|own| items(&own["values"]).len()).sum();
+            let count: usize =
+                items(&found).iter().map(|stream| items(&stream["values"]).len()).sum();
             assert_eq!(count, passing.count(), "{layout:?} {query}");
         }
     }

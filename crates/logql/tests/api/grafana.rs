@@ -149,14 +149,18 @@ async fn volumes_go_by_stream_labels_and_never_by_metadata() {
         let params = [("query", query), ("aggregateBy", by), ("step", "1h")];
         let reply = get(&store, path, NANOS, &params).await;
         let all = reply["data"]["result"].as_array().unwrap().iter();
-        let mut sizes = Vec::from_iter(all.map(|own| format!("{} {}", own["metric"], size(own))));
+        let mut sizes =
+            Vec::from_iter(all.map(|series| format!("{} {}", series["metric"], size(series))));
         sizes.sort();
         sizes
     };
     for (query, by) in [("{app=~`.+`}", "labels"), ("{app=~`.+`, level!=`warn`}", "series")] {
-        let whole = sizes("index/volume", query, by, |own| &own["value"][1]).await;
+        let whole = sizes("index/volume", query, by, |series| &series["value"][1]).await;
         assert_eq!(whole.len(), 2);
-        assert_eq!(sizes("index/volume_range", query, by, |own| &own["values"][0][1]).await, whole);
+        assert_eq!(
+            sizes("index/volume_range", query, by, |series| &series["values"][0][1]).await,
+            whole
+        );
     }
 }
 
@@ -222,13 +226,13 @@ async fn a_last_step_that_passes_the_end_counts_only_the_lines_before_it() {
         |minute: i64| Line::new(r#"app="a""#, START + minute * 60 * SECOND, "ten bytes!", "");
     let store = Store::new(Layout::Flushed, &Vec::from_iter((0..120).map(line))).await;
     for (minutes, counts) in [(90, vec![60, 30]), (20, vec![20])] {
-        let [start, end] = [0, minutes].map(|own| (START + own * 60 * SECOND).to_string());
+        let [start, end] = [0, minutes].map(|minute| (START + minute * 60 * SECOND).to_string());
         let params = [("query", "{app=`a`}"), ("start", &start), ("end", &end), ("step", "1h")];
         let second = |list: &Value| {
-            Vec::from_iter(list.as_array().unwrap().iter().map(|own| own[1].clone()))
+            Vec::from_iter(list.as_array().unwrap().iter().map(|point| point[1].clone()))
         };
         let volumes = store.call("index/volume_range", &params).await.unwrap();
-        let bytes = Vec::from_iter(counts.iter().map(|own| (own * 10).to_string()));
+        let bytes = Vec::from_iter(counts.iter().map(|count| (count * 10).to_string()));
         assert_eq!(second(&volumes["data"]["result"][0]["values"]), bytes);
         assert_eq!(
             second(&store.call("patterns", &params).await.unwrap()["data"][0]["samples"]),
@@ -245,7 +249,7 @@ async fn patterns_need_no_column_for_each_variant() {
     };
     let mut store = Store::new(Layout::Head, &Vec::from_iter((0..3000).map(line))).await;
     store.limits.memory_bytes = 32 << 20;
-    let [start, end] = [START, START + 3600 * SECOND].map(|own| own.to_string());
+    let [start, end] = [START, START + 3600 * SECOND].map(|time| time.to_string());
     let params = [("query", "{app=`a`}"), ("start", &start), ("end", &end), ("step", "2")];
     let samples = Vec::from_iter((0..1500).map(|step| [START / SECOND + 2 * step, 2]));
     let pattern = json!({"pattern": "user <_> signed in", "level": "unknown", "samples": samples});

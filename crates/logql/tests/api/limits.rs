@@ -156,7 +156,7 @@ async fn one_search_of_a_stored_line_is_bounded_but_a_list_of_words_is_not_refus
         format!("| logfmt | drop long=~`{wide}`"),
     ] {
         let refusal = store.range(&format!("{{app=`a`}} {stages}"), &[]).await.err();
-        assert_eq!(refusal.map(|own| own.0), Some(422), "{stages}");
+        assert_eq!(refusal.map(|error| error.0), Some(422), "{stages}");
     }
     let words = |first| Vec::from_iter((first..5000).map(|n| format!("word{n}"))).join("|");
     for (first, count) in [(77, 1), (78, 0)] {

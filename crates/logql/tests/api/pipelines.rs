@@ -395,7 +395,8 @@ async fn lists_and_counts(texts: &[&str], stages: &str, expected: usize) {
         let store = Store::new(layout, &lines).await;
         let logs = format!("{{app=`a`}} {stages}");
         let listed = store.range(&logs, &[]).await.unwrap();
-        let listed: usize = items(&listed).iter().map(|own| items(&own["values"]).len()).sum();
+        let listed: usize =
+            items(&listed).iter().map(|stream| items(&stream["values"]).len()).sum();
         let counted = values_by(&store, "", &format!("sum(count_over_time({logs} [1m]))")).await;
         assert_eq!((listed, counted), (expected, json!({"": expected.to_string()})), "{stages}");
     }

@@ -33,7 +33,7 @@ fn line(rng: &mut StdRng, pods: u32, minute: i64, number: i64) -> Line {
     )
 }
 
-/// The same lines unflushed, and in runs of files over two epochs, with resends and late lines.
+/// Two stores with equal lines: unflushed, and in runs of files over two epochs, with resends and late lines.
 async fn stores(rng: &mut StdRng, pods: u32, per_minute: i64, disorder: f64) -> [Store; 2] {
     let [plain, stored] =
         [Store::new(Layout::Head, &[]).await, Store::new(Layout::Head, &[]).await];
@@ -46,7 +46,12 @@ async fn stores(rng: &mut StdRng, pods: u32, per_minute: i64, disorder: f64) -> 
             let earlier = rng.random_range(0..=minute);
             requests.push(vec![line(rng, pods, earlier, -minute)]);
             requests.extend(
-                sent.iter().rev().take(12).collect::<Vec<_>>().choose(rng).map(|own| own.to_vec()),
+                sent.iter()
+                    .rev()
+                    .take(12)
+                    .collect::<Vec<_>>()
+                    .choose(rng)
+                    .map(|request| request.to_vec()),
             );
         }
         for request in requests {
@@ -205,12 +210,12 @@ async fn numbers_are_unwrapped_from_columns_as_they_are_from_text() {
             pick(&["", r#"| __error__ = """#]),
             pick(&["route", "app, status"]),
         );
-        let expected = text.range(&query, &[("step", "20")]).await.map_err(|own| own.0);
+        let expected = text.range(&query, &[("step", "20")]).await.map_err(|error| error.0);
         assert!(
-            columns.range(&query, &[("step", "20")]).await.map_err(|own| own.0) == expected,
+            columns.range(&query, &[("step", "20")]).await.map_err(|error| error.0) == expected,
             "{query}"
         );
-        answered += usize::from(expected.is_ok_and(|own| !items(&own).is_empty()));
+        answered += usize::from(expected.is_ok_and(|result| !items(&result).is_empty()));
     }
     assert!(answered > 50, "{answered}");
 }
@@ -250,8 +255,9 @@ async fn patterns_and_parts_of_ids_are_found_in_columns_as_they_are_in_text() {
     for round in 0..400 {
         let [a, b, c, d] =
             [(); 4].map(|()| *parts.choose(rng).filter(|_| rng.random()).unwrap_or(&""));
-        let some = texts.choose(rng).unwrap().split(|own: char| !own.is_ascii_hexdigit());
-        let some = some.max_by_key(|own| own.len()).unwrap();
+        let some =
+            texts.choose(rng).unwrap().split(|character: char| !character.is_ascii_hexdigit());
+        let some = some.max_by_key(|id| id.len()).unwrap();
         let pattern = match round % 4 {
             0 => some.get(rng.random_range(0..4)..rng.random_range(7..10)).unwrap_or("1234").into(),
             1 => format!("{a}{b}ook{c}{d}"),

@@ -314,7 +314,7 @@ async fn a_second_is_named_as_dropped_only_if_one_of_its_lines_matches() {
     until(&mut socket, "n=1").await;
     store.write(&[line(400, "n=00"), line(401, "n=1 late")]).await;
     let frame = next_frame(&mut socket).await;
-    let named = items(&frame["dropped_entries"]).iter().map(|own| &own["timestamp"]);
+    let named = items(&frame["dropped_entries"]).iter().map(|entry| &entry["timestamp"]);
     assert_eq!(Vec::from_iter(named), [&json!((present - 401 * SECOND).to_string())]);
 }
 

@@ -14,11 +14,11 @@ const INDEX_BYTES: usize = 32 << 20;
 pub(super) const TIMES_BYTES: usize = 16 << 20;
 const TEXT_BYTES: usize = 32 << 20;
 
-/// That of a node.
+/// A node's memory for searches of repeats in files.
 #[derive(Debug)]
 pub(crate) struct SearchMemory([Arc<Pool>; 3]);
 
-/// That of a database. Each search takes them in this order, so none deadlocks.
+/// A database's shares of [`SearchMemory`]. Each search takes them in this order, so none deadlocks.
 pub(crate) struct Shares {
     pub(super) indexes: Share,
     pub(super) times: Share,

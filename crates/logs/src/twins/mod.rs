@@ -26,7 +26,7 @@ use crate::{
 };
 
 const EXAMPLE_CHARS: usize = 120;
-/// So much of each stream outlasts a flush in memory, for retries to need no file.
+/// How much of each stream outlasts a flush in memory, for retries to need no file.
 const KEPT_NANOS: i64 = 30_000_000_000;
 const KEPT_LINES: usize = 16 << 10;
 /// The line had its section's first or last time.
@@ -84,9 +84,9 @@ impl Mark {
     }
 
     fn copy_in<'a>(&self, sorted: &'a [Self]) -> Option<&'a Self> {
-        let alike = &sorted[sorted.partition_point(|own| own.place() < self.place())..];
-        let mut alike = alike.iter().take_while(|own| own.place() == self.place());
-        alike.find(|own| are_copies(own.ordinal, self.ordinal))
+        let alike = &sorted[sorted.partition_point(|mark| mark.place() < self.place())..];
+        let mut alike = alike.iter().take_while(|mark| mark.place() == self.place());
+        alike.find(|mark| are_copies(mark.ordinal, self.ordinal))
     }
 }
 
@@ -95,15 +95,15 @@ fn mark(section: &Section<'_>, body: Body<'_>, marks: &mut Vec<Mark>) {
     let start = marks.len();
     marks.extend(body.flatten().map(|entry| {
         let reading = reading_of(entry.time, entry.text);
-        let section = reading.map_or(0, |own| (xxh3_64(own) as u32) << 3 | UNFROZEN);
+        let section = reading.map_or(0, |reading| (xxh3_64(reading) as u32) << 3 | UNFROZEN);
         Mark { section, ..Mark::of(&entry) }
     }));
-    let texts = marks[start..].iter().map(|own| own.text);
-    let hash = texts.fold(0, |all: u32, own| all.wrapping_mul(31).wrapping_add(own));
+    let texts = marks[start..].iter().map(|mark| mark.text);
+    let hash = texts.fold(0, |all: u32, text| all.wrapping_mul(31).wrapping_add(text));
     let edge = if marks.len() == start + 1 { AT_EDGE | ALONE } else { AT_EDGE };
-    for own in marks[start..].iter_mut().filter(|own| own.section == 0) {
-        let is_at_edge = [section.first.0, section.last.0].contains(&own.time);
-        own.section = hash << 3 | UNFROZEN | if is_at_edge { edge } else { 0 };
+    for mark in marks[start..].iter_mut().filter(|mark| mark.section == 0) {
+        let is_at_edge = [section.first.0, section.last.0].contains(&mark.time);
+        mark.section = hash << 3 | UNFROZEN | if is_at_edge { edge } else { 0 };
     }
 }
 
@@ -114,7 +114,7 @@ fn stream_hash(key: Key, packed_labels: &str) -> u64 {
 /// Internal tenants' lines have no sender to tell.
 fn senders_sections<'a>(part: Part<'a>) -> impl Iterator<Item = Result<(Section<'a>, Body<'a>)>> {
     let sections = (!part.tenant.contains('/')).then_some(part).into_iter().flatten();
-    sections.map(|section| section.and_then(|own| Ok((own, Body::parse(own.body)?))))
+    sections.map(|section| section.and_then(|section| Ok((section, Body::parse(section.body)?))))
 }
 
 impl RecentLines {
@@ -150,15 +150,16 @@ impl RecentLines {
                 continue;
             }
             let stream = self.streams.get(&stream_hash(section.key, body.labels.packed()));
-            let Some(stream) = stream.filter(|own| section.first < own.floor.max(own.repeats_end))
+            let Some(stream) =
+                stream.filter(|stream| section.first < stream.floor.max(stream.repeats_end))
             else {
                 continue;
             };
             let mut marks = Vec::new();
             mark(&section, body.clone(), &mut marks);
-            let copies = marks.iter().map(|own| match own.copy_in(&stream.lines) {
-                Some(first) if first.shares_section(own) => Stored::Now,
-                Some(first) if share_key(first.ordinal, own.ordinal) => Stored::Now,
+            let copies = marks.iter().map(|mark| match mark.copy_in(&stream.lines) {
+                Some(first) if first.shares_section(mark) => Stored::Now,
+                Some(first) if share_key(first.ordinal, mark.ordinal) => Stored::Now,
                 Some(first) if first.section & ALONE != 0 => Stored::Alone,
                 Some(first) if first.section & AT_EDGE != 0 => Stored::AtEdge,
                 Some(_) => Stored::Inside,
@@ -190,15 +191,15 @@ impl RecentLines {
     /// The frozen lines are in files. Forgets most of them, and the streams that have gone silent.
     pub fn flushed(&mut self) {
         self.streams.retain(|_, stream| {
-            let newest = Timestamp(stream.lines.last().map_or(i64::MIN, |own| own.time));
+            let newest = Timestamp(stream.lines.last().map_or(i64::MIN, |line| line.time));
             if !std::mem::take(&mut stream.is_active) {
                 self.floor = self.floor.max(stream.floor).max(newest.plus_nanos(1));
                 return false;
             }
             let surplus =
-                stream.lines.iter().rev().nth(KEPT_LINES).map_or(i64::MIN, |own| own.time);
+                stream.lines.iter().rev().nth(KEPT_LINES).map_or(i64::MIN, |line| line.time);
             let floor = newest.plus_nanos(-KEPT_NANOS).max(Timestamp(surplus).plus_nanos(1));
-            stream.lines.retain(|own| own.time >= floor.0 || own.section & UNFROZEN != 0);
+            stream.lines.retain(|line| line.time >= floor.0 || line.section & UNFROZEN != 0);
             stream.lines.shrink_to_fit();
             stream.floor = stream.floor.max(floor);
             self.doubt_end = self.doubt_end.max(floor);
@@ -220,16 +221,16 @@ impl RecentStream {
         let lines = &mut self.lines;
         let known = lines.len();
         let mut unsorted = lines.len();
-        let overlaps = lines.last().is_some_and(|own| own.time >= section.first.0);
+        let overlaps = lines.last().is_some_and(|line| line.time >= section.first.0);
         mark(section, body, lines);
         if overlaps {
-            unsorted = lines[..known].partition_point(|own| own.time < section.first.0);
-            for own in lines.split_off(known) {
-                match own.copy_in(&lines[unsorted..known]) {
-                    None => lines.push(own),
-                    Some(first) if first.shares_section(&own) => {}
+            unsorted = lines[..known].partition_point(|line| line.time < section.first.0);
+            for line in lines.split_off(known) {
+                match line.copy_in(&lines[unsorted..known]) {
+                    None => lines.push(line),
+                    Some(first) if first.shares_section(&line) => {}
                     Some(_) => {
-                        self.repeats_end = self.repeats_end.max(Timestamp(own.time).plus_nanos(1));
+                        self.repeats_end = self.repeats_end.max(Timestamp(line.time).plus_nanos(1));
                     }
                 }
             }
@@ -267,7 +268,7 @@ pub(crate) struct Suspect<'a> {
     first_row: u32,
     entries: Vec<Entry<'a>>,
     marks: Vec<Mark>,
-    /// Its lines in the order of [`Mark::place`], once a file has a line at the time of one.
+    /// The suspect's lines in the order of [`Mark::place`], once a file has a line at the time of one.
     by_place: OnceLock<Vec<usize>>,
     stored: Vec<Stored>,
     /// The oldest file that has a line has its first copy.
@@ -279,11 +280,12 @@ impl Suspect<'_> {
     pub fn name_repeats(&self, refusals: &mut Refusals) {
         let lines = Vec::from_iter(izip!(&self.entries, self.stored.iter().copied(), 0..));
         let instants = Vec::from_iter(lines.chunk_by(|a, b| a.0.time == b.0.time));
-        let is_old = instants.iter().map(|own| own.iter().all(|line| line.1 != Stored::Now));
+        let is_old =
+            instants.iter().map(|instant| instant.iter().all(|line| line.1 != Stored::Now));
         let is_old = Vec::from_iter(is_old);
         // Such a section fits between others, though it may add no line.
         let meets_at_edges =
-            self.stored.iter().any(|own| matches!(own, Stored::AtEdge | Stored::Alone))
+            self.stored.iter().any(|stored| matches!(stored, Stored::AtEdge | Stored::Alone))
                 && lines.iter().all(|&(entry, stored, _)| {
                     stored == Stored::Now
                         || (stored == Stored::Inside) == (entry.edge == Edge::INSIDE)

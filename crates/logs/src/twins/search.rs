@@ -40,7 +40,7 @@ struct Outline {
 
 impl Outline {
     fn of(mut index: Index) -> Self {
-        let hash = |own: &Stream| stream_hash(own.id.key(), own.labels.packed());
+        let hash = |stream: &Stream| stream_hash(stream.id.key(), stream.labels.packed());
         let streams = std::mem::take(&mut index.streams).iter().map(hash).collect();
         Self { streams, index: Arc::new(index) }
     }
@@ -48,7 +48,7 @@ impl Outline {
 
 impl Weigh for Outline {
     fn weight_bytes(&self) -> usize {
-        size_of_val(&*self.streams) + self.index.own_bytes()
+        size_of_val(&*self.streams) + self.index.bytes_without_labels()
     }
 }
 
@@ -71,13 +71,15 @@ impl Shares {
         list: &[FileMeta],
     ) -> Result<()> {
         let mut search = Search { memory: self, files, suspects, by_stream: HashMap::new() };
-        for (at, suspect) in suspects.iter().enumerate().filter(|own| own.1.may_be_in_files) {
+        for (at, suspect) in
+            suspects.iter().enumerate().filter(|numbered| numbered.1.may_be_in_files)
+        {
             let hash = stream_hash(suspect.section.key, suspect.body.labels.packed());
             search.by_stream.entry(hash).or_default().push(at);
         }
         let mut wanted = Vec::new();
         for file in list {
-            wanted.extend(search.partitions(file)?.into_iter().map(|own| (file, own)));
+            wanted.extend(search.partitions(file)?.into_iter().map(|partition| (file, partition)));
         }
         let searches = stream::iter(0..wanted.len())
             .map(|at| search.find_in(wanted[at].0, wanted[at].1))
@@ -93,22 +95,24 @@ impl Shares {
 }
 
 impl Search<'_> {
-    /// Those of a file that may have a suspect's lines, each with about what it takes decoded.
+    /// The partitions of a file that may have a suspect's lines, each with about what it takes decoded.
     fn partitions(&self, file: &FileMeta) -> Result<Vec<(Partition, usize)>> {
-        let suspects = self.suspects.iter().filter(|own| own.may_be_in_files);
-        let suspects = suspects.filter(|own| own.section.time().overlaps(file.time));
-        let services = Vec::from_iter(suspects.map(|own| service_of(own.section.key)));
+        let suspects = self.suspects.iter().filter(|suspect| suspect.may_be_in_files);
+        let suspects = suspects.filter(|suspect| suspect.section.time().overlaps(file.time));
+        let services = Vec::from_iter(suspects.map(|suspect| service_of(suspect.section.key)));
         if services.is_empty() {
             return Ok(Vec::new());
         }
         let Summary { mut partitions, index_memory_bytes, .. } = Summary::of(file)?;
-        let stored = |own: &Partition| u64::from(own.index.length);
+        let stored = |partition: &Partition| u64::from(partition.index.length);
         let all = partitions.iter().map(stored).sum::<u64>().max(1);
-        partitions.retain(|own| {
-            services.iter().any(|service| (own.first_service..=own.last_service).contains(service))
+        partitions.retain(|partition| {
+            services
+                .iter()
+                .any(|service| (partition.first_service..=partition.last_service).contains(service))
         });
-        let decoded = |own| (index_memory_bytes.max(all) * stored(own) / all) as usize;
-        Ok(partitions.iter().map(|own| (*own, decoded(own))).collect())
+        let decoded = |partition| (index_memory_bytes.max(all) * stored(partition) / all) as usize;
+        Ok(partitions.iter().map(|partition| (*partition, decoded(partition))).collect())
     }
 
     async fn find_in(
@@ -125,7 +129,8 @@ impl Search<'_> {
             Source::of_partition(self.files, Arc::new(file.clone()), outline.index.clone());
         let index = &source.index;
         let suspects = self.suspects;
-        let by_stream = Vec::from_iter(outline.streams.iter().map(|own| self.by_stream.get(own)));
+        let by_stream =
+            Vec::from_iter(outline.streams.iter().map(|stream| self.by_stream.get(stream)));
         let mut by_block = BTreeMap::<_, Vec<_>>::new();
         let mut found = Vec::new();
         for block in 0..index.blocks.len() {
@@ -193,7 +198,7 @@ impl Search<'_> {
 
 /// How a file's copy of a line came.
 fn came(stored: &Entry<'_>, line: &Entry<'_>) -> Stored {
-    let [first, second] = [stored, line].map(|own| reading_of(own.time, own.text));
+    let [first, second] = [stored, line].map(|entry| reading_of(entry.time, entry.text));
     match stored.edge {
         _ if share_key(stored.ordinal, line.ordinal) || first.is_some() && first == second => {
             Stored::Now
@@ -206,7 +211,7 @@ fn came(stored: &Entry<'_>, line: &Entry<'_>) -> Stored {
 }
 
 impl Suspect<'_> {
-    /// Its lines with the time and text of `mark`. One instant may have very many lines.
+    /// The suspect's lines with the time and text of `mark`. One instant may have very many lines.
     fn alike(&self, mark: &Mark) -> &[usize] {
         let place = |line: &usize| self.marks[*line].place();
         let lines = self.by_place.get_or_init(|| {
@@ -215,13 +220,13 @@ impl Suspect<'_> {
             lines
         });
         let alike = Range {
-            start: lines.partition_point(|own| place(own) < mark.place()),
-            end: lines.partition_point(|own| place(own) <= mark.place()),
+            start: lines.partition_point(|line| place(line) < mark.place()),
+            end: lines.partition_point(|line| place(line) <= mark.place()),
         };
         &lines[alike]
     }
 
     fn has_line_at(&self, time: i64) -> bool {
-        self.marks.binary_search_by_key(&time, |own| own.time).is_ok()
+        self.marks.binary_search_by_key(&time, |mark| mark.time).is_ok()
     }
 }

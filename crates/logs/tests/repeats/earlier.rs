@@ -59,13 +59,17 @@ pub fn format_2(request: &[Line]) -> Arc<dyn Batch> {
     let times: BTreeSet<_> = request.iter().map(|line| line.1).collect();
     let all_are_coarse = request.iter().all(is_whole) && times.len() > 1;
     let row = |(at, line): (usize, &Line)| {
-        let own: Vec<_> = request.iter().copied().filter(|own| own.0 == line.0).collect();
-        let steps_back = (0..own.len()).flat_map(|at| own[..at].iter().map(move |a| (a.1, at)));
-        let disorder = steps_back.map(|(before, at)| before - own[at].1).fold(0, i64::max);
-        let is_coarse = all_are_coarse || own.len() > 1 && own.iter().all(is_whole);
+        let of_stream: Vec<_> = request.iter().copied().filter(|other| other.0 == line.0).collect();
+        let steps_back =
+            (0..of_stream.len()).flat_map(|at| of_stream[..at].iter().map(move |a| (a.1, at)));
+        let disorder = steps_back.map(|(before, at)| before - of_stream[at].1).fold(0, i64::max);
+        let is_coarse = all_are_coarse || of_stream.len() > 1 && of_stream.iter().all(is_whole);
         let origin =
-            if is_coarse && line.1 <= own[0].1 + disorder { first } else { is_coarse.into() };
-        (*line, origin << 24 | request[..at].iter().filter(|own| *own == line).count() as u64)
+            if is_coarse && line.1 <= of_stream[0].1 + disorder { first } else { is_coarse.into() };
+        (
+            *line,
+            origin << 24 | request[..at].iter().filter(|earlier| *earlier == line).count() as u64,
+        )
     };
     let rows = request.iter().enumerate().map(row);
     let places = request.iter().map(place);

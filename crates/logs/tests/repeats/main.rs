@@ -25,7 +25,8 @@ const OBSERVED: u32 = 1000;
 const GAP: u32 = 10_000;
 
 fn content(kind: u32) -> (String, Option<(&'static str, String)>) {
-    let (kind, gap) = (kind % GAP, if kind < GAP { "" } else { "\u{fffd}" });
+    let gap = if kind < GAP { "" } else { "\u{fffd}" };
+    let kind = kind % GAP;
     let nanos = START_MS * 1_000_000 + i64::from(kind);
     (
         format!("GET /{kind}{gap} 200"),
@@ -133,7 +134,8 @@ async fn whole_seconds_count_exactly_whatever_their_order_senders_and_unchanged_
         let mut rng = StdRng::seed_from_u64(seed);
         let requests = generated_requests(&mut rng);
         let gateways = [(); 2].map(|()| FineClocks::default());
-        let mut sent: Vec<_> = requests.iter().map(|own| through(&gateways[0], own)).collect();
+        let mut sent: Vec<_> =
+            requests.iter().map(|request| through(&gateways[0], request)).collect();
         for request in &requests {
             let mut again = request.clone();
             // Senders list streams in any order.
@@ -155,12 +157,14 @@ async fn an_unchanged_resend_counts_once_across_an_upgrade_in_either_order() {
         requests.truncate(10);
         requests.push(vec![(0, 0, OBSERVED + 1), (0, 1000, OBSERVED + 2), (1, 0, OBSERVED + 3)]);
         requests.push(vec![(0, 0, 1), (0, 1, 1), (0, 1, 1), (0, 2, 1), (1, 0, 1), (1, 1, 2)]);
-        let with_gaps = |own: &Vec<Line>| own.iter().map(|l| (l.0, l.1, l.2 + 7 * GAP)).collect();
+        let with_gaps =
+            |request: &Vec<Line>| request.iter().map(|l| (l.0, l.1, l.2 + 7 * GAP)).collect();
         requests.extend(Vec::from_iter(requests.iter().skip(7).map(with_gaps)));
-        let with_one_gap = |own: &Vec<Line>| [own, &[(0, 0, 7 * GAP)][..]].concat();
+        let with_one_gap = |request: &Vec<Line>| [request, &[(0, 0, 7 * GAP)][..]].concat();
         requests.extend(Vec::from_iter(requests.iter().take(3).map(with_one_gap)));
         let releases = [earlier::format_1, earlier::format_2, earlier::without_gaps];
-        for (request, earlier) in requests.iter().flat_map(|own| releases.map(|of| (own, of(own))))
+        for (request, earlier) in
+            requests.iter().flat_map(|request| releases.map(|of| (request, of(request))))
         {
             let old = earlier;
             let new = earlier::before_switch(request);
@@ -178,8 +182,9 @@ async fn a_resend_counts_once_although_another_level_is_detected_in_it() {
         let gateway = FineClocks::default();
         let mut requests = generated_requests(rng);
         requests.extend([Vec::from_iter((1..30).map(|n| (7, 1 + n / 5, 0))), vec![(8, 1, 1)]]);
-        let with =
-            |level| Vec::from_iter(requests.iter().map(|own| detecting(level, &gateway, own)));
+        let with = |level| {
+            Vec::from_iter(requests.iter().map(|request| detecting(level, &gateway, request)))
+        };
         let counted =
             count_batches([with("info"), with("error")].concat(), rng.random_range(2..99));
         assert_eq!(counted.await, requests.concat().len() as u64, "seed {seed}");
@@ -206,7 +211,8 @@ async fn whole_seconds_that_were_finely_observed_count_once_however_they_are_spl
 
 #[tokio::test]
 async fn whole_seconds_that_share_their_observed_time_count_exactly() {
-    let log: Vec<Line> = access_log().iter().map(|own| (0, own.1, OBSERVED + 1 + own.2)).collect();
+    let log: Vec<Line> =
+        access_log().iter().map(|line| (0, line.1, OBSERVED + 1 + line.2)).collect();
     for (first, size) in [(170, 170), (1, 37), (5999, 1)] {
         let requests = || [&log[..first]].into_iter().chain(log[first..].chunks(size));
         assert_eq!(count(requests().chain(requests())).await, 6000, "{first} {size}");
@@ -290,7 +296,7 @@ async fn a_line_that_ends_one_request_and_begins_the_next_counts_once_and_is_nam
     assert!(local.write(today(&first)).await.unwrap().is_empty());
     local.flush().await.unwrap();
     let named = local.write(today(&second)).await.unwrap();
-    assert!(named.only_repeats().is_some_and(|own| own.count == 1), "{named}");
+    assert!(named.only_repeats().is_some_and(|refusal| refusal.count == 1), "{named}");
     assert!(named.to_string().contains("GET /1 200"), "{named}");
     // The first reply may have been lost.
     assert_eq!(local.write(today(&second)).await.unwrap(), named);
@@ -345,7 +351,7 @@ async fn a_twin_at_an_edge_is_named_in_any_order_of_requests_and_by_any_owner() 
         // One instant lies in three requests.
         &[&[(0, 1, 0), (0, 2, 1)], &[(0, 2, 2)], &[(0, 2, 1), (0, 2, 3)]],
     ];
-    for requests in cases.iter().flat_map(|own| own.iter().copied().permutations(own.len())) {
+    for requests in cases.iter().flat_map(|case| case.iter().copied().permutations(case.len())) {
         let lost = requests.concat().len() as u64 - count(requests.clone()).await;
         for (flushes, moves) in (0..4).cartesian_product([false, true]) {
             let named: u64 = named(&requests, flushes, moves).await.iter().sum();
@@ -440,7 +446,7 @@ async fn lines_that_differ_only_in_their_gaps_all_count_with_any_clock() {
     ];
     for request in requests {
         let with =
-            |gap| Vec::from_iter(request.iter().map(|own| (own.0, own.1, own.2 + gap * GAP)));
+            |gap| Vec::from_iter(request.iter().map(|line| (line.0, line.1, line.2 + gap * GAP)));
         for gateway in [today, earlier::before_switch] {
             let sent = [1, 2, 1, 2].map(|gap| gateway(&with(gap)));
             assert_eq!(count_batches(sent, 3).await, 2 * request.len() as u64, "{request:?}");
@@ -473,7 +479,7 @@ async fn a_line_with_gaps_counts_once_across_the_upgrade_whichever_gateway_knows
 #[tokio::test]
 async fn whole_seconds_all_count_in_requests_that_differ_only_in_another_lines_gaps() {
     let requests = [1, 2].map(|gap| [(0, 0, 1), (0, 0, gap * GAP)]);
-    let counted = count(requests.iter().map(|own| &own[..])).await;
+    let counted = count(requests.iter().map(|request| &request[..])).await;
     assert_eq!(counted, 4);
 }
 

@@ -27,7 +27,7 @@ struct Known {
     likeness: usize,
     outcome: Outcome,
     group: String,
-    /// That of the group among the partial results.
+    /// The group's position among the partial results.
     position: Option<usize>,
 }
 
@@ -113,10 +113,12 @@ impl Plan {
                         (None, _) if !measures.vary_in(kind) || !self.pipeline.tests_failures() => {
                             Outcome::Dropped
                         }
-                        (Some(own), before) if reads_numbers && value == number && own > 0.0 => {
+                        (Some(amount), before)
+                            if reads_numbers && value == number && amount > 0.0 =>
+                        {
                             match before {
-                                Outcome::Once(other) if other != own => Outcome::Number,
-                                _ => Outcome::Once(own),
+                                Outcome::Once(other) if other != amount => Outcome::Number,
+                                _ => Outcome::Once(amount),
                             }
                         }
                         (_, before) => before,
