@@ -67,7 +67,8 @@ impl Log for Database {
         let mut log = self.log.lock();
         log.push(record.clone());
         self.changes.lock().mark(0, time);
-        let followed = self.follower.lock().iter().try_for_each(|own| own.apply(record.clone()));
+        let followed =
+            self.follower.lock().iter().try_for_each(|follower| follower.apply(record.clone()));
         let applied = self.table.read().apply(record).and(followed);
         self.changes.lock().publish();
         Box::pin(future::ready(applied))
@@ -87,7 +88,7 @@ impl Database {
         let mut list = self.list.write();
         *list = list.iter().filter(|file| !removed.contains(file)).cloned().chain(added).collect();
         self.table.read().committed(list.clone(), flushed);
-        self.follower.lock().iter().for_each(|own| own.committed(list.clone(), flushed));
+        self.follower.lock().iter().for_each(|follower| follower.committed(list.clone(), flushed));
     }
 }
 
@@ -117,37 +118,37 @@ impl Local {
         Self { worker: Some(worker), ..self }
     }
 
-    /// The same databases, flushed and compacted in this much memory.
+    /// These databases, flushed and compacted within `workspace`'s memory.
     #[must_use]
     pub fn within(&self, workspace: Workspace) -> Self {
         Self { workspace, ..self.clone() }
     }
 
-    /// The same databases, read as another node would: through an empty cache, and with no view.
+    /// These databases, read as another node would: through an empty cache, and with no view.
     #[must_use]
     pub fn cold(&self) -> Self {
         Self { cache: Cache::new(CACHE_BYTES), first_own_epoch: u32::MAX, ..self.clone() }
     }
 
-    /// The same databases, read by a node that owns only the newest epoch.
+    /// These databases, read by a node that owns only the newest epoch.
     #[must_use]
     pub fn after_a_move(&self) -> Self {
         Self { first_own_epoch: self.epochs.read().len() as u32 - 1, ..self.clone() }
     }
 
-    /// The same databases, with each task shared out as if it had proved heavy.
+    /// These databases, with each task shared out as if it had proved heavy.
     #[must_use]
     pub fn helped(&self) -> Self {
         Self { is_helped: true, ..self.clone() }
     }
 
-    /// The same databases, with results cached from query to query.
+    /// These databases, with results cached from query to query.
     #[must_use]
     pub fn reusing_results(&self) -> Self {
         Self { results: Some(Arc::new(Results::new(CACHE_BYTES >> 6))), ..self.clone() }
     }
 
-    /// The same databases, as their owner reads them through an empty cache and a wrapper of their
+    /// These databases, as their owner reads them through an empty cache and a wrapper of their
     /// store.
     #[must_use]
     pub fn through(&self, store: Arc<dyn ObjectStore>) -> Self {

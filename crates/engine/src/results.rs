@@ -49,7 +49,7 @@ pub trait Stepped: Serialize + Sized + Send + Sync + 'static {
 
     fn step_nanos(&self) -> i64;
 
-    /// The same task for other steps.
+    /// A copy of the task that computes only `steps`.
     #[must_use]
     fn at(&self, steps: Range<i64>) -> Self;
 
@@ -106,7 +106,7 @@ type Question = u128;
 struct Entry {
     reply: Bytes,
     known: Known,
-    /// Its splices have failed, so it serves only as it is.
+    /// Whether splices of the reply have failed, so that it serves only for its very steps.
     is_whole: bool,
     /// The ticket of the run that made it. It has every write that was acknowledged before.
     ticket: u64,

@@ -63,7 +63,7 @@ pub type Worker = fn(Shard, Bytes) -> BoxFuture<'static, Result<Bytes>>;
 #[derive(Clone)]
 pub struct Snapshot {
     pub database: DatabaseId,
-    /// Its time starts no earlier than the retention floor. Readers hide what lies before it.
+    /// The keys and times to read. The time starts no earlier than the retention floor.
     pub bounds: Bounds,
     /// What they must hide besides. It is nearly always empty.
     pub erased: Erased,
@@ -113,7 +113,7 @@ pub struct Shard {
 }
 
 impl Shard {
-    /// The same shard, narrowed to `keys`.
+    /// A copy of the shard, narrowed to `keys`.
     #[must_use]
     pub fn within(&self, keys: &KeySet) -> Self {
         Self { keys: self.keys.intersect(keys), ..self.clone() }

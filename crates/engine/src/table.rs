@@ -78,7 +78,7 @@ pub trait Engine: Send + Sync + 'static {
     /// them and asking again must end in none. Damaged files are left out of `list`.
     fn plan_within(&self, list: &[FileMeta], phase: Phase, workspace: Workspace) -> Vec<Job>;
 
-    /// The same, on a node with plenty of memory.
+    /// The compactions that are due on a node with plenty of memory.
     fn plan(&self, list: &[FileMeta], phase: Phase) -> Vec<Job> {
         self.plan_within(list, phase, Workspace::LARGEST)
     }
@@ -115,7 +115,7 @@ pub trait Engine: Send + Sync + 'static {
     /// Decodes every file, checks that each record lies within `bounds`, and counts the records.
     async fn verify(&self, files: &Files, list: &[FileMeta], bounds: Bounds) -> Result<u64>;
 
-    /// The same, in a list that may have been expired up to `floor`.
+    /// Checks the files of a list that may have been expired up to `floor`.
     async fn verify_at(
         &self,
         files: &Files,
@@ -126,7 +126,7 @@ pub trait Engine: Send + Sync + 'static {
         self.verify(files, list, bounds).await
     }
 
-    /// The same for one file of `list`. Its count includes records that other files repeat.
+    /// Checks one file of `list`. Its count includes records that other files repeat.
     async fn verify_one(
         &self,
         files: &Files,
@@ -297,7 +297,7 @@ pub trait Table: Send + Sync + 'static {
         Ok(false)
     }
 
-    /// Its series count against their tenants' limits from now on, as they would from its first write.
+    /// Counts the table's series against their tenants' limits, without waiting for its first write.
     fn count_series(&self, _database: treering_core::DatabaseId) {}
 
     /// The memory that the table holds.
@@ -323,12 +323,15 @@ pub type View = Arc<dyn Any + Send + Sync>;
 /// A list with what [`Table::flush`] returned. An entry for a file of another stem
 /// gives that file a new time, if it is still listed.
 pub fn with_flushed(list: &[FileMeta], flushed: Vec<FileMeta>, stem: &str) -> FileList {
-    let (new, changed): (Vec<_>, Vec<_>) = flushed
-        .into_iter()
-        .partition(|own| own.name.strip_prefix(stem).is_some_and(|rest| rest.starts_with('-')));
+    let (new, changed): (Vec<_>, Vec<_>) = flushed.into_iter().partition(|flushed_file| {
+        flushed_file.name.strip_prefix(stem).is_some_and(|rest| rest.starts_with('-'))
+    });
     let current = |file: &FileMeta| {
-        let changed = changed.iter().find(|own| own.name == file.name);
-        FileMeta { time: changed.map_or(file.time, |own| own.time), ..file.clone() }
+        let changed = changed.iter().find(|flushed_file| flushed_file.name == file.name);
+        FileMeta {
+            time: changed.map_or(file.time, |flushed_file| flushed_file.time),
+            ..file.clone()
+        }
     };
     list.iter().map(current).chain(new).collect()
 }
@@ -381,8 +384,8 @@ impl Outcome {
     /// The share of one of the parts that were joined.
     #[must_use]
     pub fn within(&self, rows: std::ops::Range<u32>) -> Self {
-        let own = self.incomplete.iter().filter(|row| rows.contains(row));
-        let incomplete = own.map(|row| row - rows.start).collect();
+        let in_rows = self.incomplete.iter().filter(|row| rows.contains(row));
+        let incomplete = in_rows.map(|row| row - rows.start).collect();
         Self { refusals: self.refusals.within(rows), incomplete, rest: None }
     }
 }

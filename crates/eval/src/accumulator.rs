@@ -34,7 +34,7 @@ enum Cells {
     None,
     Sums(Vec<Sum>),
     Means(Vec<Mean>),
-    /// These start as NaN, which any number replaces.
+    /// Minima or maxima. They start as NaN, which any number replaces.
     Extremes(Vec<f64>),
     Variances(Vec<Variance>),
 }
@@ -106,17 +106,19 @@ impl Accumulator {
 
     /// Adds a partial aggregate of the same kind and steps.
     pub fn merge(&mut self, other: Self) {
-        fn each<T>(own: &mut [T], other: Vec<T>, merge: impl Fn(&mut T, T)) {
-            own.iter_mut().zip(other).for_each(|(own, other)| merge(own, other));
+        fn each<T>(cells: &mut [T], other: Vec<T>, merge: impl Fn(&mut T, T)) {
+            cells.iter_mut().zip(other).for_each(|(cell, other)| merge(cell, other));
         }
-        each(&mut self.counts, other.counts, |own, other| *own += other);
+        each(&mut self.counts, other.counts, |count, other| *count += other);
         let aggregation = self.aggregation;
         match (&mut self.cells, other.cells) {
-            (Cells::Sums(own), Cells::Sums(other)) => each(own, other, Sum::merge),
-            (Cells::Means(own), Cells::Means(other)) => each(own, other, Mean::merge),
-            (Cells::Variances(own), Cells::Variances(other)) => each(own, other, Variance::merge),
-            (Cells::Extremes(own), Cells::Extremes(other)) => {
-                each(own, other, |own, other| keep(aggregation, own, other));
+            (Cells::Sums(sums), Cells::Sums(other)) => each(sums, other, Sum::merge),
+            (Cells::Means(means), Cells::Means(other)) => each(means, other, Mean::merge),
+            (Cells::Variances(variances), Cells::Variances(other)) => {
+                each(variances, other, Variance::merge)
+            }
+            (Cells::Extremes(extremes), Cells::Extremes(other)) => {
+                each(extremes, other, |extreme, other| keep(aggregation, extreme, other));
             }
             _ => {}
         }
@@ -131,10 +133,10 @@ impl Accumulator {
     pub fn copy(&mut self, other: &Self, piece: &Piece) {
         piece.copy(&other.counts, &mut self.counts);
         match (&other.cells, &mut self.cells) {
-            (Cells::Sums(other), Cells::Sums(own)) => piece.copy(other, own),
-            (Cells::Means(other), Cells::Means(own)) => piece.copy(other, own),
-            (Cells::Variances(other), Cells::Variances(own)) => piece.copy(other, own),
-            (Cells::Extremes(other), Cells::Extremes(own)) => piece.copy(other, own),
+            (Cells::Sums(other), Cells::Sums(sums)) => piece.copy(other, sums),
+            (Cells::Means(other), Cells::Means(means)) => piece.copy(other, means),
+            (Cells::Variances(other), Cells::Variances(variances)) => piece.copy(other, variances),
+            (Cells::Extremes(other), Cells::Extremes(extremes)) => piece.copy(other, extremes),
             _ => {}
         }
     }

@@ -116,8 +116,9 @@ impl Distribution {
     /// The part of its focus around a quantile, with values to either side that take an eighth of `bytes`.
     pub fn around(&self, quantile: f64, bytes: usize) -> Bracket {
         let margin = (bytes / 8 / size_of::<(u64, u64)>()) as u64;
-        let [mut least, mut greatest] = [false, true].map(|own| Vec::from_iter(self.bounds(own)));
-        let Some(last) = least.iter().map(|own| own.1).sum::<u64>().checked_sub(1) else {
+        let [mut least, mut greatest] =
+            [false, true].map(|is_upper| Vec::from_iter(self.bounds(is_upper)));
+        let Some(last) = least.iter().map(|bound| bound.1).sum::<u64>().checked_sub(1) else {
             return Bracket::EMPTY;
         };
         let rank = (quantile.clamp(0.0, 1.0) * last as f64) as u64;

@@ -54,7 +54,7 @@ impl Grid {
         (0..self.len).map(move |index| self.time(index))
     }
 
-    /// The same steps, `offset` earlier.
+    /// The grid moved `offset` into the past.
     #[must_use]
     pub fn earlier(self, offset: i64) -> Self {
         Self { start: self.start.saturating_sub(offset), ..self }

@@ -70,7 +70,8 @@ impl Params {
 /// Whether a request's body is one that [`Params`] reads.
 pub fn is_form(head: &Parts) -> bool {
     let content_type = head.headers.get(CONTENT_TYPE).map(|value| value.as_bytes());
-    content_type.is_some_and(|own| own.starts_with(b"application/x-www-form-urlencoded"))
+    content_type
+        .is_some_and(|media_type| media_type.starts_with(b"application/x-www-form-urlencoded"))
 }
 
 /// The time of a query that names none.

@@ -137,10 +137,13 @@ impl Matching {
                 let labels = self.result_labels(&many.labels, &one.labels, &keeps);
                 query.charge(labels.packed().len() + steps * size_of::<f64>())?;
                 let place = many_side.element_offset(many).unwrap_or(usize::MAX);
-                let (output, own, _) =
+                let (output, output_steps, _) =
                     outputs.entry(&labels, || (C::absent(steps), vec![false; steps], place));
-                let taken =
-                    if self.cardinality == Cardinality::OneToOne { &mut matched } else { own };
+                let taken = if self.cardinality == Cardinality::OneToOne {
+                    &mut matched
+                } else {
+                    output_steps
+                };
                 for (step, taken) in taken.iter_mut().enumerate().skip(first) {
                     let Some((a, b)) = many.values.get(step).zip(one.values.get(step)) else {
                         continue;

@@ -16,7 +16,7 @@ impl Pacer {
         self.points(POINTS_PER_SERIES + points).await;
     }
 
-    /// The same for work within a series.
+    /// Counts `points` of work within a series, and yields once enough has been done.
     pub async fn points(&mut self, points: usize) {
         if self.count(points) {
             tokio::task::yield_now().await;

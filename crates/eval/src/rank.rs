@@ -42,7 +42,7 @@ pub async fn top_k_paced<C: Column>(
     rank(series, grouping, order, k, Some(Pacer::default())).await
 }
 
-/// The same without yielding, for input that is known to be small.
+/// Ranks series without yielding, for input that is known to be small.
 pub fn top_k<C: Column>(
     series: Vec<Series<C>>,
     grouping: &Grouping,

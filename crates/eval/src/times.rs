@@ -63,7 +63,8 @@ fn go(text: &str) -> Option<i64> {
 fn prometheus(text: &str) -> Option<i64> {
     let mut allowed = ["y", "w", "d", "h", "m", "s", "ms"].into_iter();
     let mut units = text.split(|c: char| c.is_ascii_digit()).filter(|unit| !unit.is_empty());
-    parse_duration(text).filter(|_| units.all(|unit| allowed.any(|own| own == unit)))
+    parse_duration(text)
+        .filter(|_| units.all(|unit| allowed.any(|allowed_unit| allowed_unit == unit)))
 }
 
 /// Seconds if it has a dot or up to 10 characters, and otherwise nanoseconds or RFC 3339.
@@ -82,10 +83,10 @@ fn seconds_or_nanos(text: &str) -> Option<Timestamp> {
 /// Only the form that Go reads. A time that nanoseconds cannot reach becomes the nearest that they can.
 fn rfc3339(text: &str) -> Option<Timestamp> {
     let fits = |text: &str, form: &str| {
-        let is_like = |(own, mark): (u8, u8)| match mark {
-            b'0'..=b'9' => (b'0'..=mark).contains(&own),
-            b'+' => matches!(own, b'+' | b'-'),
-            _ => own == mark,
+        let is_like = |(byte, mark): (u8, u8)| match mark {
+            b'0'..=b'9' => (b'0'..=mark).contains(&byte),
+            b'+' => matches!(byte, b'+' | b'-'),
+            _ => byte == mark,
         };
         text.len() == form.len() && text.bytes().zip(form.bytes()).all(is_like)
     };

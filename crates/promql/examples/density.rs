@@ -51,15 +51,15 @@ impl Pod {
     /// A counter with noisy steps. Two in five never move, and a bucket holds the ones before it.
     fn value(&self, number: usize, bucket: usize, scrape: i64) -> f64 {
         let age = (scrape - self.scrapes.start) as u64;
-        let own = |number: usize| {
+        let count_of = |number: usize| {
             let seed = mix(self.seed, number as u64);
             let rate = [0, 0, 1, 4, 30][(seed % 5) as usize];
             (age * rate + (((mix(seed, age) >> 32) * rate) >> 32)) / 2
         };
-        (number - bucket..=number).map(own).sum::<u64>() as f64
+        (number - bucket..=number).map(count_of).sum::<u64>() as f64
     }
 
-    fn labels(&self, Metric(name, own, _): &Metric) -> Labels {
+    fn labels(&self, Metric(name, extra_labels, _): &Metric) -> Labels {
         let shared = [
             ("__name__", name.clone()),
             ("app", format!("app-{}", self.app)),
@@ -69,7 +69,7 @@ impl Pod {
             ("k8s_pod_name", self.name()),
             ("node", format!("node-{}", self.seed % 3000)),
         ];
-        Labels::from_pairs(shared.into_iter().chain(own.iter().cloned()))
+        Labels::from_pairs(shared.into_iter().chain(extra_labels.iter().cloned()))
     }
 
     fn name(&self) -> String {
@@ -116,11 +116,11 @@ impl World {
             let make = |pods: &[&Pod]| {
                 let mut batch = SampleBatch::new(&Tenant::default());
                 for pod in pods {
-                    let own =
+                    let scraped =
                         scrapes.start.max(pod.scrapes.start)..scrapes.end.min(pod.scrapes.end);
                     for (number, metric) in self.metrics.iter().enumerate() {
                         batch.series(pod.labels(metric).iter());
-                        own.clone().for_each(|n| {
+                        scraped.clone().for_each(|n| {
                             batch.float(pod.time_ms(n), pod.value(number, metric.2, n))
                         });
                     }
@@ -129,7 +129,8 @@ impl World {
             };
             let batches: Vec<_> = std::thread::scope(|scope| {
                 let shares = pods.chunks(pods.len().div_ceil(4));
-                let threads: Vec<_> = shares.map(|own| scope.spawn(move || make(own))).collect();
+                let threads: Vec<_> =
+                    shares.map(|share| scope.spawn(move || make(share))).collect();
                 threads
                     .into_iter()
                     .map(|thread| thread.join().expect("it does not panic"))
@@ -168,7 +169,7 @@ impl World {
         for (pod, (number, metric)) in self
             .pods
             .iter()
-            .flat_map(|pod| self.metrics.iter().enumerate().map(move |own| (pod, own)))
+            .flat_map(|pod| self.metrics.iter().enumerate().map(move |numbered| (pod, numbered)))
         {
             let is_named =
                 selector.iter().all(|&(name, value)| name != "__name__" || value == metric.0);
@@ -193,14 +194,16 @@ impl World {
             let answer = evaluate(local, &query, &text, timing).await?;
             let times = (wall.elapsed(), cpu.elapsed());
             let last: Vec<_> = match answer.data {
-                Data::Vector(all) => all.into_iter().map(|own| own.1).collect(),
+                Data::Vector(all) => all.into_iter().map(|sample| sample.1).collect(),
                 Data::Matrix(all) => {
-                    all.into_iter().filter_map(|mut own| Some(own.points.pop()?.1)).collect()
+                    all.into_iter().filter_map(|mut series| Some(series.points.pop()?.1)).collect()
                 }
                 _ => Vec::new(),
             };
-            let found: f64 =
-                last.iter().map(|own| if let Value::Float(own) = own { *own } else { 0.0 }).sum();
+            let found: f64 = last
+                .iter()
+                .map(|value| if let Value::Float(float) = value { *float } else { 0.0 })
+                .sum();
             assert!((found - expected).abs() <= 1e-9 * expected, "{text}: {found}, not {expected}");
             Result::<_>::Ok((times, query.stats()))
         };
@@ -209,7 +212,8 @@ impl World {
         let started = Instant::now();
         let mut cpus = Vec::new();
         let mut scanned = 0;
-        let seconds = std::env::var("SECONDS_EACH").map_or(1, |own| own.parse().expect("a number"));
+        let seconds =
+            std::env::var("SECONDS_EACH").map_or(1, |text| text.parse().expect("a number"));
         while cpus.len() < 3 || started.elapsed() < Duration::from_secs(seconds) {
             let ((_, cpu), stats) = run(&local).await?;
             scanned = stats.records_scanned.max(1);
@@ -278,9 +282,9 @@ fn metrics(routes: usize, histograms: usize, gauges: usize) -> Vec<Metric> {
         )
     });
     let buckets = (0..histograms * BUCKETS).map(|n| {
-        let own = route(n / BUCKETS);
+        let labels = route(n / BUCKETS);
         let bucket = n % BUCKETS;
-        Metric("wait_bucket".into(), vec![own, ("le", bucket.to_string())], bucket)
+        Metric("wait_bucket".into(), vec![labels, ("le", bucket.to_string())], bucket)
     });
     counters
         .chain(buckets)
@@ -300,7 +304,7 @@ fn apps(slots: usize, services: usize) -> impl Iterator<Item = usize> {
 async fn main() -> Result<()> {
     let mut arguments = std::env::args().skip(1);
     let scenario = arguments.next().unwrap_or("recent".into());
-    let slots: usize = arguments.next().map_or(6000, |own| own.parse().expect("a number"));
+    let slots: usize = arguments.next().map_or(6000, |text| text.parse().expect("a number"));
     let (metrics, scrapes, services) = match &*scenario {
         "recent" => (metrics(6, 6, 40), 120, slots / 15),
         "hour" => (metrics(6, 0, 0), 670, slots / 15),

@@ -44,7 +44,7 @@ async fn main() -> Result<()> {
     let end = now().millis() / 60_000 * 60 - 600;
     let local = load(&client, peer.as_ref().map(|peer| &*peer.0), end * 1000).await?;
     let listener = tokio::net::TcpListener::bind("127.0.0.1:25000").await?;
-    let own = (format!("http://{}", listener.local_addr()?), "self".to_owned());
+    let target = (format!("http://{}", listener.local_addr()?), "self".to_owned());
     let router = treering_promql::router(Arc::new(local));
     let router =
         router.layer(axum::middleware::map_request(async |mut request: axum::extract::Request| {
@@ -56,7 +56,7 @@ async fn main() -> Result<()> {
     let wanted = std::env::args().nth(1).unwrap_or_default();
     for (query, is_range) in QUERIES.into_iter().filter(|query| query.0.contains(&wanted)) {
         println!("{query} ({})", if is_range { "one hour, step 15s" } else { "instant" });
-        for (url, process) in [&own].into_iter().chain(&peer) {
+        for (url, process) in [&target].into_iter().chain(&peer) {
             let path = if is_range { "query_range" } else { "query" };
             let request = client.get(format!("{url}/api/v1/{path}")).query(&[("query", query)]);
             let request = request.query(&[
@@ -112,10 +112,10 @@ async fn load(client: &reqwest::Client, peer: Option<&str>, end: i64) -> Result<
                 (0..SAMPLES).map(|n| first + n * INTERVAL_MILLIS + late()).collect();
             let mut counts = vec![0; times.len()];
             for bound in BOUNDS {
-                let mut own = 0;
+                let mut in_bucket = 0;
                 for count in &mut counts {
-                    own += random.random_range(0..6);
-                    *count += own;
+                    in_bucket += random.random_range(0..6);
+                    *count += in_bucket;
                 }
                 let service = format!("s{}", pod % 200);
                 let pod = format!("p{pod}");

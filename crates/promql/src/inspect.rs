@@ -22,21 +22,22 @@ pub fn metrics_read(text: &str, limits: &QueryLimits) -> Result<Option<Vec<Strin
         return Err(Error::Invalid(format!("the query gives a {found}, not an instant vector")));
     }
     let name = |selector: Cow<[Matcher]>| {
-        let is_name = |own: &&Matcher| own.name() == METRIC_NAME && own.op() == MatchOp::Equal;
+        let is_name =
+            |matcher: &&Matcher| matcher.name() == METRIC_NAME && matcher.op() == MatchOp::Equal;
         selector.iter().find(is_name).map(|matcher| matcher.value().to_owned())
     };
     Ok(reads(&expr).map(name).collect())
 }
 
-/// Its selectors, with the one that `info` implies.
+/// An expression's selectors, with the one that `info` implies.
 fn reads(expr: &Expr) -> impl Iterator<Item = Cow<'_, [Matcher]>> {
-    expr.walk().filter_map(|own| match &own.kind {
+    expr.walk().filter_map(|node| match &node.kind {
         Kind::Call(function, arguments)
             if matches!(function.evaluation, Evaluation::Info) && arguments.len() == 1 =>
         {
             Some(vec![Matcher::equal(METRIC_NAME, TARGET_INFO)].into())
         }
-        _ => own.selector().map(|own| Cow::from(&own.matchers)),
+        _ => node.selector().map(|selector| Cow::from(&selector.matchers)),
     })
 }
 
@@ -48,8 +49,8 @@ pub fn may_select<'a>(
 ) -> bool {
     let Ok(expr) = syntax::parse(text, Timing::instant(0), limits) else { return true };
     metrics.any(|metric| {
-        let passes = |own: &Matcher| own.name() != METRIC_NAME || own.matches(metric);
-        reads(&expr).any(|own| own.iter().all(passes))
+        let passes = |matcher: &Matcher| matcher.name() != METRIC_NAME || matcher.matches(metric);
+        reads(&expr).any(|selector| selector.iter().all(passes))
     })
 }
 
@@ -82,9 +83,8 @@ pub fn labels_given(text: &str, limits: &QueryLimits) -> MayHave {
 }
 
 fn may_give(expr: &Expr, name: &str) -> bool {
-    let inherits = || expr.children().into_iter().any(|own| may_give(own, name));
-    let names_it =
-        |own: &Expr| matches!(&own.bare().kind, Kind::String(text) if text == name.as_bytes());
+    let inherits = || expr.children().into_iter().any(|child| may_give(child, name));
+    let names_it = |argument: &Expr| matches!(&argument.bare().kind, Kind::String(text) if text == name.as_bytes());
     match &expr.kind {
         _ if expr.returns == Type::Scalar => false,
         Kind::Selector(_) => true,
@@ -94,9 +94,9 @@ fn may_give(expr: &Expr, name: &str) -> bool {
         }
         Kind::Chain(first, links) => {
             let gives =
-                |own: &&Link| !matches!(own.operator, Operator::Set(SetOp::And | SetOp::Unless));
+                |link: &&Link| !matches!(link.operator, Operator::Set(SetOp::And | SetOp::Unless));
             may_give(first, name)
-                || links.iter().filter(gives).any(|own| may_give(&own.operand, name))
+                || links.iter().filter(gives).any(|link| may_give(&link.operand, name))
         }
         // All that makes a label takes its name as a string.
         _ => expr.children().into_iter().any(names_it) || inherits(),

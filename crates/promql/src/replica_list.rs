@@ -29,10 +29,11 @@ pub fn ignoring_lists(grouping: &Grouping, sides: [&[Series]; 2]) -> Option<Grou
     let is_compared = |Series { labels, .. }: &Series| {
         Some(listed(labels)?.any(|name| grouping.keeps(name) && labels.get(name).is_some()))
     };
-    let [left, right] = sides.map(|own| own.iter().filter_map(is_compared).max());
+    let [left, right] = sides.map(|side| side.iter().filter_map(is_compared).max());
     let is_needed = !left.max(right)? || left.min(right).is_none();
     // Series from before and after a change of `--replica-labels` overlap for the lookback.
-    let has_twins = |side: &[Series]| !side.iter().map(|own| unlisted(&own.labels)).all_unique();
+    let has_twins =
+        |side: &[Series]| !side.iter().map(|series| unlisted(&series.labels)).all_unique();
     (is_needed && !sides.into_iter().any(has_twins))
         .then(|| Grouping::Without([&ignored[..], &[REPLICA_LIST_LABEL.into()]].concat()))
 }
@@ -54,16 +55,16 @@ pub fn is_asked_for<'a>(matchers: impl IntoIterator<Item = &'a Matcher>) -> bool
 /// Takes the lists out of a reply. Series from before and after a change of `--replica-labels` keep
 /// theirs, since nothing else tells them apart.
 pub fn hide<T>(all: &mut [T], labels: impl Fn(&mut T) -> &mut Labels) {
-    if !all.iter_mut().any(|own| listed(labels(own)).is_some()) {
+    if !all.iter_mut().any(|series| listed(labels(series)).is_some()) {
         return;
     }
     let mut counts = HashMap::<_, usize>::new();
-    for own in &mut *all {
-        *counts.entry(unlisted(labels(own))).or_default() += 1;
+    for series in &mut *all {
+        *counts.entry(unlisted(labels(series))).or_default() += 1;
     }
-    for own in all.iter_mut().map(labels) {
-        if let Some((shown, 1)) = counts.get_key_value(&unlisted(own)) {
-            own.clone_from(shown);
+    for series_labels in all.iter_mut().map(labels) {
+        if let Some((shown, 1)) = counts.get_key_value(&unlisted(series_labels)) {
+            series_labels.clone_from(shown);
         }
     }
 }

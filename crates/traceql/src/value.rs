@@ -165,7 +165,7 @@ impl<'a> Value<'a> {
         match (self, other) {
             (Self::Array(_), Value::Array(_) | Value::Nil) => false,
             (_, Value::Array(_)) => other.compare(comparison.flipped(), self),
-            _ => self.quantify(every, |own| own.compare_scalar(comparison, other)),
+            _ => self.quantify(every, |element| element.compare_scalar(comparison, other)),
         }
     }
 
@@ -174,13 +174,14 @@ impl<'a> Value<'a> {
         let equality =
             |same: bool| comparison.is_equality().then(|| comparison.holds(&same, &true));
         match (self, other) {
-            (Self::Text(own), Value::Text(other)) => Some(comparison.holds(own, other)),
-            (Self::Int(own) | Self::Duration(own), Value::Int(other) | Value::Duration(other)) => {
-                Some(comparison.holds(&own, &other))
-            }
-            (Self::Bool(own), Value::Bool(other)) => equality(own == other),
-            (Self::Status(own), Value::Status(other)) | (Self::Kind(own), Value::Kind(other)) => {
-                equality(own == other)
+            (Self::Text(text), Value::Text(other)) => Some(comparison.holds(text, other)),
+            (
+                Self::Int(number) | Self::Duration(number),
+                Value::Int(other) | Value::Duration(other),
+            ) => Some(comparison.holds(&number, &other)),
+            (Self::Bool(flag), Value::Bool(other)) => equality(flag == other),
+            (Self::Status(code), Value::Status(other)) | (Self::Kind(code), Value::Kind(other)) => {
+                equality(code == other)
             }
             (Self::SpanId(_) | Self::TraceId(_), Value::Text(text)) if comparison.is_equality() => {
                 equality(self.as_id() == parse_id(text))
@@ -196,7 +197,7 @@ impl<'a> Value<'a> {
                 Value::SpanId(_) | Value::TraceId(_) | Value::Opaque(_) | Value::Float(_),
             ) => other.compare_scalar(comparison.flipped(), self),
             _ => match (self.as_float(), other.as_float()) {
-                (Some(own), Some(other)) => Some(comparison.holds(&own, &other)),
+                (Some(float), Some(other)) => Some(comparison.holds(&float, &other)),
                 _ => Some(comparison.holds(&self.as_text()?, &other.as_text()?)),
             },
         }
@@ -204,12 +205,12 @@ impl<'a> Value<'a> {
 
     /// `=~`, or `!~` if `wanted` is false. `test` gives `None` once the query has stopped.
     pub fn matches(self, test: impl Fn(&str) -> Option<bool>, wanted: bool) -> bool {
-        self.quantify(!wanted, |own| Some(test(&own.as_text()?)? == wanted))
+        self.quantify(!wanted, |element| Some(test(&element.as_text()?)? == wanted))
     }
 
     pub fn is_shown_as(self, text: &str) -> bool {
         let is_whole = matches!(self, Self::Array(_)) && self.to_string() == text;
-        is_whole || self.quantify(false, |own| Some(own.to_string() == text))
+        is_whole || self.quantify(false, |element| Some(element.to_string() == text))
     }
 
     #[inline]

@@ -105,21 +105,21 @@ async fn a_trace_whose_scopes_have_more_values_than_a_dictionary_may_stays_reada
 #[tokio::test]
 async fn spans_that_each_have_a_layout_of_their_own_are_compacted_in_bounded_memory() {
     let keys = Vec::from_iter((0..1_000).map(|key| attribute(9, &format!("key.{key}"), "v")));
-    let own = |n: usize| {
+    let span_of = |n: usize| {
         let keys = [&keys[..n % 1_000], &keys[n % 1_000 + 1..], &keys[n / 1_000..][..1]].concat();
         encoded_span(n as u128 + 1, 1, &keys.concat())
     };
-    let requests = (0..8).map(|n| request(&[], &[], (1_000 * n..1_000 * (n + 1)).map(own)));
+    let requests = (0..8).map(|n| request(&[], &[], (1_000 * n..1_000 * (n + 1)).map(span_of)));
     assert_stored_within_bounds(requests, 8_000).await;
 }
 
 #[tokio::test]
 async fn spans_whose_keys_all_differ_are_flushed_in_bounded_memory() {
-    let own = |n: u64| {
+    let span_of = |n: u64| {
         let keys = (0..50_000).flat_map(|key| field(9, field(1, format!("{n}.{key}"))));
         encoded_span(n as u128 + 1, 1, &Vec::from_iter(keys))
     };
-    assert_stored_within_bounds([request(&[], &[], (0..30).map(own))].into_iter(), 30).await;
+    assert_stored_within_bounds([request(&[], &[], (0..30).map(span_of))].into_iter(), 30).await;
 }
 
 #[tokio::test]

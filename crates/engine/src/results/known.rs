@@ -13,7 +13,7 @@ pub(super) struct Known {
     is_true: Vec<bool>,
     /// The true steps have every write up to these.
     revisions: Vec<(DatabaseId, Revision)>,
-    /// They have no record from before this starts, and every one from its end on.
+    /// Retention: the results hold no record from before its start, and every one from its end on.
     floors: TimeRange,
     cutoffs: Cutoffs,
     /// How far outside its own time a write can change a step.
@@ -52,9 +52,9 @@ impl Known {
     }
 
     fn set(&mut self, steps: Range<i64>, is_true: bool) {
-        let own = self.steps();
+        let known = self.steps();
         let [start, end] = [steps.start, steps.end]
-            .map(|step| (step.clamp(own.start, own.end) - own.start) as usize);
+            .map(|step| (step.clamp(known.start, known.end) - known.start) as usize);
         self.is_true[start..end.max(start)].fill(is_true);
     }
 
@@ -146,7 +146,7 @@ impl Known {
         Stats { margin_nanos: self.margin_nanos, ..Stats::default() }
     }
 
-    /// These steps have been computed since the last [`Self::update`].
+    /// Records that `steps` have been computed since the last [`Self::update`].
     pub fn learn(&mut self, steps: Range<i64>, stats: &Stats) {
         self.set(steps, true);
         self.margin_nanos = self.margin_nanos.max(stats.margin_nanos);

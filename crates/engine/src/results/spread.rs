@@ -46,20 +46,20 @@ impl Shard {
 
         let first = steps.start;
         let pieces = (0..count).map(|number| async move {
-            let own = first + length * number / count..first + length * (number + 1) / count;
+            let piece = first + length * number / count..first + length * (number + 1) / count;
             // The newest steps need the unflushed records, and stay.
-            let sent = task.at(own.clone()).encoded().filter(|_| number + 1 < count);
+            let sent = task.at(piece.clone()).encoded().filter(|_| number + 1 < count);
             let helped = match sent {
                 Some(sent) => Some(helpers.run(number as usize, &self.query, sent).await),
                 None => None,
             };
             let reply = match helped.filter(|r| !r.as_ref().is_err_and(Error::is_transient)) {
                 Some(reply) => reply?,
-                None => task.at(own.clone()).compute(&self.for_task()).await?,
+                None => task.at(piece.clone()).compute(&self.for_task()).await?,
             };
             let mut charge = Charge::new(&self.query);
             charge.add(reply.len())?;
-            Result::<_>::Ok((Piece::of(&reply, &own, own.clone(), first), charge))
+            Result::<_>::Ok((Piece::of(&reply, &piece, piece.clone(), first), charge))
         });
         let (pieces, charges): (Vec<_>, Vec<_>) = try_join_all(pieces).await?.into_iter().unzip();
         let spliced = splice(self, &whole(), &pieces)?;

@@ -14,7 +14,7 @@ pub(super) async fn federate(call: Call) -> Result<impl IntoResponse, Failure> {
     let Timing { start: now_ms, lookback, .. } = Timing::instant(now().millis());
     let mut all = Vec::new();
     let mut pacer = Pacer::default();
-    for matchers in call.lookup()?.selectors.into_iter().filter(|own| !own.is_empty()) {
+    for matchers in call.lookup()?.selectors.into_iter().filter(|selector| !selector.is_empty()) {
         let millis = now_ms - lookback + 1..=now_ms;
         all.extend(select(&*call.backend, &call.query, matchers, millis, lookback).await?);
     }
@@ -23,7 +23,7 @@ pub(super) async fn federate(call: Call) -> Result<impl IntoResponse, Failure> {
     for series in &all {
         pacer.series(1).await;
         metrics.extend(series.labels.get(METRIC_NAME));
-        labels.extend(series.labels.iter().map(|own| own.0));
+        labels.extend(series.labels.iter().map(|label| label.0));
     }
     let spellings = Spellings { metrics: spell(metrics, ":"), labels: spell(labels, "") };
     let mut lines = Vec::new();
@@ -56,11 +56,11 @@ struct Line<'a> {
 }
 
 impl<'a> Line<'a> {
-    /// This format has no native histograms.
+    /// A series' newest sample, unless it is stale or a native histogram, which the format lacks.
     fn of(series: &RawSeries, spellings: &'a Spellings) -> Option<Self> {
         let RawSeries { labels, floats, histograms } = series;
         let &(millis, value) = floats.last()?;
-        if is_stale(value) || histograms.last().is_some_and(|own| own.0 > millis) {
+        if is_stale(value) || histograms.last().is_some_and(|histogram| histogram.0 > millis) {
             return None;
         }
         let name = spellings.metrics.get(labels.get(METRIC_NAME)?)?;
@@ -82,7 +82,7 @@ impl Spellings<'_> {
     fn pairs(&self, labels: &Labels) -> String {
         // Or the scraper would make this node the series' instance.
         let instance = labels.get("instance").is_none().then(|| r#"instance="""#.to_owned());
-        let pairs = labels.iter().filter(|own| own.0 != METRIC_NAME).map(|(name, value)| {
+        let pairs = labels.iter().filter(|label| label.0 != METRIC_NAME).map(|(name, value)| {
             let value = value.replace('\\', r"\\").replace('"', r#"\""#).replace('\n', r"\n");
             format!(r#"{}="{value}""#, self.labels[name])
         });
@@ -94,13 +94,16 @@ impl Spellings<'_> {
 /// its `values` escaping.
 fn spell<'a>(names: BTreeSet<&'a str>, marks: &str) -> BTreeMap<&'a str, String> {
     let escape = |name: &str, other: fn(char) -> String| {
-        String::from_iter(name.char_indices().map(|(at, own)| {
-            let is_allowed =
-                own.is_ascii_alphabetic() || marks.contains(own) || at > 0 && own.is_ascii_digit();
-            if is_allowed { own.into() } else { other(own) }
+        String::from_iter(name.char_indices().map(|(at, character)| {
+            let is_allowed = character.is_ascii_alphabetic()
+                || marks.contains(character)
+                || at > 0 && character.is_ascii_digit();
+            if is_allowed { character.into() } else { other(character) }
         }))
     };
-    let code = |own| if own == '_' { "__".into() } else { format!("_{:x}_", own as u32) };
+    let code = |character| {
+        if character == '_' { "__".into() } else { format!("_{:x}_", character as u32) }
+    };
     let mut alike = BTreeMap::<_, Vec<_>>::new();
     for name in names {
         alike.entry(escape(name, |_| "_".into())).or_default().push(name);
@@ -109,8 +112,9 @@ fn spell<'a>(names: BTreeSet<&'a str>, marks: &str) -> BTreeMap<&'a str, String>
     for (plain, names) in alike {
         for &name in &names {
             let is_clear = name == plain || names.len() == 1 && name.is_ascii();
-            let own = if is_clear { plain.clone() } else { format!("U__{}", escape(name, code)) };
-            spellings.insert(name, own);
+            let spelling =
+                if is_clear { plain.clone() } else { format!("U__{}", escape(name, code)) };
+            spellings.insert(name, spelling);
         }
     }
     spellings

@@ -105,18 +105,24 @@ pub(super) async fn metadata(call: Call) -> Result<Reply, Failure> {
     let lines = call.metadata_lines(time).await?;
     call.query.charge(lines.len() * size_of::<Metadata>())?;
     let mut all = Vec::from_iter(lines.iter().filter_map(|line| Metadata::from_line(line)));
-    all.retain(|own| wanted.is_none_or(|wanted| wanted == own.metric));
+    all.retain(|entry| wanted.is_none_or(|wanted| wanted == entry.metric));
     all.sort_unstable();
     all.dedup();
     let mut reply = Reply::new();
     let out = &mut reply.body;
     let mut counted = 0;
     out.push('{');
-    for (index, own) in all.chunk_by(|a, b| a.metric == b.metric).take(most_metrics).enumerate() {
+    for (index, of_metric) in
+        all.chunk_by(|a, b| a.metric == b.metric).take(most_metrics).enumerate()
+    {
         out.push_str(if index > 0 { "," } else { "" });
-        push_string(out, own[0].metric);
-        push_list(out, [":[", "]"], own.iter().take(per_metric), |out, own| {
-            _ = write!(out, "{}", json!({ "type": own.kind, "help": own.help, "unit": own.unit }));
+        push_string(out, of_metric[0].metric);
+        push_list(out, [":[", "]"], of_metric.iter().take(per_metric), |out, entry| {
+            _ = write!(
+                out,
+                "{}",
+                json!({ "type": entry.kind, "help": entry.help, "unit": entry.unit })
+            );
         });
         call.query.charge(out.len() - std::mem::replace(&mut counted, out.len()))?;
         tokio::task::coop::consume_budget().await;

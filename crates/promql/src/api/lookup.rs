@@ -24,7 +24,7 @@ pub(super) async fn series(call: Call) -> Result<Reply, Failure> {
     if call.params.all("match[]").next().is_none() {
         return Err(invalid("match[]", "no match[] parameter provided").into());
     }
-    call.list(Task::Series, |all: &mut Vec<Labels>| replica_list::hide(all, |own| own)).await
+    call.list(Task::Series, |all: &mut Vec<Labels>| replica_list::hide(all, |labels| labels)).await
 }
 
 pub(super) async fn names(call: Call) -> Result<Reply, Failure> {
@@ -136,7 +136,7 @@ impl Call {
         let parse = |text: &str| crate::selector(text, self.query.limits());
         let mut selectors = parse_selectors(self.params.all("match[]"), parse)
             .map_err(|error| invalid("match[]", error))?;
-        if selectors.iter().any(|own| own.iter().all(|matcher| matcher.matches(""))) {
+        if selectors.iter().any(|selector| selector.iter().all(|matcher| matcher.matches(""))) {
             return refuse("match[] must contain at least one non-empty matcher");
         }
         if selectors.is_empty() {

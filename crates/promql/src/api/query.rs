@@ -73,8 +73,8 @@ async fn reply(call: &Call, timing: Timing, limit: usize) -> Result<Reply> {
         evaluate(&*call.backend, &call.query, call.text(), timing).await?;
     match &mut data {
         _ if call.text().contains(REPLICA_LIST_LABEL) => {}
-        Data::Vector(all) => replica_list::hide(all, |own| &mut own.0),
-        Data::Matrix(all) => replica_list::hide(all, |own| &mut own.labels),
+        Data::Vector(all) => replica_list::hide(all, |sample| &mut sample.0),
+        Data::Matrix(all) => replica_list::hide(all, |series| &mut series.labels),
         Data::Scalar(_) | Data::String(_) => {}
     }
     let mut reply = Reply { warnings, infos, ..Reply::new() };

@@ -44,7 +44,7 @@ struct ReadQuery {
 
 #[derive(Message)]
 struct ReadHints {
-    /// That of the range selector which the samples are for, if they are for one.
+    /// The width of the range selector that the samples are for, or zero for an instant selector.
     #[prost(int64, tag = "7")]
     range_ms: i64,
 }
@@ -148,9 +148,11 @@ pub(super) async fn read(
         };
         let matchers: Vec<_> = matchers.into_iter().map(compile).collect::<Result<_>>()?;
         if let Some(overrides) = &overrides {
-            overrides.check_blocked(query.tenant(), |own| is_blocked_by(own, &matchers, &query))?;
+            overrides.check_blocked(query.tenant(), |pattern| {
+                is_blocked_by(pattern, &matchers, &query)
+            })?;
         }
-        let is_range = hints.is_some_and(|own| own.range_ms > 0);
+        let is_range = hints.is_some_and(|hints| hints.range_ms > 0);
         let lookback = if is_range { 0 } else { Timing::instant(last_ms).lookback };
         let mut all = select(&*backend, &query, matchers, first_ms..=last_ms, lookback).await?;
         all.sort_unstable_by(|a, b| a.labels.iter().cmp(b.labels.iter()));
@@ -174,15 +176,18 @@ pub(super) async fn read(
 /// A remote read has no text, so a pattern is tried on both usual spellings of its selector.
 fn is_blocked_by(pattern: &Matcher, matchers: &[Matcher], query: &Query) -> bool {
     if pattern.op() == MatchOp::Equal {
-        let is_same = |own: Vec<Matcher>| {
-            own.iter().all(|own| matchers.contains(own))
-                && matchers.iter().all(|other| own.contains(other))
+        let is_same = |blocked: Vec<Matcher>| {
+            blocked.iter().all(|matcher| matchers.contains(matcher))
+                && matchers.iter().all(|other| blocked.contains(other))
         };
         return crate::selector(pattern.value(), query.limits()).is_ok_and(is_same);
     }
-    let name = matchers.iter().find(|own| (own.name(), own.op()) == (METRIC_NAME, MatchOp::Equal));
+    let name = matchers
+        .iter()
+        .find(|matcher| (matcher.name(), matcher.op()) == (METRIC_NAME, MatchOp::Equal));
     [None, name].into_iter().any(|name| {
-        let others = matchers.iter().filter(|&own| Some(own) != name).map(Matcher::to_string);
+        let others =
+            matchers.iter().filter(|&matcher| Some(matcher) != name).map(Matcher::to_string);
         let name = name.map_or("", Matcher::value);
         let others = Vec::from_iter(others).join(",");
         pattern.matches(format!("{name}{{{others}}}").trim_end_matches("{}"))
@@ -200,7 +205,7 @@ pub(super) async fn select(
         return Ok(Vec::new());
     }
     let [first, last] = [*millis.start(), *millis.end()]
-        .map(|own| own.clamp(Timestamp::MIN.millis() + 1, Timestamp::MAX.millis() - 1));
+        .map(|bound_ms| bound_ms.clamp(Timestamp::MIN.millis() + 1, Timestamp::MAX.millis() - 1));
     let ends = Grid { start: last, step: 1, len: 1 };
     let extent = Extent { ends, width: last - first + 1, edges: Edges::Plain, lookback };
     let weigh = |all: &mut Vec<RawSeries>| all.iter().map(RawSeries::memory_bytes).sum();
@@ -208,7 +213,7 @@ pub(super) async fn select(
     let replies = Task::Raw(matchers, extent).scatter(backend, query, weigh).await?;
     let mut all = Vec::from_iter(replies.into_iter().flatten());
     if !shows_lists {
-        replica_list::hide(&mut all, |own| &mut own.labels);
+        replica_list::hide(&mut all, |series| &mut series.labels);
     }
     Ok(all)
 }
@@ -237,21 +242,21 @@ fn decode(body: &[u8], query: &Query) -> Result<Vec<ReadQuery>> {
 
 fn encode(RawSeries { labels, floats, histograms }: RawSeries) -> Vec<u8> {
     let spans = |all: Vec<treering_metrics::Span>| {
-        all.into_iter().map(|own| Span { offset: own.offset, length: own.length }).collect()
+        all.into_iter().map(|span| Span { offset: span.offset, length: span.length }).collect()
     };
-    let histogram = |(millis, own): (i64, treering_metrics::Histogram)| Histogram {
-        count: own.count,
-        sum: own.sum,
-        schema: own.schema,
-        zero_threshold: own.zero_threshold,
-        zero_count: own.zero_count,
-        negative_spans: spans(own.negative_spans),
-        negative_counts: own.negative_buckets,
-        positive_spans: spans(own.positive_spans),
-        positive_counts: own.positive_buckets,
-        hint: own.counter_reset_hint as i32,
+    let histogram = |(millis, stored): (i64, treering_metrics::Histogram)| Histogram {
+        count: stored.count,
+        sum: stored.sum,
+        schema: stored.schema,
+        zero_threshold: stored.zero_threshold,
+        zero_count: stored.zero_count,
+        negative_spans: spans(stored.negative_spans),
+        negative_counts: stored.negative_buckets,
+        positive_spans: spans(stored.positive_spans),
+        positive_counts: stored.positive_buckets,
+        hint: stored.counter_reset_hint as i32,
         millis,
-        custom_values: own.custom_values,
+        custom_values: stored.custom_values,
     };
     let label = |(name, value): (&str, &str)| Label { name: name.into(), value: value.into() };
     let series = Series {

@@ -15,7 +15,7 @@ use crate::{
 };
 
 impl Engine<'_> {
-    /// Its future is large, and must stay out of the stack frames that each level of a query takes.
+    /// Evaluates an aggregation. The future is boxed to keep it out of each query level's stack frame.
     #[inline(never)]
     pub(super) fn aggregate<'a>(
         &'a self,

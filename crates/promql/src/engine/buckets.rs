@@ -50,7 +50,8 @@ impl Engine<'_> {
         if let Evaluation::HistogramFraction = function.evaluation {
             return Ok(estimate(all, scalars, notes.at(position)).await);
         }
-        let written: Vec<_> = arguments.iter().filter(|own| own.returns == Type::Scalar).collect();
+        let written: Vec<_> =
+            arguments.iter().filter(|argument| argument.returns == Type::Scalar).collect();
         let mut results = Vec::new();
         for (quantiles, argument) in scalars.chunks(1).zip(written) {
             quantiles[0].iter().for_each(|&q| notes.at(argument.position).check_quantile(q));
@@ -109,7 +110,10 @@ async fn estimate(all: &[Series], scalars: &[Vec<f64>], notes: &mut Notes) -> Ve
                 buckets.iter().filter_map(|(bound, values)| Some((*bound, values.float(step)?))),
             );
             let arguments = arguments_at(scalars, step);
-            *out = match (natives.iter().find_map(|own| own.histogram(step)), classic.is_empty()) {
+            *out = match (
+                natives.iter().find_map(|native| native.histogram(step)),
+                classic.is_empty(),
+            ) {
                 (None, true) => continue,
                 (None, false) if is_fraction => classic.fraction(arguments),
                 (None, false) => classic.quantile(arguments[0], metric, notes),

@@ -209,7 +209,8 @@ impl Engine<'_> {
     /// Series that take turns and differ only in a dropped name, as from
     /// `rate(a[5m]) or rate(b[5m])`, are one series to a range function.
     async fn join_alternating(&self, flow: Flow) -> Result<Flow> {
-        let names_metric = |own: &Matcher| own.name() == METRIC_NAME && own.op() == MatchOp::Equal;
+        let names_metric =
+            |matcher: &Matcher| matcher.name() == METRIC_NAME && matcher.op() == MatchOp::Equal;
         if let Flow::Pending(scan) = &flow
             && (!scan.drops_names()
                 || scan.source.matchers.iter().any(names_metric)

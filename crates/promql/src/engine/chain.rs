@@ -59,7 +59,7 @@ impl Engine<'_> {
             });
         }
         // These learn how much fits by failing, and would fail the others with them.
-        let may_retry = |own: &Expr| match &own.kind {
+        let may_retry = |expr: &Expr| match &expr.kind {
             Kind::Aggregate(_, Reduction::Quantile, ..) => true,
             Kind::Aggregate(_, Reduction::Fold(_), grouping, arguments) => {
                 super::regroup::may_regroup(&arguments[0], grouping)

@@ -66,22 +66,24 @@ impl Engine<'_> {
         for base in bases {
             let tenant =
                 base.labels.get(TENANT_LABEL).filter(|_| self.query.tenant().is_federation());
-            let own = if has_resource(&base) { by_resource.matches(&base) } else { &[] };
-            let [of_identity, own] = &[by_identity.matches(&base), own].map(|infos| {
-                let is_own =
-                    |info: &&Series| tenant.is_none() || info.labels.get(TENANT_LABEL) == tenant;
-                Vec::from_iter(infos.iter().copied().filter(is_own))
-            });
+            let of_resource = if has_resource(&base) { by_resource.matches(&base) } else { &[] };
+            let [of_identity, of_resource] =
+                &[by_identity.matches(&base), of_resource].map(|infos| {
+                    let is_own = |info: &&Series| {
+                        tenant.is_none() || info.labels.get(TENANT_LABEL) == tenant
+                    };
+                    Vec::from_iter(infos.iter().copied().filter(is_own))
+                });
             let mut with_own = of_identity.clone();
             with_own.retain(|info| metric_name(&info.labels.iter()) != TARGET_INFO);
-            for &info in own {
+            for &info in of_resource {
                 with_own
                     .extend(tests.all_match(&wanted, &info.labels.iter()).await.then_some(info));
             }
             let mut last_sources = None;
             for step in (0..frame.grid.len).filter(|&step| base.values.has(step)) {
-                pacer.series(of_identity.len() + own.len()).await;
-                let has_own = own.iter().any(|info| info.values.has(step));
+                pacer.series(of_identity.len() + of_resource.len()).await;
+                let has_own = of_resource.iter().any(|info| info.values.has(step));
                 let candidates = if has_own { &with_own } else { of_identity };
                 let sources = newest_of_each_metric(candidates, step)?;
                 if sources.is_empty() && !optional {

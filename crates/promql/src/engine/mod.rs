@@ -143,7 +143,7 @@ enum Flow {
     Vector(Vec<Series>),
 }
 
-/// It takes a boxed future, since `map_ok` puts a copy of its own on the stack at each level of a query.
+/// Wraps a vector as a flow. The future is boxed, since `map_ok` copies it onto each level's stack.
 fn of_vector(vector: BoxFuture<'_, Result<Vec<Series>>>) -> BoxFuture<'_, Result<Flow>> {
     vector.map_ok(Flow::Vector).boxed()
 }

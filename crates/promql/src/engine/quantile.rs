@@ -75,7 +75,7 @@ impl Engine<'_> {
                 let values = results.entry(&labels, || Values::absent(ranks.len()));
                 values.drops_name |= drops_name;
                 let all = brackets.iter_mut().enumerate();
-                for (step, bracket) in all.filter(|own| *own.1 != Bracket::EMPTY) {
+                for (step, bracket) in all.filter(|numbered| *numbered.1 != Bracket::EMPTY) {
                     match distribution::quantile(ranks[step], &[&steps[step]], &mut scratch) {
                         Ok(exact) => (values.floats[step], *bracket) = (exact, Bracket::EMPTY),
                         // Samples that arrive before the next reading move the answer a little.

@@ -40,7 +40,7 @@ impl<'a> Relabelling<'a> {
         }
         // Names are dropped late, by rules of their own. Nested aggregations would each try twice.
         let finer = Grouping::By(names);
-        let is_nested = input.walk().any(|own| matches!(own.kind, Kind::Aggregate(..)));
+        let is_nested = input.walk().any(|expr| matches!(expr.kind, Kind::Aggregate(..)));
         let is_plain = !finer.keeps(METRIC_NAME) && !is_nested;
         is_plain.then_some(Self { function: *function, arguments, target, finer })
     }
@@ -76,7 +76,7 @@ impl Engine<'_> {
         self.regroup(call, scan, Reduce::fold(input.position, fold), grouping).await
     }
 
-    /// Its future is large, and must stay out of the stack frames that each level of a query takes.
+    /// Regroups an aggregation. The future is boxed to keep it out of each query level's stack frame.
     #[inline(never)]
     fn regroup<'a>(
         &'a self,

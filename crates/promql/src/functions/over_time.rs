@@ -64,7 +64,7 @@ impl Window<'_> {
     pub(super) fn total(&mut self, function: OverTime) -> Option<Value> {
         self.unmixed()?;
         if !self.samples.skipped.is_empty() {
-            let skipped = self.samples.skipped.iter().flat_map(|own| own.sum);
+            let skipped = self.samples.skipped.iter().flat_map(|summary| summary.sum);
             let terms = self.samples.floats.iter().copied().chain(skipped);
             if function == OverTime::Sum {
                 return Some(terms.collect::<Sum>().total().into());

@@ -50,12 +50,16 @@ impl<'a> Samples<'a> {
     /// Narrows `skipped` alone to the times after `start`, up to and including `end`.
     #[inline]
     pub fn skipped_between(self, start: i64, end: i64) -> Self {
-        let skipped = &self.skipped[..self.skipped.partition_point(|own| own.time_ms <= end)];
-        Self { skipped: &skipped[skipped.partition_point(|own| own.time_ms <= start)..], ..self }
+        let skipped =
+            &self.skipped[..self.skipped.partition_point(|summary| summary.time_ms <= end)];
+        Self {
+            skipped: &skipped[skipped.partition_point(|summary| summary.time_ms <= start)..],
+            ..self
+        }
     }
 
     pub fn skipped_count(&self) -> usize {
-        self.skipped.iter().map(|own| own.count as usize).sum()
+        self.skipped.iter().map(|summary| summary.count as usize).sum()
     }
 
     pub fn len(&self) -> usize {

@@ -49,7 +49,7 @@ impl<C: Count> Histogram<C> {
             return Err(Incompatible);
         }
         self.hint = match (self.hint, other.hint) {
-            (own, other) if own == other => own,
+            (hint, other) if hint == other => hint,
             (Hint::Gauge, _) | (_, Hint::Gauge) => Hint::Gauge,
             _ => Hint::Unknown,
         };
@@ -93,9 +93,11 @@ impl<C: Count> Histogram<C> {
 
     /// Moves both histograms to the custom bounds that they have in common.
     fn share_bounds(&mut self, other: &mut Self) {
-        let [own, others] = [&*self, other].map(|h| h.bounds.as_deref().unwrap_or_default());
-        let both =
-            own.iter().merge_join_by(others, |a, b| a.total_cmp(b)).filter_map(|pair| pair.both());
+        let [bounds, others] = [&*self, other].map(|h| h.bounds.as_deref().unwrap_or_default());
+        let both = bounds
+            .iter()
+            .merge_join_by(others, |a, b| a.total_cmp(b))
+            .filter_map(|pair| pair.both());
         let shared: Arc<[f64]> = both.map(|(&bound, _)| bound).collect();
         for histogram in [self, other] {
             let mut side = std::mem::take(&mut histogram.positive);
@@ -144,26 +146,34 @@ fn renumber<C: Count>(side: &mut Vec<(i32, C)>, new_index: impl Fn(i32) -> i32) 
     });
 }
 
-fn combine_side<C: Count>(own: &mut Vec<(i32, C)>, other: &[(i32, C)], apply: impl Fn(&mut C, C)) {
-    if own.iter().map(|entry| entry.0).eq(other.iter().map(|entry| entry.0)) {
-        return own.iter_mut().zip(other).for_each(|(own, other)| apply(&mut own.1, other.1));
+fn combine_side<C: Count>(
+    buckets: &mut Vec<(i32, C)>,
+    other: &[(i32, C)],
+    apply: impl Fn(&mut C, C),
+) {
+    if buckets.iter().map(|entry| entry.0).eq(other.iter().map(|entry| entry.0)) {
+        return buckets
+            .iter_mut()
+            .zip(other)
+            .for_each(|(bucket, other)| apply(&mut bucket.1, other.1));
     }
-    let pairs = own.iter().copied().merge_join_by(other, |own, other| own.0.cmp(&other.0));
+    let pairs =
+        buckets.iter().copied().merge_join_by(other, |bucket, other| bucket.0.cmp(&other.0));
     let combined = pairs.map(|pair| {
-        let (mut own, other) = match pair {
-            EitherOrBoth::Left(own) => return own,
+        let (mut bucket, other) = match pair {
+            EitherOrBoth::Left(bucket) => return bucket,
             EitherOrBoth::Right(other) => ((other.0, C::default()), other),
-            EitherOrBoth::Both(own, other) => (own, other),
+            EitherOrBoth::Both(bucket, other) => (bucket, other),
         };
-        apply(&mut own.1, other.1);
-        own
+        apply(&mut bucket.1, other.1);
+        bucket
     });
-    *own = combined.collect();
+    *buckets = combined.collect();
 }
 
 impl Histogram {
     pub fn subtract(&mut self, other: &Self) -> Result<Combined, Incompatible> {
-        self.combine(other, |own, other| *own -= other)
+        self.combine(other, |count, other| *count -= other)
     }
 
     #[must_use]

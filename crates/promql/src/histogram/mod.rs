@@ -159,7 +159,7 @@ impl Histogram {
         })
     }
 
-    /// The same count and sum, without the buckets.
+    /// The histogram's count and sum, without its buckets.
     pub fn totals(&self) -> Self {
         let Self { hint, schema, count, sum, .. } = *self;
         let bounds = self.is_custom().then(Arc::default);
@@ -258,7 +258,8 @@ mod tests {
             ..Default::default()
         };
         let read = Histogram::from_stored(&stored, None).unwrap();
-        let buckets: Vec<_> = read.buckets().map(|own| (own.lower, own.upper, own.count)).collect();
+        let buckets: Vec<_> =
+            read.buckets().map(|bucket| (bucket.lower, bucket.upper, bucket.count)).collect();
         assert_eq!(buckets, [(0.0, 0.0, 2.0), (0.5, 1.0, 1.0)]);
     }
 }

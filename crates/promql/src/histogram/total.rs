@@ -74,8 +74,8 @@ impl Total {
 
     fn add(&mut self, term: Histogram<WideSum>) -> usize {
         let sum = match threshold(&term) {
-            own if own == threshold(&self.sum) => &mut self.sum,
-            own => match self.others.entry(own) {
+            width if width == threshold(&self.sum) => &mut self.sum,
+            width => match self.others.entry(width) {
                 Entry::Occupied(known) => known.into_mut(),
                 Entry::Vacant(place) => return place.insert(term).memory_bytes(),
             },

@@ -11,10 +11,10 @@ pub fn edges_of(task: &[u8]) -> Result<Option<Vec<(i64, i64)>>> {
     let Extent { ends, width, edges, .. } = match Task::decode(task)? {
         Task::Columns(scan, _) => match scan.source.read {
             Read::Windows(windows) => windows.extent,
-            Read::Latest(own)
-            | Read::Counter(own)
-            | Read::LatestTime(own)
-            | Read::InfoTime(own) => own,
+            Read::Latest(extent)
+            | Read::Counter(extent)
+            | Read::LatestTime(extent)
+            | Read::InfoTime(extent) => extent,
         },
         Task::Samples(_, extent) | Task::Raw(_, extent) => extent,
         Task::Series(_) | Task::Labels(..) | Task::Cardinality(_) => return Ok(None),

@@ -92,7 +92,7 @@ impl Job {
         let query = &self.query;
         let known_bytes = known_groups(&part) * size_of::<Option<(u32, u32)>>();
         let scratch_bytes =
-            self.members.iter().map(|own| own.scan.scratch_bytes() + known_bytes).sum();
+            self.members.iter().map(|member| member.scan.scratch_bytes() + known_bytes).sum();
         query.charge(scratch_bytes)?;
         let mut seats: Vec<_> =
             self.members.iter().map(|member| member.seat(query, &part)).collect();

@@ -159,11 +159,13 @@ pub fn asked_by(task: &[u8]) -> Result<(Vec<Vec<Matcher>>, Option<metrics::Windo
         Task::Samples(matchers, extent) | Task::Raw(matchers, extent) => {
             (vec![matchers], Some(extent.stored(None)))
         }
-        Task::Series(own) | Task::Labels(_, own) | Task::Cardinality(own) => (own.selectors, None),
+        Task::Series(lookup) | Task::Labels(_, lookup) | Task::Cardinality(lookup) => {
+            (lookup.selectors, None)
+        }
     })
 }
 
-/// The same task, with `more` matchers in the selector whose samples it reads.
+/// Encodes `task` again, with `more` matchers in the selector whose samples it reads.
 pub fn with_matchers(task: &[u8], more: impl FnOnce(&[Matcher]) -> Vec<Matcher>) -> Result<Bytes> {
     let mut task = Task::decode(task)?;
     let matchers = match &mut task {

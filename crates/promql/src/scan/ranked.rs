@@ -42,7 +42,9 @@ impl Ranked {
             let labels = self.grouping.apply(&Labels::from_packed(labels.packed()));
             let focus = |step: usize| match &self.focus {
                 None => Bracket::ALL,
-                Some(open) => open.get(labels.packed()).map_or(Bracket::EMPTY, |own| own[step]),
+                Some(open) => {
+                    open.get(labels.packed()).map_or(Bracket::EMPTY, |brackets| brackets[step])
+                }
             };
             let steps = (0..values.steps()).map(focus).map(Distribution::new).collect();
             let new = Counted { steps, drops_name: false };
@@ -50,29 +52,29 @@ impl Ranked {
             new
         });
         group.drops_name |= values.drops_name;
-        for (step, own) in group.steps.iter_mut().enumerate() {
+        for (step, distribution) in group.steps.iter_mut().enumerate() {
             if let Some(value) = values.float(step) {
-                grown -= own.heap_bytes() as isize;
-                own.add(value);
-                own.fit(self.room_bytes);
-                grown += own.heap_bytes() as isize;
+                grown -= distribution.heap_bytes() as isize;
+                distribution.add(value);
+                distribution.fit(self.room_bytes);
+                grown += distribution.heap_bytes() as isize;
             }
         }
         grown
     }
 
     pub fn merge(&mut self, other: Self) {
-        self.groups.merge(other.groups, |own, other| {
-            own.drops_name |= other.drops_name;
-            for (own, other) in own.steps.iter_mut().zip(other.steps) {
-                own.merge(other);
-                own.fit(self.room_bytes);
+        self.groups.merge(other.groups, |group, other| {
+            group.drops_name |= other.drops_name;
+            for (distribution, other) in group.steps.iter_mut().zip(other.steps) {
+                distribution.merge(other);
+                distribution.fit(self.room_bytes);
             }
         });
     }
 
     pub fn memory_bytes(&self) -> usize {
-        self.groups.iter().map(|(labels, own)| own.memory_bytes(labels)).sum()
+        self.groups.iter().map(|(labels, counted)| counted.memory_bytes(labels)).sum()
     }
 }
 

@@ -18,12 +18,12 @@ pub struct RawSeries {
 
 impl RawSeries {
     pub fn memory_bytes(&self) -> usize {
-        let of_histogram = |(_, own): &(i64, Histogram)| {
-            let spans = own.positive_spans.len() + own.negative_spans.len();
+        let of_histogram = |(_, histogram): &(i64, Histogram)| {
+            let spans = histogram.positive_spans.len() + histogram.negative_spans.len();
             8 * (spans
-                + own.positive_buckets.len()
-                + own.negative_buckets.len()
-                + own.custom_values.len())
+                + histogram.positive_buckets.len()
+                + histogram.negative_buckets.len()
+                + histogram.custom_values.len())
         };
         let lists = size_of_val(&*self.floats) + size_of_val(&*self.histograms);
         let buckets: usize = self.histograms.iter().map(of_histogram).sum();
@@ -43,17 +43,19 @@ pub async fn read(shard: &Shard, matchers: &[Matcher], extent: Extent) -> Result
             let mut floats = Vec::new();
             let mut histograms = Vec::new();
             if series.others.is_empty() {
-                let own = series.times.iter().copied().zip(series.values.iter().copied());
-                floats.extend(own.filter(|own| millis.contains(&own.0)));
-                let own =
+                let float_samples = series.times.iter().copied().zip(series.values.iter().copied());
+                floats.extend(float_samples.filter(|sample| millis.contains(&sample.0)));
+                let histogram_samples =
                     series.histogram_times.iter().copied().zip(series.histograms.iter().cloned());
-                histograms.extend(own.filter(|own| millis.contains(&own.0)));
+                histograms.extend(histogram_samples.filter(|sample| millis.contains(&sample.0)));
             } else {
                 for (time, value) in replicas::merged(&series, &extent)? {
                     match value {
                         None => floats.push((time, STALE_NAN)),
-                        Some(Value::Float(own)) => floats.push((time, own)),
-                        Some(Value::Histogram(own)) => histograms.push((time, own.to_stored())),
+                        Some(Value::Float(float)) => floats.push((time, float)),
+                        Some(Value::Histogram(histogram)) => {
+                            histograms.push((time, histogram.to_stored()))
+                        }
                     }
                 }
             }

@@ -22,7 +22,7 @@ use crate::{
     values::{Series, Value, Values, label_bytes},
 };
 
-/// This many series are gathered before some are dropped, or fewer that take a part of a query's memory.
+/// How many series `topk` gathers before it drops some, unless fewer take much of a query's memory.
 const TOP_BATCH: usize = 512;
 /// A query has many partial results at once.
 const BATCH_PART: usize = 512;
@@ -75,7 +75,7 @@ impl Reduce {
         Self { keep: Keep::Uncounted(label.into()), spare_groups: usize::MAX, ..counts }
     }
 
-    /// Its aggregate, unless it holds series too.
+    /// The reduction's aggregate, unless it holds series too.
     fn plain_fold(&self) -> Option<&Fold> {
         self.fold.as_ref().filter(|_| matches!(self.keep, Keep::All))
     }
@@ -84,7 +84,7 @@ impl Reduce {
         if let Keep::Ranked(ranked) = &self.keep { Some(ranked) } else { None }
     }
 
-    /// They stay charged until this is released.
+    /// Takes the counted groups, whose memory stays charged until the partial result is released.
     pub fn take_counted(&mut self) -> Groups<Counted> {
         match &mut self.keep {
             Keep::Ranked(ranked) => std::mem::take(&mut ranked.groups),
@@ -96,7 +96,7 @@ impl Reduce {
         if let Keep::Fingerprints(prints) = &self.keep { Some(prints) } else { None }
     }
 
-    /// They stay charged until this is released.
+    /// Takes the stretches, whose memory stays charged until the partial result is released.
     pub fn take_stretches(&mut self) -> Groups<Vec<Stretch>> {
         match &mut self.keep {
             Keep::Fingerprints(prints) => std::mem::take(&mut prints.groups),
@@ -106,8 +106,8 @@ impl Reduce {
 
     /// The labels that it looks at, unless that is all of them.
     pub fn labels(&self) -> Option<&[String]> {
-        let folded = self.plain_fold().map(|own| &own.grouping);
-        match folded.or(self.ranked().map(|own| &own.grouping))? {
+        let folded = self.plain_fold().map(|fold| &fold.grouping);
+        match folded.or(self.ranked().map(|ranked| &ranked.grouping))? {
             Grouping::By(names) => Some(names),
             Grouping::Without(_) | Grouping::Except(_) => None,
         }
@@ -172,12 +172,12 @@ impl Reduce {
         let mut position = None;
         if let (Some(Fold { aggregation, grouping }), Keep::All) = (&self.fold, &self.keep) {
             let text_bytes = labels.packed().len();
-            let own = self.groups.position_of(grouping, labels, || {
+            let found = self.groups.position_of(grouping, labels, || {
                 let group = Group::new(*aggregation, values.steps());
                 bytes = text_bytes + group.memory_bytes();
                 group
             });
-            bytes += self.groups.at(*position.insert(own)).add(*aggregation, values, notes);
+            bytes += self.groups.at(*position.insert(found)).add(*aggregation, values, notes);
         } else if let Keep::Fingerprints(prints) = &mut self.keep {
             bytes = prints.add(labels, values);
         } else if let Keep::Ranked(ranked) = &mut self.keep {
@@ -213,7 +213,8 @@ impl Reduce {
 
     /// Takes on the charge for what another node sent, and returns it.
     pub fn weigh(&mut self) -> usize {
-        let groups = self.groups.iter().map(|(own, group)| label_bytes(own) + group.memory_bytes());
+        let groups =
+            self.groups.iter().map(|(labels, group)| label_bytes(labels) + group.memory_bytes());
         self.charged_bytes = groups
             .chain(self.series.iter().map(series_bytes))
             .chain(self.ranked().map(Ranked::memory_bytes))
@@ -279,17 +280,17 @@ impl Reduce {
                 {
                     let floats_new = || Accumulator::new(aggregation, steps);
                     let new = || Group { floats: floats_new(), histograms: Vec::new(), drops_name };
-                    let own = self.groups.entry(&labels, new);
-                    own.floats.copy(&floats, piece);
-                    copy_sparse(piece, &histograms, &mut own.histograms, steps);
+                    let group = self.groups.entry(&labels, new);
+                    group.floats.copy(&floats, piece);
+                    copy_sparse(piece, &histograms, &mut group.histograms, steps);
                 }
             }
             for Series { labels, values } in part.series {
                 if piece.kept.clone().any(|step| values.has(step)) {
                     let new = || Values { drops_name: values.drops_name, ..Values::absent(steps) };
-                    let own = series.entry(&labels, new);
-                    piece.copy(&values.floats, &mut own.floats);
-                    copy_sparse(piece, &values.histograms, &mut own.histograms, steps);
+                    let column = series.entry(&labels, new);
+                    piece.copy(&values.floats, &mut column.floats);
+                    copy_sparse(piece, &values.histograms, &mut column.histograms, steps);
                 }
             }
         }
@@ -345,15 +346,15 @@ impl Reduce {
                     Some(Value::Histogram(histogram)) => histogram.to_string(),
                 };
                 if text != last {
-                    let own = grouping.apply(&labels.with(label, &text));
+                    let group_labels = grouping.apply(&labels.with(label, &text));
                     last = text;
-                    group = self.groups.position_of_labels(&own);
+                    group = self.groups.position_of_labels(&group_labels);
                     if group.is_none() && self.spare_groups > 0 {
                         let new = Group::new(aggregation, values.steps());
-                        self.charge(query, own.packed().len() + new.memory_bytes())?;
+                        self.charge(query, group_labels.packed().len() + new.memory_bytes())?;
                         group = Some(self.groups.len());
                         self.spare_groups -= 1;
-                        self.groups.entry(&own, || new);
+                        self.groups.entry(&group_labels, || new);
                     }
                 }
                 if let Some(group) = group {
@@ -428,8 +429,8 @@ impl Group {
         self.drops_name |= other.drops_name;
         self.floats.merge(other.floats);
         self.histograms.resize(self.histograms.len().max(other.histograms.len()), None);
-        for (own, other) in self.histograms.iter_mut().zip(other.histograms) {
-            other.map(|other| add_total(own, *other));
+        for (total, other) in self.histograms.iter_mut().zip(other.histograms) {
+            other.map(|other| add_total(total, *other));
         }
     }
 

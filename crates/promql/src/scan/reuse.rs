@@ -52,12 +52,12 @@ impl Scan {
         }
         all.into_iter()
             .zip(0..)
-            .map(|(own, index)| std::mem::replace(own, Position(index)))
+            .map(|(position, index)| std::mem::replace(position, Position(index)))
             .collect()
     }
 }
 
-/// Its encoding names its cached results.
+/// A scan and its reduction, as a task of steps. The encoding names its cached results.
 #[derive(Clone, Serialize)]
 struct Columns {
     scan: Scan,
@@ -139,11 +139,11 @@ impl Stepped for Columns {
 
     fn at(&self, steps: Range<i64>) -> Self {
         let mut moved = self.clone();
-        let own = self.ends();
-        let ends = own.numbered(steps);
+        let all_ends = self.ends();
+        let ends = all_ends.numbered(steps);
         let (grids, scalars) = moved.by_step();
         for grid in grids {
-            *grid = ends.earlier(own.start - grid.start);
+            *grid = ends.earlier(all_ends.start - grid.start);
         }
         for column in scalars {
             *column = vec![column[0]; ends.len];

@@ -68,8 +68,8 @@ fn room_ms(scan: &Scan) -> Option<i64> {
     match length_ms(scan.source.time()) {
         ..=SHORT_MS => Some(SHORT_MS),
         // A scan for several could be too long for a hot selector.
-        own if own <= MAX_HOT_SPAN_MS + 1 => None,
-        own => (own <= LONG_MS).then_some(own + LONG_APART_MS),
+        span_ms if span_ms <= MAX_HOT_SPAN_MS + 1 => None,
+        span_ms => (span_ms <= LONG_MS).then_some(span_ms + LONG_APART_MS),
     }
 }
 
@@ -94,7 +94,8 @@ pub async fn columns(shard: &Shard, scan: Scan, reduce: Reduce) -> Result<Bytes>
         let member =
             Arc::new(Member { shard: shard.clone(), task: (scan.clone(), reduce.clone()) });
         let (run, place) = join(key, &member);
-        let was_alone = |own: &Replies| own.as_ref().is_some_and(|own| own.0.len() == 1);
+        let was_alone =
+            |replies: &Replies| replies.as_ref().is_some_and(|replied| replied.0.len() == 1);
         let run = results.costs.measure(key, &shard.query, run.wait(), was_alone);
         if let Some((replies, read)) = run.await? {
             shard.query.record(|stats| stats.merge(read));
@@ -113,7 +114,8 @@ fn join(key: u128, member: &Arc<Member>) -> (Joint<Result<Replies>>, usize) {
         && let Some(run) = pass.run.upgrade()
     {
         let mut members = pass.members.lock();
-        let times = members.iter().filter_map(|own| Some(own.upgrade()?.task.0.source.time()));
+        let times =
+            members.iter().filter_map(|member| Some(member.upgrade()?.task.0.source.time()));
         if Some(length_ms(times.clone().fold(time, TimeRange::hull))) > room_ms(&member.task.0) {
             return (open(member, None).0, 0);
         } else if !members.is_empty() && times.count() < MAX_TASKS {
@@ -131,7 +133,7 @@ fn join(key: u128, member: &Arc<Member>) -> (Joint<Result<Replies>>, usize) {
 
 /// What a scan for several holds must not take the query of its `shard` past its own limit.
 async fn run_apart(shard: &Shard, tasks: Vec<(Scan, Reduce)>) -> Result<Vec<Bytes>> {
-    let account = Account::current().filter(|own| own.rank().is_some());
+    let account = Account::current().filter(|account| account.rank().is_some());
     let apart = Shard { query: shard.query.on(account), ..shard.clone() };
     let replies = job::run(&apart, tasks).await;
     shard.query.record(|stats| stats.merge(apart.query.stats()));
@@ -151,10 +153,10 @@ fn open(member: &Arc<Member>, before: Option<Joint<()>>) -> (Joint<Result<Replie
         }
         let joined = std::mem::take(&mut *joined.lock()).into_iter().enumerate();
         let (places, members): (Vec<_>, Vec<_>) =
-            joined.filter_map(|(place, own)| Some((place, own.upgrade()?))).unzip();
+            joined.filter_map(|(place, member)| Some((place, member.upgrade()?))).unzip();
         // Whoever polls this is a member.
         let shard = &members[0].shard;
-        let tasks = members.iter().map(|own| own.task.clone()).collect();
+        let tasks = members.iter().map(|member| member.task.clone()).collect();
         let replies = match members.len() {
             1 => job::run(shard, tasks).await,
             _ => run_apart(shard, tasks).await,

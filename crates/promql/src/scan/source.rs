@@ -26,11 +26,11 @@ pub struct Source {
 pub enum Read {
     /// Each window's newest sample, unless that is a stale marker.
     Latest(Extent),
-    /// The same, but an HA pair's does not step back at a switch of replica.
+    /// The latest sample, but an HA pair's does not step back at a switch of replica.
     Counter(Extent),
     /// The time of the newest sample.
     LatestTime(Extent),
-    /// The same, of series that must hold only floats.
+    /// The latest sample's time, for series that must hold only floats.
     InfoTime(Extent),
     Windows(Windows),
 }

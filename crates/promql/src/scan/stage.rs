@@ -122,12 +122,12 @@ fn with_scalar(
     notes: &mut Notes,
 ) {
     for (step, &scalar) in scalar.iter().enumerate() {
-        if let (Some(own), Operator::Value(op)) = (values.float(step), operation.operator) {
-            let (left, right) = if first { (scalar, own) } else { (own, scalar) };
-            values.floats.set(step, op.filter(left, right, operation.return_bool, own));
-        } else if let Some(own) = values.get(step) {
+        if let (Some(float), Operator::Value(op)) = (values.float(step), operation.operator) {
+            let (left, right) = if first { (scalar, float) } else { (float, scalar) };
+            values.floats.set(step, op.filter(left, right, operation.return_bool, float));
+        } else if let Some(value) = values.get(step) {
             let scalar = Value::Float(scalar);
-            let (left, right) = if first { (scalar, own) } else { (own, scalar) };
+            let (left, right) = if first { (scalar, value) } else { (value, scalar) };
             values.set(step, operation.apply(left, right, notes));
         }
     }

@@ -53,7 +53,7 @@ impl Extent {
         TimeRange::new(start, end)
     }
 
-    /// The same windows, for a reader that may use summaries of some fidelity.
+    /// The extent's windows, for a reader that may use summaries of some fidelity.
     pub fn stored(&self, fidelity: Option<Fidelity>) -> treering_metrics::Windows {
         let (ends, width_ms) = self.with_margins();
         let fidelity = fidelity.filter(|_| self.edges == Edges::Plain);
@@ -105,7 +105,8 @@ impl Windows {
         context: &mut Context,
     ) -> bool {
         let Extent { ends, width, edges, .. } = self.extent;
-        let Some(&Evaluation::Rate(kind)) = self.function.as_ref().map(|own| &own.evaluation)
+        let Some(&Evaluation::Rate(kind)) =
+            self.function.as_ref().map(|function| &function.evaluation)
         else {
             return false;
         };
@@ -127,11 +128,11 @@ impl Windows {
     }
 
     pub fn reads_last_two(&self) -> bool {
-        self.function.is_some_and(|own| matches!(own.name, "irate" | "idelta"))
+        self.function.is_some_and(|function| matches!(function.name, "irate" | "idelta"))
     }
 
     pub fn looks_for_resets(&self) -> bool {
-        self.function.is_some_and(|own| own.looks_for_resets())
+        self.function.is_some_and(|function| function.looks_for_resets())
     }
 
     /// Notes it if a column is the rate of a metric that is not named like a counter.

@@ -12,10 +12,10 @@ use crate::store::{Data, LAYOUTS, Layout, Sample, store};
 
 fn pods(count: i64, value: impl Fn(i64, i64) -> i64) -> Data {
     let series = |pod: i64| {
-        let own =
+        let pairs =
             [("__name__", "m".into()), ("pod", pod.to_string()), ("zone", (pod % 3).to_string())];
         let minutes = (pod % 7..12).map(|at| (at * 240_000, Sample::Float(value(pod, at) as f64)));
-        (Labels::from_pairs(own), minutes.collect())
+        (Labels::from_pairs(pairs), minutes.collect())
     };
     (0..count).map(series).collect()
 }
@@ -191,7 +191,9 @@ async fn an_aggregation_of_relabelled_series_needs_no_memory_for_them() {
 /// One series has `y` already, and differs from another in nothing else.
 fn renamed() -> Data {
     let mut all = pods(100_000, |pod, _| pod);
-    all.extend(pods(1, |_, _| 1).into_iter().map(|(labels, own)| (labels.with("y", "old"), own)));
+    all.extend(
+        pods(1, |_, _| 1).into_iter().map(|(labels, samples)| (labels.with("y", "old"), samples)),
+    );
     all
 }
 

@@ -26,7 +26,7 @@ fn data(random: &mut StdRng, start: i64, native: bool) -> Data {
     for (name, index) in
         names[..3 + usize::from(native)].iter().flat_map(|&n| (0..12).map(move |i| (n, i)))
     {
-        let own = if name == "wait_bucket" {
+        let extra_label = if name == "wait_bucket" {
             ("le", ["0.1", "1", "+Inf"][index % 3])
         } else {
             ("pod", ["x", "y", "z"][index % 3])
@@ -35,7 +35,7 @@ fn data(random: &mut StdRng, start: i64, native: bool) -> Data {
             ("__name__", name),
             ("job", ["a", "b"][index / 6]),
             ("zone", ["e", "w"][index / 3 % 2]),
-            own,
+            extra_label,
         ];
         let mut time = start + random.random_range(1..SPAN_MILLIS / 8);
         let mut count = 0.0;

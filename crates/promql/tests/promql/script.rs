@@ -110,7 +110,7 @@ fn sample(text: &str) -> Sample {
 /// Adds a step to a sample, without the arithmetic under test. Histograms have one span a side.
 fn advance(sample: &mut Sample, step: &Sample, sign: f64) {
     let finer_by = match (&*sample, step) {
-        (Sample::Histogram(own), Sample::Histogram(step)) => step.schema - own.schema,
+        (Sample::Histogram(histogram), Sample::Histogram(step)) => step.schema - histogram.schema,
         _ => 0,
     };
     let side = |span: &mut Span, counts: &mut Vec<f64>, offset: i32, steps: &[f64]| {
@@ -199,7 +199,10 @@ pub fn as_custom_buckets(data: &Data) -> Data {
             count,
             sum,
             positive_spans: vec![Span { offset: 0, length: buckets.len() as u32 + 1 }],
-            positive_buckets: cumulative.array_windows().map(|[below, own]| own - below).collect(),
+            positive_buckets: cumulative
+                .array_windows()
+                .map(|[below, up_to]| up_to - below)
+                .collect(),
             custom_values: buckets.iter().map(|bucket| bucket.0).collect(),
             ..Histogram::default()
         };

@@ -14,10 +14,10 @@ use treering_promql::{Timing, evaluate};
 async fn scrape(local: &Local, scrapes: std::ops::Range<i64>) {
     let mut batch = SampleBatch::new(&Tenant::default());
     for series in 0..6000 {
-        let own = [("pod", series / 6), ("le", series % 6), ("zone", series % 5)];
-        let own = own.map(|(name, value)| (name, value.to_string()));
+        let pairs = [("pod", series / 6), ("le", series % 6), ("zone", series % 5)];
+        let pairs = pairs.map(|(name, value)| (name, value.to_string()));
         batch.series(
-            Labels::from_pairs(own.into_iter().chain([("__name__", "m_bucket".into())])).iter(),
+            Labels::from_pairs(pairs.into_iter().chain([("__name__", "m_bucket".into())])).iter(),
         );
         for scrape in scrapes.clone() {
             let value = if (scrape + series) % 997 == 0 {
@@ -56,8 +56,8 @@ async fn empty() -> Local {
 }
 
 fn assert_shared(together: &[(String, u64)], alone: &[(String, u64)]) {
-    assert!(together.iter().map(|own| &own.0).eq(alone.iter().map(|own| &own.0)));
-    let scanned = [together, alone].map(|all| all.iter().map(|own| own.1).sum::<u64>());
+    assert!(together.iter().map(|answer| &answer.0).eq(alone.iter().map(|answer| &answer.0)));
+    let scanned = [together, alone].map(|all| all.iter().map(|answer| answer.1).sum::<u64>());
     assert!(scanned[0] * 3 < scanned[1], "{scanned:?} samples were read, together and alone");
 }
 
@@ -119,7 +119,8 @@ async fn queries_of_known_cost_share_a_scan_while_they_wait_for_a_core() {
         alone.push(start(&shared, number).await);
     }
     shared.shard(&Query::default()).databases.results().unwrap().clear();
-    let all = starter.spawn(async move { Vec::from_iter((0..20).map(|own| start(&shared, own))) });
+    let all =
+        starter.spawn(async move { Vec::from_iter((0..20).map(|number| start(&shared, number))) });
     assert_shared(&join_all(all.await).await, &alone);
 }
 
@@ -140,13 +141,15 @@ async fn queries_at_once_share_scans_and_keep_their_own_answers() {
     let limited =
         join_all((0..20).map(|n| ask(&shared, n, if n == 1 { 1 << 10 } else { 1 << 30 }))).await;
     assert!(limited[1].0.contains("--query-memory"));
-    assert!(limited[2..].iter().map(|own| &own.0).eq(alone[2..].iter().map(|own| &own.0)));
+    assert!(
+        limited[2..].iter().map(|answer| &answer.0).eq(alone[2..].iter().map(|answer| &answer.0))
+    );
 
     let shared = local.cold().reusing_results();
     let mut asked: Vec<_> = (0..20).map(|number| Box::pin(ask(&shared, number, 1 << 30))).collect();
-    for own in &mut asked {
-        assert!(futures::poll!(own).is_pending());
+    for query in &mut asked {
+        assert!(futures::poll!(query).is_pending());
     }
     let stayed = join_all(asked.drain(..).skip(2).collect::<Vec<_>>()).await;
-    assert!(stayed.iter().map(|own| &own.0).eq(alone[2..].iter().map(|own| &own.0)));
+    assert!(stayed.iter().map(|answer| &answer.0).eq(alone[2..].iter().map(|answer| &answer.0)));
 }

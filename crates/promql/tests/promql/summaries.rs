@@ -27,11 +27,11 @@ fn next_value(series: usize, last: f64, random: &mut StdRng) -> f64 {
     }
 }
 
-/// The same samples in fresh flushes, which have no summaries, and compacted.
+/// Two stores of equal samples: in fresh flushes, which have no summaries, and compacted.
 async fn stores() -> [Local; 2] {
     let engine = || Local::new(Arc::new(MetricsEngine::default()));
-    let stores =
-        [engine().await, engine().await].map(|own| own.unwrap().with_worker(treering_promql::work));
+    let stores = [engine().await, engine().await]
+        .map(|store| store.unwrap().with_worker(treering_promql::work));
     let mut random = StdRng::seed_from_u64(1);
     let mut batches = [(); 2].map(|()| SampleBatch::new(&Tenant::default()));
     for series in 0..SERIES {
@@ -73,7 +73,7 @@ async fn summaries_change_no_bit_of_an_answer_and_save_most_of_the_work() {
     let over_time = over_time.map(|name| format!("{name}_over_time"));
     for function in ["rate", "increase", "delta", "resets", "changes"]
         .into_iter()
-        .chain(over_time.iter().map(|own| &**own))
+        .chain(over_time.iter().map(|name| &**name))
     {
         for round in 0..4 {
             let text = format!("{function}(m_total[{}s])", random.random_range(30_000..250_000));
@@ -122,7 +122,7 @@ async fn nor_do_hourly_summaries_whether_or_not_a_graph_has_their_edges() {
         "m_total",
         "timestamp(m_total)",
     ];
-    for text in others.into_iter().chain(over_time.iter().map(|own| &**own)) {
+    for text in others.into_iter().chain(over_time.iter().map(|name| &**name)) {
         // The last of each list are just off an edge.
         for width in [HOUR, HOUR + 15_000, HOUR + 60_000, 300_000, 7 * HOUR, HOUR + 67_000, 293_000]
         {

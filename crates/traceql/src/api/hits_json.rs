@@ -51,9 +51,9 @@ impl<'a> HitsJson<'a> {
             ("attributes", labels(&set.attributes)),
         ]))?;
         let opening = if self.out.ends_with('{') { r#""spans":["# } else { r#","spans":["# };
-        for (index, own) in set.spans.iter().enumerate() {
+        for (index, hit) in set.spans.iter().enumerate() {
             self.push(if index > 0 { "," } else { opening })?;
-            self.push(span(own))?;
+            self.push(span(hit))?;
             tokio::task::coop::consume_budget().await;
         }
         self.push(if set.spans.is_empty() { "}" } else { "]}" })

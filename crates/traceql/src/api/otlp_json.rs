@@ -71,9 +71,9 @@ fn most_values(batch: &ResourceSpans) -> usize {
         let lists = events.chain(span.links.iter().map(|link| &link.attributes));
         lists.chain([&span.attributes]).map(|pairs| 1 + of_pairs(pairs)).sum::<usize>()
     };
-    let of_scope = |own: &ScopeSpans| {
-        let scope = own.scope.as_ref().map_or(0, |scope| of_pairs(&scope.attributes));
-        scope + own.spans.iter().map(of_span).max().unwrap_or(0)
+    let of_scope = |scoped: &ScopeSpans| {
+        let scope = scoped.scope.as_ref().map_or(0, |scope| of_pairs(&scope.attributes));
+        scope + scoped.spans.iter().map(of_span).max().unwrap_or(0)
     };
     let resource = batch.resource.as_ref().map_or(0, |resource| of_pairs(&resource.attributes));
     resource + batch.scope_spans.iter().map(of_scope).max().unwrap_or(0)

@@ -43,9 +43,9 @@ async fn names(querier: &Querier, params: &Params) -> Result<Vec<(&'static str, 
         let pipeline = pipeline(querier, params)?;
         let fields = querier.tag_names(pipeline, time).await?;
         names.extend(scopes.into_iter().map(|scope| {
-            let own =
+            let in_scope =
                 fields.iter().filter(|f| matches!(f, Field::Attribute(s, _) if *s == Some(scope)));
-            (scope.as_str(), own.take(limit).map(|field| field.key().to_owned()).collect_vec())
+            (scope.as_str(), in_scope.take(limit).map(|field| field.key().to_owned()).collect_vec())
         }));
     }
     if asked.is_none_or(|scope| scope == INTRINSIC_SCOPE) {
@@ -96,7 +96,7 @@ async fn values(
         Field::Intrinsic(Intrinsic::Duration | Intrinsic::TraceDuration) => Ok(Vec::new()),
         _ => {
             let values = querier.tag_values(field, pipeline, time, limit).await?;
-            Ok(values.into_iter().filter(|own| *own != ODD_SERVICE).collect())
+            Ok(values.into_iter().filter(|value| *value != ODD_SERVICE).collect())
         }
     }
 }

@@ -59,7 +59,10 @@ impl Node {
         let node = Self::new(expr, projection)?;
         let mut sources = Vec::new();
         node.sources(&mut sources);
-        sources.into_iter().flatten().for_each(|own| _ = projection.aggregate(own, is_summed));
+        sources
+            .into_iter()
+            .flatten()
+            .for_each(|source| _ = projection.aggregate(source, is_summed));
         Ok(node)
     }
 
@@ -184,9 +187,9 @@ impl Condition {
                 let mut failing = rows.clone();
                 for condition in list.iter().take_while(|_| !frame.is_abandoned()) {
                     let mut passing = failing.clone();
-                    let mut own = Notes::default();
-                    condition.narrow(frame, &mut passing, &mut own);
-                    notes.add(&own, &passing);
+                    let mut branch_notes = Notes::default();
+                    condition.narrow(frame, &mut passing, &mut branch_notes);
+                    notes.add(&branch_notes, &passing);
                     remove_sorted(&mut failing, &passing);
                 }
                 remove_sorted(rows, &failing);

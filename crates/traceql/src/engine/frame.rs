@@ -156,8 +156,8 @@ impl Projection {
         if let Source::Stored(slot) = source
             && slot.repeated().is_some()
         {
-            match self.aggregated.iter_mut().find(|own| own.0 == slot) {
-                Some(own) => own.1 |= is_summed,
+            match self.aggregated.iter_mut().find(|aggregated| aggregated.0 == slot) {
+                Some(aggregated) => aggregated.1 |= is_summed,
                 None => self.aggregated.push((slot, is_summed)),
             }
         }
@@ -358,8 +358,8 @@ impl<'a> Frame<'a> {
         let Some([trace, kind]) = self.projection.root_links else { return false };
         self.spans.columns[kind.column].items(row as usize).iter().any(|&link| {
             let of_link = |slot| self.value(Source::Stored(slot), At { row, items: [None, Some(link)] });
-            let own = self.spans.traces[self.trace_of(row)].0;
-            matches!((of_link(kind), of_link(trace)), (Value::Text(CHILD_OF), Value::TraceId(id)) if id == own)
+            let trace_id = self.spans.traces[self.trace_of(row)].0;
+            matches!((of_link(kind), of_link(trace)), (Value::Text(CHILD_OF), Value::TraceId(id)) if id == trace_id)
         })
     }
 
@@ -390,14 +390,23 @@ impl<'a> Frame<'a> {
             return at;
         }
         for kind in [Repeated::Events, Repeated::Links] {
-            let slots =
-                self.projection.aggregated.iter().filter(|own| own.0.repeated() == Some(kind));
+            let slots = self
+                .projection
+                .aggregated
+                .iter()
+                .filter(|aggregated| aggregated.0.repeated() == Some(kind));
             let items = |slot: Slot| self.spans.columns[slot.column].items(at.row as usize);
             let rank = |&item: &u32| {
-                let had = slots.clone().filter(|own| items(own.0).binary_search(&item).is_ok());
-                Reverse((had.clone().filter(|own| own.1).count(), had.count(), Reverse(item)))
+                let had = slots
+                    .clone()
+                    .filter(|aggregated| items(aggregated.0).binary_search(&item).is_ok());
+                Reverse((
+                    had.clone().filter(|aggregated| aggregated.1).count(),
+                    had.count(),
+                    Reverse(item),
+                ))
             };
-            let candidates = slots.clone().flat_map(|own| items(own.0)).copied();
+            let candidates = slots.clone().flat_map(|aggregated| items(aggregated.0)).copied();
             let best = || candidates.take_while(|_| !self.is_abandoned()).min_by_key(rank);
             at.items[kind as usize] = at.items[kind as usize].or_else(best);
         }

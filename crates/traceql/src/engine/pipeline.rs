@@ -267,10 +267,10 @@ impl Run<'_> {
         match step {
             _ if self.frame.is_abandoned() => sets.clear(),
             Step::Filter(filter) => {
-                let (mask, own) = &self.masks[*filter];
+                let (mask, filter_notes) = &self.masks[*filter];
                 for set in &mut sets {
                     set.rows.retain(|&row| mask[row as usize]);
-                    notes.add(own, &set.rows);
+                    notes.add(filter_notes, &set.rows);
                 }
             }
             Step::Join(operator, operands) => {
@@ -306,9 +306,9 @@ impl Run<'_> {
     fn operand(&self, step: &Step, rows: &[Row], earlier: &Notes) -> Side {
         let mut notes = Notes::default();
         if let Step::Filter(filter) = step {
-            let (mask, own) = &self.masks[*filter];
+            let (mask, filter_notes) = &self.masks[*filter];
             let rows = Vec::from_iter(rows.iter().copied().filter(|&row| mask[row as usize]));
-            notes.add(own, &rows);
+            notes.add(filter_notes, &rows);
             return Side { rows, notes };
         }
         notes.add(earlier, rows);

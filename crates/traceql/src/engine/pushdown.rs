@@ -74,7 +74,7 @@ pub fn least_trace_nanos(pipeline: &[Stage]) -> u64 {
                 literal
                     .value()
                     .as_float()
-                    .map_or(0, |own| own.min(i64::MAX as f64).next_down() as u64)
+                    .map_or(0, |nanos| nanos.min(i64::MAX as f64).next_down() as u64)
             }
             _ => 0,
         }

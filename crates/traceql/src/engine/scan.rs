@@ -146,8 +146,8 @@ pub async fn scan<T: Send + 'static, F: Fold<T>>(
                     move |program, frame, next| {
                         let has_spans = !frame.all_rows().is_empty();
                         let rows = has_spans.then(|| program.rows(frame, time));
-                        let part =
-                            rows.map(|own| Result::<_>::Ok((own.is_empty(), digest(frame, own)?)));
+                        let part = rows
+                            .map(|rows| Result::<_>::Ok((rows.is_empty(), digest(frame, rows)?)));
                         Ok((part.transpose()?, next, step.share))
                     },
                 );
@@ -192,7 +192,7 @@ pub async fn scan<T: Send + 'static, F: Fold<T>>(
 enum State {
     Planned,
     Split,
-    /// Its newest spans have been read.
+    /// The source's newest spans have been read already.
     Rest,
 }
 

@@ -18,11 +18,11 @@ use treering_core::{Error, QueryLimits};
 pub enum Refusal {
     /// The text is not TraceQL.
     Syntax,
-    /// Its types or arguments make no sense.
+    /// The query's types or arguments make no sense.
     Invalid,
     /// The grammar has it, but no engine defines it.
     Unsupported,
-    /// It is too long or too deeply nested.
+    /// The query is too long or too deeply nested.
     Limit,
 }
 

@@ -43,8 +43,8 @@ fn type_of(expr: &Expr) -> Type {
 }
 
 fn can_be(expr: &Expr, allowed: &[Type]) -> bool {
-    let own = type_of(expr);
-    own == Type::Unknown || allowed.contains(&own)
+    let found = type_of(expr);
+    found == Type::Unknown || allowed.contains(&found)
 }
 
 fn require(holds: bool, rule: &str, expr: &Expr) -> Check {

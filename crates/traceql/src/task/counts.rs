@@ -80,7 +80,7 @@ impl Counts {
     #[inline]
     fn cells(&mut self, group: u32, bucket: u64) -> &mut [u64] {
         let Table { buckets, cells } = &mut self.tables[group as usize];
-        let at = buckets.iter().position(|&own| own == bucket).unwrap_or_else(|| {
+        let at = buckets.iter().position(|&known| known == bucket).unwrap_or_else(|| {
             buckets.push(bucket);
             cells.reserve_exact(self.steps);
             cells.resize(buckets.len() * self.steps, 0);
@@ -113,11 +113,11 @@ impl Counts {
             let group = *numbers[at].get_or_insert_with(|| all.group(std::mem::take(key), *least));
             Some((group, if by_duration { bucket_of(Value::duration(nanos)).to_bits() } else { 0 }))
         };
-        for (series, nanos, own) in counts.runs() {
+        for (series, nanos, run) in counts.runs() {
             let Some((group, bucket)) = place(self, series, nanos) else { continue };
             let before = self.bytes;
             let cells = self.cells(group, bucket);
-            for &(minute, count) in own {
+            for &(minute, count) in run {
                 let cell = &mut cells[step_of[minute as usize]];
                 *cell = (*cell + (u64::from(count) << 1)) | UNLISTED;
             }
@@ -132,14 +132,15 @@ impl Counts {
             *cell = (*cell + 2) | UNLISTED;
             if span_id < self.cutoff && kept > 0 {
                 let value = Value::duration(nanos).as_measure().filter(|_| by_duration);
-                let own = Exemplar { span_id, trace_id, time: start, value: value.unwrap_or(1.0) };
-                self.offer((group, bucket, step as u32), own);
+                let exemplar =
+                    Exemplar { span_id, trace_id, time: start, value: value.unwrap_or(1.0) };
+                self.offer((group, bucket, step as u32), exemplar);
             }
         }
         if self.exemplars.len() / 2 > kept {
-            let mut ids = self.exemplars.values().map(|own| own.span_id).collect_vec();
+            let mut ids = self.exemplars.values().map(|exemplar| exemplar.span_id).collect_vec();
             self.cutoff = *ids.select_nth_unstable(kept).1;
-            self.exemplars.retain(|_, own| own.span_id < self.cutoff);
+            self.exemplars.retain(|_, exemplar| exemplar.span_id < self.cutoff);
         }
         held.raise_to(self.memory_bytes())
     }
@@ -162,16 +163,16 @@ impl Counts {
         let mut numbers = vec![0; other.tables.len()];
         for (key, Group { number, least_unlisted }) in other.groups {
             let Table { buckets, cells } = &other.tables[number as usize];
-            let rows = buckets.iter().zip(cells.chunks(other.steps).map(|own| &own[kept.clone()]));
-            let mut rows = rows.filter(|(_, own)| own.iter().any(|&cell| cell > 0)).peekable();
+            let rows = buckets.iter().zip(cells.chunks(other.steps).map(|row| &row[kept.clone()]));
+            let mut rows = rows.filter(|(_, row)| row.iter().any(|&cell| cell > 0)).peekable();
             if rows.peek().is_some() {
                 numbers[number as usize] = self.group(key, least_unlisted.min(other.cutoff));
             }
             for (&bucket, theirs) in rows {
-                for (own, cell) in
+                for (total, cell) in
                     self.cells(numbers[number as usize], bucket)[place..].iter_mut().zip(theirs)
                 {
-                    *own = (*own + (cell & !UNLISTED)) | cell & UNLISTED;
+                    *total = (*total + (cell & !UNLISTED)) | cell & UNLISTED;
                 }
             }
         }
@@ -185,20 +186,22 @@ impl Counts {
 
     /// The id below which about `spans` of all that were counted lie.
     pub fn id_of_least(&self, spans: u64) -> u64 {
-        let all: u64 = self.tables.iter().flat_map(|own| &own.cells).map(|cell| cell >> 1).sum();
+        let all: u64 =
+            self.tables.iter().flat_map(|table| &table.cells).map(|cell| cell >> 1).sum();
         (u64::MAX / all.max(1)).saturating_mul(spans)
     }
 
     /// Drops all but the `wanted` exemplars with the least ids, if it is certain to have those.
     pub fn settle_exemplars(&mut self, wanted: usize) -> bool {
-        let mut ids = self.exemplars.values().map(|own| own.span_id).collect_vec();
+        let mut ids = self.exemplars.values().map(|exemplar| exemplar.span_id).collect_vec();
         let last = match wanted {
             0 => 0,
             _ if ids.len() < wanted => return false,
             _ => *ids.select_nth_unstable(wanted - 1).1,
         };
-        let is_settled = wanted == 0 || self.groups.values().all(|own| last < own.least_unlisted);
-        self.exemplars.retain(|_, own| !is_settled || own.span_id <= last);
+        let is_settled =
+            wanted == 0 || self.groups.values().all(|group| last < group.least_unlisted);
+        self.exemplars.retain(|_, exemplar| !is_settled || exemplar.span_id <= last);
         is_settled
     }
 
@@ -206,25 +209,26 @@ impl Counts {
     pub fn buckets(&self, group: &Group) -> Vec<(f64, impl Fn(usize) -> u64)> {
         let Table { buckets, cells } = &self.tables[group.number as usize];
         // The bits of floats that are not negative rise with them.
-        let each = buckets.iter().zip(cells.chunks(self.steps)).sorted_unstable_by_key(|own| own.0);
-        each.map(|(&bits, own)| (f64::from_bits(bits), move |step: usize| own[step] >> 1)).collect()
+        let each =
+            buckets.iter().zip(cells.chunks(self.steps)).sorted_unstable_by_key(|bucket| bucket.0);
+        each.map(|(&bits, row)| (f64::from_bits(bits), move |step: usize| row[step] >> 1)).collect()
     }
 
     /// The steps in which a span that is not listed may have the least id of a bucket.
     pub fn doubtful_steps(&self, group: &Group, top: f64) -> impl Iterator<Item = usize> {
         let Table { buckets, cells } = &self.tables[group.number as usize];
-        let at = buckets.iter().position(|&own| own == top.to_bits());
+        let at = buckets.iter().position(|&bits| bits == top.to_bits());
         let cells = at.map_or(&[][..], |at| &cells[at * self.steps..][..self.steps]);
         cells.iter().positions(|cell| cell & UNLISTED != 0).filter(move |&step| {
             let known = self.exemplars.get(&(group.number, top.to_bits(), step as u32));
-            known.is_none_or(|own| own.span_id >= group.least_unlisted)
+            known.is_none_or(|exemplar| exemplar.span_id >= group.least_unlisted)
         })
     }
 
     /// Gives a group's exemplars, each after its bucket's top and its step.
     pub fn exemplars(&self) -> impl FnMut(&Group) -> Vec<(f64, usize, Exemplar)> {
-        let each = self.exemplars.iter().map(|(&(group, bucket, step), &own)| {
-            (group, (f64::from_bits(bucket), step as usize, own))
+        let each = self.exemplars.iter().map(|(&(group, bucket, step), &exemplar)| {
+            (group, (f64::from_bits(bucket), step as usize, exemplar))
         });
         let mut all = each.into_group_map();
         move |group| all.remove(&group.number).unwrap_or_default()

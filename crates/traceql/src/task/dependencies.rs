@@ -23,9 +23,9 @@ pub fn shown_service(name: Option<Value>) -> String {
 }
 
 pub fn first_scalar(name: Value) -> Option<Value> {
-    let is_scalar = |own: &Value| match own {
+    let is_scalar = |value: &Value| match value {
         Value::Float(float) => !float.is_nan(),
-        _ => matches!(own, Value::Text(_) | Value::Int(_) | Value::Bool(_)),
+        _ => matches!(value, Value::Text(_) | Value::Int(_) | Value::Bool(_)),
     };
     match name {
         Value::Array(elements) => elements.map(Value::from).find(is_scalar),

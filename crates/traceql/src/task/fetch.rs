@@ -11,7 +11,7 @@ use super::{Querier, Task};
 type Found = Vec<(TraceId, Bytes)>;
 
 impl Querier {
-    /// Those of the traces that exist, in the order asked, each as an encoded `TracesData`.
+    /// The traces of `ids` that exist, in the order asked, each as an encoded `TracesData`.
     pub async fn fetch(&self, ids: &[TraceId]) -> Result<Found> {
         if ids.is_empty() {
             return Ok(Vec::new());
@@ -24,7 +24,7 @@ impl Querier {
             self.query.charge(reply.len())?;
             for (id, more) in wire::decode::<Found>(&reply)? {
                 // Several tenants may have spans of one trace.
-                let join = |own: &mut Bytes| *own = [&own[..], &more].concat().into();
+                let join = |encoded: &mut Bytes| *encoded = [&encoded[..], &more].concat().into();
                 found.entry(id).and_modify(join).or_insert(more);
             }
         }

@@ -66,7 +66,10 @@ impl Numbers {
             self.compact();
             other.compact();
         }
-        self.each.iter_mut().zip(other.each).for_each(|(own, n)| *own = *own * other.bound + n);
+        self.each
+            .iter_mut()
+            .zip(other.each)
+            .for_each(|(number, n)| *number = *number * other.bound + n);
         self.bound *= other.bound;
     }
 }

@@ -126,10 +126,10 @@ impl Fold<Either<Vec<Entry>, Grouped>> for Totals {
     fn add(&mut self, part: Either<Vec<Entry>, Grouped>) -> Result<()> {
         let Total { tally, held } = &mut self.tallied;
         match part {
-            Either::Left(own) => {
-                tally.merge(own.into_iter().map(|(key, step, cell)| (key, [(step, cell)])), held)
+            Either::Left(cells) => {
+                tally.merge(cells.into_iter().map(|(key, step, cell)| (key, [(step, cell)])), held)
             }
-            Either::Right(own) => self.counts.add(own, self.wanted, &mut self.held),
+            Either::Right(counts) => self.counts.add(counts, self.wanted, &mut self.held),
         }
     }
 }
@@ -147,7 +147,9 @@ impl Measure {
         };
         let mut is_narrow = false;
         let named = [Field::service_name(), Intrinsic::Name.into()];
-        pipeline.iter().for_each(|own| own.fields(&mut |field| is_narrow |= named.contains(field)));
+        pipeline
+            .iter()
+            .for_each(|stage| stage.fields(&mut |field| is_narrow |= named.contains(field)));
         let minutes = steps.time.end.minute() - steps.time.start.minute();
         let fits = (len == 1 || start % minute == 0 && step % minute == 0)
             && (minutes >= LEAST_COUNTED_MINUTES || !is_narrow)
@@ -232,9 +234,9 @@ impl Querier {
         loop {
             let (series, held) = self.series_of(task.clone(), exemplars).await?;
             // Counts list the spans with the least ids, which are too few only if few spans match.
-            let shown = series.iter().flat_map(|own| &own.exemplars);
-            let unknown = shown.filter(|own| own.trace_id == TraceId::default());
-            let Some(id) = task.counts.and(unknown.map(|own| own.span_id).min()) else {
+            let shown = series.iter().flat_map(|series| &series.exemplars);
+            let unknown = shown.filter(|exemplar| exemplar.trace_id == TraceId::default());
+            let Some(id) = task.counts.and(unknown.map(|exemplar| exemplar.span_id).min()) else {
                 return Ok(series);
             };
             drop(series);
@@ -266,10 +268,10 @@ impl Querier {
         // Each shard has every group, so only one reply is decoded at a time.
         for reply in replies {
             decoded.raise_to(DECODED_PER_REPLY_BYTE * reply.len())?;
-            let ((groups, crowded), own): (Listed, _) = wire::decode(&reply)?;
+            let ((groups, crowded), replied_counts): (Listed, _) = wire::decode(&reply)?;
             total.tally.crowded.extend(crowded);
             total.tally.merge(groups, &mut total.held)?;
-            counts.merge(own, 0..steps.grid.len, 0);
+            counts.merge(replied_counts, 0..steps.grid.len, 0);
             counted.raise_to(counts.memory_bytes())?;
             give_way().await;
         }
@@ -279,7 +281,9 @@ impl Querier {
         match &metrics.function {
             Function::Compare { top, .. } => compare::write(&mut writer, total.tally, *top)?,
             Function::OverTime(reducer, _) => {
-                for (key, cells) in total.tally.groups.iter().sorted_unstable_by_key(|own| own.0) {
+                for (key, cells) in
+                    total.tally.groups.iter().sorted_unstable_by_key(|group| group.0)
+                {
                     writer.reduced(labels_of(&metrics, key, None), cells, *reducer)?;
                 }
             }
@@ -346,13 +350,13 @@ impl SeriesWriter<'_> {
         }
         let is_settled = (then.is_empty() || exemplars == 0) && counts.settle_exemplars(exemplars);
         let drawn = Some(counts.id_of_least(DRAWN_SPANS))
-            .filter(|&own| own < LEAST_COUNTED_ID && !then.is_empty());
+            .filter(|&id| id < LEAST_COUNTED_ID && !then.is_empty());
         let is_drawn = |id| drawn.is_none_or(|end| id < end);
         let scale =
             if *function == Function::Rate { NANOS_PER_SECOND / grid.step as f64 } else { 1.0 };
         let mut exemplars_of = counts.exemplars();
         let mut filled = Vec::new();
-        for (key, group) in counts.groups.iter().sorted_unstable_by_key(|own| own.0) {
+        for (key, group) in counts.groups.iter().sorted_unstable_by_key(|group| group.0) {
             let buckets = counts.buckets(group);
             let first = self.series.len();
             if let Function::Quantiles(_, quantiles) = function {
@@ -361,7 +365,7 @@ impl SeriesWriter<'_> {
                     for (step, value) in series.values.iter_mut().enumerate() {
                         let all = buckets.iter().map(|(top, count)| (*top, count(step)));
                         filled.clear();
-                        filled.extend(all.filter(|own| own.1 > 0));
+                        filled.extend(all.filter(|bucket| bucket.1 > 0));
                         *value = quantile_of(quantile, &filled);
                     }
                 }
@@ -377,7 +381,7 @@ impl SeriesWriter<'_> {
                 }
             }
             let mut exemplars = exemplars_of(group);
-            exemplars.retain(|own| is_drawn(own.2.span_id));
+            exemplars.retain(|exemplar| is_drawn(exemplar.2.span_id));
             for &(top, _) in
                 buckets.iter().filter(|_| !is_settled && is_drawn(group.least_unlisted))
             {
@@ -393,15 +397,15 @@ impl SeriesWriter<'_> {
                 }));
             }
             for (top, step, exemplar) in exemplars {
-                let own = &mut self.series[first..];
+                let of_group = &mut self.series[first..];
                 let distance = |series: &Series| (series.values[step] - exemplar.value).abs();
                 if !matches!(function, Function::Quantiles(..)) {
-                    let series = &mut own[buckets.partition_point(|bucket| bucket.0 < top)];
+                    let series = &mut of_group[buckets.partition_point(|bucket| bucket.0 < top)];
                     series.exemplars.push(Exemplar { value: series.values[step], ..exemplar });
                 } else if exemplar.trace_id == TraceId::default() {
-                    own.iter_mut().for_each(|series| series.exemplars.push(exemplar));
+                    of_group.iter_mut().for_each(|series| series.exemplars.push(exemplar));
                 } else if let Some(nearest) =
-                    own.iter_mut().min_by(|a, b| distance(a).total_cmp(&distance(b)))
+                    of_group.iter_mut().min_by(|a, b| distance(a).total_cmp(&distance(b)))
                 {
                     nearest.exemplars.push(exemplar);
                 }

@@ -39,7 +39,7 @@ enum Task {
     TagNames(tags::Names),
     TagValues(tags::Values),
     Dependencies(TimeRange),
-    /// These look only at the spans that come out of a pipeline.
+    /// Tag names of only the spans that come out of a pipeline.
     TagNamesAfter(Vec<Stage>, tags::Names),
     TagValuesAfter(Vec<Stage>, tags::Values),
     Derive(span_metrics::Derive),

@@ -98,8 +98,8 @@ impl Stepped for Measure {
         let mut all = Tally::default();
         let mut counts = Counts::new(self.steps.grid.len);
         for piece in pieces {
-            let ((groups, _), own): (Listed, _) = wire::decode(&piece.reply)?;
-            counts.merge(own, piece.kept.clone(), piece.place);
+            let ((groups, _), piece_counts): (Listed, _) = wire::decode(&piece.reply)?;
+            counts.merge(piece_counts, piece.kept.clone(), piece.place);
             for (key, cells) in groups {
                 let kept =
                     cells.into_iter().filter_map(|(step, cell)| Some((piece.moved(step)?, cell)));

@@ -40,7 +40,7 @@ pub struct Find {
 
 #[derive(Serialize, Deserialize)]
 pub struct Found {
-    /// They rise.
+    /// The traces found, in rising order.
     ranked: Vec<Ranked>,
     /// The shard's keys, if it stopped at its share.
     cut_short: KeySet,
@@ -131,7 +131,7 @@ impl Hit {
     fn joined(mut self, other: Self) -> Self {
         let start = self.start.min(other.start);
         let since_start =
-            |own: &Self| own.start.0.abs_diff(start.0).saturating_add(own.duration_nanos);
+            |trace: &Self| trace.start.0.abs_diff(start.0).saturating_add(trace.duration_nanos);
         let duration_nanos = since_start(&self).max(since_start(&other));
         self.sets.extend(other.sets);
         for (service, (spans, errors)) in other.services {
@@ -192,7 +192,8 @@ impl Fold<Vec<Ranked>> for Newest {
 impl Find {
     /// Keys are hashes, so a shard's count of winners follows Poisson's law, and rarely reaches this.
     fn share(&self, keys: &KeySet) -> usize {
-        let width: f64 = keys.ranges().iter().map(|own| (own.last.0 - own.first.0) as f64).sum();
+        let width: f64 =
+            keys.ranges().iter().map(|range| (range.last.0 - range.first.0) as f64).sum();
         let mean = self.limit as f64 * width / u64::MAX as f64;
         self.limit.min((mean + 2.0 * mean.sqrt()).ceil() as usize + 1)
     }

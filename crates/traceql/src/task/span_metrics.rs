@@ -102,7 +102,7 @@ const CELL_BYTES: usize = 96;
 pub struct Derive {
     family: Family,
     service: Option<String>,
-    /// They rise.
+    /// The times at which counters are read, in rising order.
     edges: Vec<Timestamp>,
     /// Storage does not count those.
     sums_durations: bool,
@@ -124,8 +124,8 @@ impl Fold<Vec<(Labels, Cells)>> for Total {
             let all = self.groups.entry(labels).or_default();
             let before = all.len();
             for (key, (count, nanos)) in cells {
-                let own = all.entry(key).or_default();
-                *own = (own.0 + count, own.1 + nanos);
+                let total = all.entry(key).or_default();
+                *total = (total.0 + count, total.1 + nanos);
             }
             let group_bytes = if before == 0 { label_bytes + 6 * CELL_BYTES } else { 0 };
             self.held.add(group_bytes + CELL_BYTES * (all.len() - before))?;
@@ -163,7 +163,7 @@ impl Sources {
         let (parent, children) =
             frame.with_tree(frame.trace_of(row), |tree| (tree.parent(row), tree.child_count(row)));
         let (client, server) =
-            match (parent.map(|own| self.kind(frame, own)), self.kind(frame, row)) {
+            match (parent.map(|parent| self.kind(frame, parent)), self.kind(frame, row)) {
                 (Some(CLIENT | PRODUCER), SERVER | CONSUMER) => (parent, Some(row)),
                 (None, SERVER) if frame.spans.parent_ids[row as usize] == 0 => (None, Some(row)),
                 (_, CLIENT) if children == 0 && self.peer(frame, row).is_some() => {
@@ -178,9 +178,8 @@ impl Sources {
     fn key(&self, frame: &Frame, counted: Counted) -> [Option<u64>; 4] {
         let of = |source, row: Option<Row>| row.map(|row| frame.identity(source, frame.at(row)));
         match counted {
-            Counted::Span(row) => {
-                [self.service, self.names[0], self.kind, self.status].map(|own| of(own, Some(row)))
-            }
+            Counted::Span(row) => [self.service, self.names[0], self.kind, self.status]
+                .map(|source| of(source, Some(row))),
             Counted::Call { client, server: None } => {
                 let peer = client.and_then(|row| self.peer(frame, row)).unwrap_or(0);
                 [of(self.service, client), None, Some(peer as u64), of(self.names[peer], client)]
@@ -232,7 +231,7 @@ impl Sources {
 fn steps_between(edges: &[Timestamp]) -> Option<Steps> {
     let [first, inner @ .., last] = edges else { return None };
     let fits =
-        |&minutes: &i64| inner.iter().all(|own| own.0 % Timestamp::from_minutes(minutes).0 == 0);
+        |&minutes: &i64| inner.iter().all(|edge| edge.0 % Timestamp::from_minutes(minutes).0 == 0);
     let minutes = [60, NAMED_MINUTES].into_iter().find(fits)?;
     (last.minute() - first.minute() >= 3 * NAMED_MINUTES).then_some(Steps {
         end_minute: 0,
@@ -246,17 +245,19 @@ fn cells_of(counts: &SpanCounts, edges: &[Timestamp]) -> Vec<(Row, (u32, u8), u6
     let edge_of = |time| edges.partition_point(|&edge| edge < time) as u32;
     let of_minute = Vec::from_iter(counts.times().map(edge_of));
     let mut cells = Vec::new();
-    for (row, nanos, own) in counts.runs() {
-        for own in own.chunk_by(|a, b| of_minute[a.0 as usize] == of_minute[b.0 as usize]) {
-            let cell = (of_minute[own[0].0 as usize], Family::Spans.bucket_of(nanos));
-            cells.push((row as Row, cell, own.iter().map(|own| u64::from(own.1)).sum()));
+    for (row, nanos, run) in counts.runs() {
+        for in_edge in run.chunk_by(|a, b| of_minute[a.0 as usize] == of_minute[b.0 as usize]) {
+            let cell = (of_minute[in_edge[0].0 as usize], Family::Spans.bucket_of(nanos));
+            cells.push((row as Row, cell, in_edge.iter().map(|minute| u64::from(minute.1)).sum()));
         }
     }
     let listed = counts.listed.iter();
     cells.extend(
-        listed.map(|own| (own.series, (edge_of(own.start), Family::Spans.bucket_of(own.nanos)), 1)),
+        listed.map(|span| {
+            (span.series, (edge_of(span.start), Family::Spans.bucket_of(span.nanos)), 1)
+        }),
     );
-    cells.sort_by_key(|own| own.0);
+    cells.sort_by_key(|cell| cell.0);
     cells
 }
 
@@ -286,17 +287,20 @@ impl Derive {
             let has_failed =
                 |row| matches!(frame.value(sources.status, frame.at(row)), Value::Status(ERROR));
             let mut groups = HashMap::<_, (Counted, Cells)>::default();
-            let counts = frame.spans.counts.as_ref().map(|own| cells_of(own, &edges));
+            let counts = frame.spans.counts.as_ref().map(|counts| cells_of(counts, &edges));
             for row in rows {
                 if let Some(counts) = &counts {
                     let counted = Counted::Span(row);
-                    let from = counts.partition_point(|own| own.0 < row);
-                    let mut own = counts[from..].iter().take_while(|own| own.0 == row).peekable();
-                    if own.peek().is_some() {
+                    let from = counts.partition_point(|cell| cell.0 < row);
+                    let mut of_row =
+                        counts[from..].iter().take_while(|cell| cell.0 == row).peekable();
+                    if of_row.peek().is_some() {
                         let (_, cells) = groups
                             .entry(sources.key(frame, counted))
                             .or_insert((counted, Cells::new()));
-                        own.for_each(|&(_, cell, count)| cells.entry(cell).or_default().0 += count);
+                        of_row.for_each(|&(_, cell, count)| {
+                            cells.entry(cell).or_default().0 += count
+                        });
                     }
                     continue;
                 }
@@ -312,10 +316,10 @@ impl Derive {
                     {
                         continue;
                     }
-                    (Some(own @ Counted::Call { client: Some(client), .. }), Family::Clients) => {
-                        (own, client)
+                    (Some(call @ Counted::Call { client: Some(client), .. }), Family::Clients) => {
+                        (call, client)
                     }
-                    (Some(own), _) => (own, row),
+                    (Some(call), _) => (call, row),
                 };
                 let nanos = frame.spans.durations_nanos[timed as usize];
                 let edge = edges.partition_point(|&edge| edge < frame.spans.starts[row as usize]);
@@ -354,7 +358,7 @@ pub struct SpanSeries {
 }
 
 impl SpanSeries {
-    /// Its value at each of the edges for which it was derived.
+    /// The series' value at each of the edges for which it was derived.
     pub fn values(&self, edges: usize) -> Vec<f64> {
         counter(&self.cells, self.reading, edges)
     }
@@ -374,25 +378,26 @@ pub async fn span_metrics(
     for family in Family::ALL {
         let mut series = family.series();
         series.retain(|(name, ..)| {
-            selectors
-                .iter()
-                .any(|all| all.iter().all(|own| own.name() != METRIC_NAME || own.matches(name)))
+            selectors.iter().any(|all| {
+                all.iter().all(|matcher| matcher.name() != METRIC_NAME || matcher.matches(name))
+            })
         });
         if series.is_empty() {
             continue;
         }
-        let is_service = |own: &&Matcher| own.name() == "service" && own.op() == MatchOp::Equal;
+        let is_service =
+            |matcher: &&Matcher| matcher.name() == "service" && matcher.op() == MatchOp::Equal;
         let service = match (family, selectors) {
             (Family::Spans, [only]) => {
-                only.iter().find(is_service).map(|own| own.value().to_owned())
+                only.iter().find(is_service).map(|matcher| matcher.value().to_owned())
             }
             _ => None,
         };
         let task = Task::Derive(Derive {
             family,
-            service: service.filter(|own| is_only_text(own)),
+            service: service.filter(|name| is_only_text(name)),
             edges: edges.into(),
-            sums_durations: series.iter().any(|own| matches!(own.2, Reading::Seconds)),
+            sums_durations: series.iter().any(|series| matches!(series.2, Reading::Seconds)),
         });
         let mut total = Total { groups: BTreeMap::new(), held: Charge::new(query) };
         let replies =
@@ -428,7 +433,7 @@ fn counter(cells: &Cells, reading: Reading, edges: usize) -> Vec<f64> {
     let mut cells = cells.iter().peekable();
     let mut sum = 0;
     let values = (0..edges as u32).map(|edge| {
-        while let Some((&(_, bucket), &(count, nanos))) = cells.next_if(|own| own.0.0 <= edge) {
+        while let Some((&(_, bucket), &(count, nanos))) = cells.next_if(|cell| cell.0.0 <= edge) {
             sum += match reading {
                 Reading::UpTo(last) => u128::from(count) * u128::from(bucket <= last),
                 Reading::Seconds => nanos,

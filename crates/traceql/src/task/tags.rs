@@ -114,7 +114,7 @@ pub const ODD_SERVICE: Datum = Datum::Nil;
 
 fn is_odd(value: Value) -> bool {
     match value {
-        Value::Array(mut elements) => elements.all(|own| is_odd(own.into())),
+        Value::Array(mut elements) => elements.all(|element| is_odd(element.into())),
         other => matches!(other, Value::Opaque(_)),
     }
 }
@@ -165,8 +165,8 @@ impl Values {
                     let values = reader.tag_values(time, field, &filter, asked).await?;
                     values
                         .iter()
-                        .try_for_each(|own| distinct.add(vec![Value::from(own).into()]))?;
-                    if marks_odd && values.iter().any(|own| is_odd(own.into())) {
+                        .try_for_each(|value| distinct.add(vec![Value::from(value).into()]))?;
+                    if marks_odd && values.iter().any(|value| is_odd(value.into())) {
                         distinct.values.insert(ODD_SERVICE);
                     }
                     if values.len() < asked {
@@ -189,7 +189,10 @@ impl Values {
         let sources = Vec::from_iter(fields.iter().map(|field| program.projection.bind(field)));
         let digest = move |frame: &Frame, rows: Vec<Row>| {
             let values = sources.iter().flat_map(|&source| frame.distinct_values(source, &rows));
-            values.map(Datum::from).map(|own| frame.hold(own.held_bytes()).map(|()| own)).collect()
+            values
+                .map(Datum::from)
+                .map(|datum| frame.hold(datum.held_bytes()).map(|()| datum))
+                .collect()
         };
         scan(shard, program, time, digest, &mut distinct).await?;
         Ok(distinct.values)

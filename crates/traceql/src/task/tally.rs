@@ -47,13 +47,15 @@ impl Cell {
     pub fn add(&mut self, value: f64) {
         self.count += 1;
         self.sum.add(value);
-        (self.min, self.max) = (self.min.min(value), self.max.max(value));
+        self.min = self.min.min(value);
+        self.max = self.max.max(value);
     }
 
     pub fn merge(&mut self, other: Self) {
         self.count += other.count;
         self.sum.merge(other.sum);
-        (self.min, self.max) = (self.min.min(other.min), self.max.max(other.max));
+        self.min = self.min.min(other.min);
+        self.max = self.max.max(other.max);
         if other.exemplar.rank() < self.exemplar.rank() {
             self.exemplar = other.exemplar;
         }
@@ -89,15 +91,15 @@ impl Tally {
         cells: impl IntoIterator<Item = (usize, Cell)>,
     ) -> usize {
         let mut bytes = 0;
-        let own = self.groups.entry(key).or_insert_with_key(|key| {
+        let steps = self.groups.entry(key).or_insert_with_key(|key| {
             bytes += GROUP_BYTES + key.iter().map(Datum::held_bytes).sum::<usize>();
             Cells::new()
         });
-        let steps_before = own.len();
+        let steps_before = steps.len();
         for (step, cell) in cells {
-            own.entry(step).and_modify(|own| own.merge(cell)).or_insert(cell);
+            steps.entry(step).and_modify(|total| total.merge(cell)).or_insert(cell);
         }
-        bytes + (own.len() - steps_before) * CELL_BYTES
+        bytes + (steps.len() - steps_before) * CELL_BYTES
     }
 
     pub fn merge(

@@ -209,13 +209,13 @@ async fn a_slow_pattern_gives_up_its_only_core_when_the_client_leaves() {
         };
         let text = format!("{{ {} }}", condition.replace('$', &slow));
         let params = [("q", &*text), ("start", "1"), ("end", "2000000000")];
-        let own = query();
-        let request = Request::get(target("/api/search", &params)).extension(own.clone());
+        let asked = query();
+        let request = Request::get(target("/api/search", &params)).extension(asked.clone());
         let router = treering_traceql::router(Arc::new(server.local.clone()));
-        let reply = own.run(router.oneshot(request.body(Body::empty()).unwrap()));
+        let reply = asked.run(router.oneshot(request.body(Body::empty()).unwrap()));
         let reply = tokio::time::timeout(Duration::from_secs(2), reply).await;
         assert!(reply.is_err(), "{condition}: {reply:?}");
-        drop(own);
+        drop(asked);
         let ended = async {
             while budget.query_bytes() > 0 {
                 tokio::time::sleep(Duration::from_millis(20)).await;

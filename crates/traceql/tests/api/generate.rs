@@ -93,7 +93,9 @@ fn condition(rng: &mut StdRng, depth: u32) -> (String, Test) {
         8 => (format!(".zone = `{colour}`"), Box::new(move |_, s| s.resource["zone"] == colour)),
         9 => (
             format!(".colour !~ `{colour}`"),
-            Box::new(move |_, s| s.attributes["colour"].as_str().is_some_and(|own| own != colour)),
+            Box::new(move |_, s| {
+                s.attributes["colour"].as_str().is_some_and(|found| found != colour)
+            }),
         ),
         10 => ("span.colour != nil".into(), Box::new(|_, s| !s.attributes["colour"].is_null())),
         11 => ("nestedSetParent < 0".into(), Box::new(|_, s| s.parent == 0)),
@@ -185,8 +187,8 @@ pub fn query(rng: &mut StdRng, depth: u32) -> (String, Meaning) {
     let meaning = move |trace: &[Span]| {
         let ids = ids(trace);
         let spans: Vec<_> = trace.iter().filter(|span| ids.contains(&span.id)).collect();
-        let set = |own: &Span| {
-            spans.iter().copied().filter(|s| !grouped || s.name == own.name).collect::<Vec<_>>()
+        let set = |leader: &Span| {
+            spans.iter().copied().filter(|s| !grouped || s.name == leader.name).collect::<Vec<_>>()
         };
         spans.iter().filter(|span| keeps(&set(span))).map(|span| span.id).collect()
     };

@@ -267,7 +267,8 @@ async fn a_service_is_found_by_no_other_spelling_of_a_number_and_whatever_others
     for (service, count) in services.into_iter().chain([("OTLPResourceNoServiceName", 2)]) {
         let found =
             server.json("/jaeger/api/traces", &[("service", service), ("start", "1")]).await;
-        let shown = items(&found["data"]).iter().map(|own| &own["processes"]["p1"]["serviceName"]);
+        let shown =
+            items(&found["data"]).iter().map(|trace| &trace["processes"]["p1"]["serviceName"]);
         assert_eq!(Vec::from_iter(shown), vec![service; count]);
     }
     let listed = server.json("/api/search/tag/service.name/values", &[]).await;
@@ -290,7 +291,7 @@ async fn numbers_that_are_equal_and_shown_apart_name_two_services() {
             let found =
                 server.json("/jaeger/api/traces", &[("service", service), ("start", "1")]).await;
             let shown = items(&found["data"]).iter();
-            let shown = Vec::from_iter(shown.map(|own| &own["processes"]["p1"]["serviceName"]));
+            let shown = Vec::from_iter(shown.map(|trace| &trace["processes"]["p1"]["serviceName"]));
             assert_eq!(shown, vec![service; if service == "7" { 2 } else { 1 }]);
         }
         server.local.flush().await.unwrap();
@@ -356,7 +357,7 @@ async fn an_array_or_a_map_is_found_by_the_text_that_it_is_shown_as() {
             let tags = json!({ key: value.to_string() }).to_string();
             let params = [("service", "web"), ("start", "1"), ("tags", &tags)];
             let found = server.json("/jaeger/api/traces", &params).await;
-            let ids = Vec::from_iter(items(&found["data"]).iter().map(|own| &own["traceID"]));
+            let ids = Vec::from_iter(items(&found["data"]).iter().map(|trace| &trace["traceID"]));
             assert_eq!(ids, [&json!(format!("{id:016x}"))], "{tags}");
         }
         server.local.flush().await.unwrap();

@@ -332,7 +332,7 @@ async fn bytes_null_and_nan_are_found_by_the_text_that_is_shown() {
             let tag = format!("key:{shown}");
             let params = [("service", "web"), ("start", "1"), ("tag", &tag)];
             let found = server.json("/jaeger/api/traces", &params).await;
-            let ids = Vec::from_iter(items(&found["data"]).iter().map(|own| &own["traceID"]));
+            let ids = Vec::from_iter(items(&found["data"]).iter().map(|trace| &trace["traceID"]));
             assert_eq!(ids, [&format!("{id:016x}")]);
             let found = server.json("/api/search", &[("tags", &format!("key={shown}"))]).await;
             assert_eq!(crate::server::span_ids(&found), [id]);
@@ -356,10 +356,10 @@ async fn values_that_are_grouped_together_come_from_one_event() {
             let range = [T0 - 60, T0 + 60].map(|time| time.to_string());
             let params = [("q", query), ("start", &range[0]), ("end", &range[1])];
             let reply = server.json("/api/metrics/query", &params).await;
-            let shown = items(&reply["series"]).iter().map(|own| {
-                let labels = items(&own["labels"]).iter();
+            let shown = items(&reply["series"]).iter().map(|series| {
+                let labels = items(&series["labels"]).iter();
                 let labels = labels.filter_map(|label| label["value"]["intValue"].as_str());
-                format!("{} {}", String::from_iter(labels), own["value"].as_f64().unwrap())
+                format!("{} {}", String::from_iter(labels), series["value"].as_f64().unwrap())
             });
             Vec::from_iter(std::collections::BTreeSet::from_iter(shown))
         };

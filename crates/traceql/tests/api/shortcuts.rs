@@ -62,7 +62,7 @@ fn newest<'a>(spans: impl Iterator<Item = &'a Span>, limit: usize) -> BTreeSet<u
 }
 
 fn trace_ids(list: &Json, key: &str) -> BTreeSet<u128> {
-    let id = |own: &Json| u128::from_str_radix(own[key].as_str().unwrap(), 16).unwrap();
+    let id = |trace: &Json| u128::from_str_radix(trace[key].as_str().unwrap(), 16).unwrap();
     items(list).iter().map(id).collect()
 }
 
@@ -95,10 +95,10 @@ async fn searches_return_the_newest_traces_however_many_pieces_each_has() {
             let service = traces.choose(rng).unwrap()[0].service;
             let [start, end] = [start, end].map(|seconds| seconds + "000000");
             let params = [("service", service), ("start", &start), ("end", &end), ("limit", &most)];
-            let own = traces.iter().flatten().filter(|s| s.service == service && in_window(s));
+            let matching = traces.iter().flatten().filter(|s| s.service == service && in_window(s));
             assert_eq!(
                 trace_ids(&server.json("/jaeger/api/traces", &params).await["data"], "traceID"),
-                newest(own, limit),
+                newest(matching, limit),
                 "seed {seed}: {params:?}"
             );
         }
@@ -106,7 +106,7 @@ async fn searches_return_the_newest_traces_however_many_pieces_each_has() {
 }
 
 fn texts(list: &Json) -> BTreeSet<String> {
-    items(list).iter().map(|own| own.as_str().unwrap().into()).collect()
+    items(list).iter().map(|text| text.as_str().unwrap().into()).collect()
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -249,11 +249,11 @@ async fn a_prefilter_passes_every_span_that_its_condition_does() {
     for seed in 0..4 {
         let rng = &mut StdRng::seed_from_u64(seed);
         let mut odd = |id: u64| {
-            let [own, resource, event, link] =
+            let [attributes, resource, event, link] =
                 [(); 4].map(|()| json!({ "v": items(&values).choose(rng) }));
             let [service, name, message] = [(); 3].map(|()| *["", "a", "b"].choose(rng).unwrap());
             Span {
-                attributes: own,
+                attributes,
                 resource,
                 events: vec![(name, event); rng.random_range(0..2)],
                 links: vec![(1, id % 3, link); rng.random_range(0..2)],
@@ -304,7 +304,7 @@ async fn a_look_up_goes_by_the_first_value_of_a_key_that_stands_twice() {
     server.write_encoded(request.encode_to_vec()).await;
     let values = async |tag: &str, query: &str| {
         let reply = server.json(&format!("/api/v2/search/tag/{tag}/values"), &[("q", query)]).await;
-        items(&reply["tagValues"]).iter().map(|own| own["value"].clone()).collect_vec()
+        items(&reply["tagValues"]).iter().map(|tag| tag["value"].clone()).collect_vec()
     };
     for layout in ["head", "flushed", "compacted"] {
         for tag in ["span.a", "resource.service.name", "event.a"] {

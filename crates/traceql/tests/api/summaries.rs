@@ -43,7 +43,7 @@ fn random_span(rng: &mut StdRng, round: u64, pace: u64) -> Span {
     }
 }
 
-/// The same spans unflushed, and in segments of three epochs, with resends and late spans.
+/// Two servers of equal spans: unflushed, and in segments of three epochs, with resends and late spans.
 async fn servers(rng: &mut StdRng, disorder: f64, pace: u64) -> [Server; 2] {
     let engine = SpanEngine { settled_bytes: rng.random_range(1..40_000), ..SpanEngine::default() };
     let local = Local::new(Arc::new(engine)).await.unwrap().with_worker(treering_traceql::work);
@@ -196,7 +196,7 @@ async fn long_traces_are_found_through_the_index_as_they_are_by_reading_every_sp
             let more = pick(&["", "&& status = error"]);
             let limit = pick(&["1", "5", "100"]);
             let [start, end] =
-                [0..35, 45..100].map(|own| (T0 + 60 * rng.random_range(own)).to_string());
+                [0..35, 45..100].map(|span| (T0 + 60 * rng.random_range(span)).to_string());
             let mut replies = Vec::new();
             // Arithmetic keeps a search off the index.
             for field in ["trace:duration", "trace:duration + 0s"] {
@@ -245,7 +245,7 @@ async fn a_sum_by_the_hour_is_not_used_for_a_range_that_ends_or_begins_between_i
     }
     for (from, to) in [(3630, 10_800), (3900, 10_800), (0, 6900), (0, 7170)] {
         for q in ["{} | count_over_time()", "{} | count_over_time() by (name)"] {
-            let [from, to] = [from, to].map(|own| (start + own).to_string());
+            let [from, to] = [from, to].map(|offset| (start + offset).to_string());
             let path = "/api/metrics/query";
             let params = [("q", q), ("start", &from), ("end", &to)];
             assert_eq!(
@@ -266,7 +266,7 @@ async fn sums_by_the_hour_spare_requests_and_may_be_lost_and_leave_with_their_sp
 
     const HOURS: u8 = 5;
     let [plain, stored] = servers(&mut StdRng::seed_from_u64(2), 0.0, 12).await;
-    let sums = || Vec::from_iter(stored.local.list().into_iter().filter(|own| own.kind == HOURS));
+    let sums = || Vec::from_iter(stored.local.list().into_iter().filter(|file| file.kind == HOURS));
     let start = T0.to_string();
     let end = (T0 + 9 * 3600).to_string();
     let q = "{} | histogram_over_time(duration) by (kind) with (exemplars=5)";
@@ -282,8 +282,9 @@ async fn sums_by_the_hour_spare_requests_and_may_be_lost_and_leave_with_their_sp
     let tenant = Default::default();
     let all = Selection { signal, tenant, keys, time, filter: [0].as_slice().into() };
     let mut snapshots = shard.databases.snapshots(&shard.query, all).await.unwrap().into_iter();
-    let summed = snapshots.find(|own| own.list.iter().any(|file| file.kind == HOURS)).unwrap();
-    let left = Vec::from_iter(summed.list.iter().filter(|own| own.records == 0).cloned());
+    let summed =
+        snapshots.find(|snapshot| snapshot.list.iter().any(|file| file.kind == HOURS)).unwrap();
+    let left = Vec::from_iter(summed.list.iter().filter(|file| file.records == 0).cloned());
     for (list, is_stale) in [(&*summed.list, false), (&left, true)] {
         let engine = SpanEngine::default();
         let jobs = engine.plan_erasure(&summed.files, list, &[], &|_| Default::default()).await;
@@ -293,7 +294,7 @@ async fn sums_by_the_hour_spare_requests_and_may_be_lost_and_leave_with_their_sp
     for object in store.list(None).try_collect::<Vec<_>>().await.unwrap() {
         if sums()
             .iter()
-            .any(|own| object.location.as_ref().ends_with(&own.name) && own.size == object.size)
+            .any(|file| object.location.as_ref().ends_with(&file.name) && file.size == object.size)
         {
             store.delete(&object.location).await.unwrap();
         }
@@ -304,7 +305,7 @@ async fn sums_by_the_hour_spare_requests_and_may_be_lost_and_leave_with_their_sp
 
     let floor = Timestamp::from_secs(T0 as i64 + 2 * 3600);
     stored.local.expire(floor).await.unwrap();
-    assert!(sums().iter().all(|own| own.time.start >= floor));
+    assert!(sums().iter().all(|file| file.time.start >= floor));
 }
 
 #[tokio::test]
@@ -320,12 +321,13 @@ async fn span_metrics_come_from_counts_as_they_do_from_unflushed_spans() {
             let mut selector = vec![(METRIC_NAME, format!("traces_spanmetrics_{name}"))];
             selector.extend(rng.random_bool(0.3).then(|| ("service", "cart".into())));
             let selector =
-                selector.iter().map(|own| Matcher::new(own.0, MatchOp::Equal, &own.1).unwrap());
+                selector.iter().map(|pair| Matcher::new(pair.0, MatchOp::Equal, &pair.1).unwrap());
             let selectors = [selector.collect()];
             let step = *[600, 3600, 1 << 40].choose(rng).unwrap();
-            let [start, end] = [0..1000, 4000..6000].map(|own| T0 + pace * rng.random_range(own));
-            let edges = (start..=end).filter(|own| own % step == 0 || [start, end].contains(own));
-            let edges = Vec::from_iter(edges.map(|own| Timestamp::from_secs(own as i64)));
+            let [start, end] = [0..1000, 4000..6000].map(|span| T0 + pace * rng.random_range(span));
+            let edges =
+                (start..=end).filter(|second| second % step == 0 || [start, end].contains(second));
+            let edges = Vec::from_iter(edges.map(|second| Timestamp::from_secs(second as i64)));
             let mut answers = [Vec::new(), Vec::new()];
             for (at, server) in servers.iter().enumerate() {
                 let backend = Arc::new(server.local.cold());
@@ -333,7 +335,7 @@ async fn span_metrics_come_from_counts_as_they_do_from_unflushed_spans() {
                 let held = &mut treering_core::Charge::new(&query);
                 let all = treering_traceql::span_metrics(backend, &query, &selectors, &edges, held);
                 let all = all.await.unwrap().into_iter();
-                answers[at].extend(all.map(|own| (own.values(edges.len()), own.labels)));
+                answers[at].extend(all.map(|series| (series.values(edges.len()), series.labels)));
                 scanned += query.stats().records_scanned;
             }
             assert!(
@@ -352,8 +354,8 @@ async fn exemplars_are_the_same_when_a_shard_drops_most_of_the_listed_spans() {
     let spans = Vec::from_iter((0..16_000).map(|at| {
         // Each is listed, which a segment has room for only if its spans are large.
         let noise = String::from_iter((0..64).map(|_| format!("{:032x}", rng.random::<u128>())));
-        let own = random_span(rng, at / 16, 1);
-        Span { id: 1 + (own.id >> 13), attributes: json!({"noise": noise}), ..own }
+        let random = random_span(rng, at / 16, 1);
+        Span { id: 1 + (random.id >> 13), attributes: json!({"noise": noise}), ..random }
     }));
     for server in &servers {
         server.write(&spans).await;

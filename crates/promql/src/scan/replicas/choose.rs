@@ -61,11 +61,13 @@ impl<'a> Timeline<'a> {
         let Series { times, values, histogram_times, histograms, .. } = *series;
         let mut markers = Vec::new();
         let pauses = Vec::new();
-        if histograms.is_empty() && !values.iter().fold(false, |any, &own| any | is_stale(own)) {
+        if histograms.is_empty() && !values.iter().fold(false, |any, &value| any | is_stale(value))
+        {
             return Self { values: times.into(), markers, pauses };
         }
         let floats = times.iter().zip(values.iter().map(|&value| is_stale(value)));
-        let histograms = histogram_times.iter().zip(histograms.iter().map(|own| own.is_stale()));
+        let histograms =
+            histogram_times.iter().zip(histograms.iter().map(|histogram| histogram.is_stale()));
         let mut values = Vec::new();
         for (&time, is_marker) in floats.merge(histograms) {
             if is_marker { markers.push(time) } else { values.push(time) }
@@ -100,7 +102,7 @@ impl<'a> Timeline<'a> {
         first.into_iter().chain(gaps.flatten()).chain(last).tuples()
     }
 
-    /// Its runs between two samples that are read, or the window's edges, if a hole lies there.
+    /// The replica's runs between two samples that are read, or the window's edges, if a hole lies there.
     fn fill(
         &self,
         [before, after]: [Option<i64>; 2],
@@ -116,8 +118,8 @@ impl<'a> Timeline<'a> {
             is_counter && before.and(after).is_none() && !is_reached(to - from, interval_ms);
         let is_hole = to - from > hole_ms || before.or(after).is_none() || cuts_rate;
         // A sample that is this near to one that is read is the same scrape again.
-        let first = before.map(|own| own + near_ms);
-        let last = after.map(|own| own - near_ms - 1);
+        let first = before.map(|read_ms| read_ms + near_ms);
+        let last = after.map(|read_ms| read_ms - near_ms - 1);
         let within = between(&self.values, first.unwrap_or(start), last.unwrap_or(end));
         // So is one that merely saw the series end or begin at another point of the same interval.
         let adds = move |&(first_ms, last_ms): &(i64, i64)| {
@@ -145,10 +147,11 @@ fn around(times: &[i64], start: i64, end: i64) -> (Option<i64>, Option<i64>) {
 
 impl<'a> Timelines<'a> {
     pub fn of(series: &Series<'a>) -> Self {
-        let mut all = Vec::from_iter(series.replicas().map(|own| Timeline::of(&own)));
+        let mut all = Vec::from_iter(series.replicas().map(|replica| Timeline::of(&replica)));
         let shortest_ms = all.iter().flat_map(Timeline::steps_ms).min().unwrap_or_default();
-        for own in &mut all {
-            own.pauses = own.steps_ms().positions(|step| step > with_jitter(shortest_ms)).collect();
+        for timeline in &mut all {
+            timeline.pauses =
+                timeline.steps_ms().positions(|step| step > with_jitter(shortest_ms)).collect();
         }
         Self { all, shortest_ms }
     }
@@ -174,10 +177,11 @@ impl<'a> Timelines<'a> {
     /// holes are filled at the edges, where they would lower its rate.
     pub fn window(&self, (start, end): (i64, i64), is_counter: bool, out: &mut Vec<Run>) {
         out.clear();
-        let present = self.all.iter().map(|own| between(&own.values, start, end)).enumerate();
+        let present =
+            self.all.iter().map(|timeline| between(&timeline.values, start, end)).enumerate();
         let mut present = Vec::from_iter(present.filter(|(_, within)| !within.is_empty()));
         let intervals =
-            present.iter().filter_map(|(own, within)| self.all[*own].interval_ms(within));
+            present.iter().filter_map(|(replica, within)| self.all[*replica].interval_ms(within));
         // Where none has two samples, none is known to have missed one.
         let interval_ms = intervals.min().unwrap_or(end - start);
         let longest_ms = with_jitter(interval_ms);
@@ -218,9 +222,9 @@ impl<'a> Timelines<'a> {
     /// one. A stale marker ends the series for all, unless a replica is seen to carry on after it. So a
     /// series is never shown beside its successor merely because one replica has yet to see the change.
     pub fn instant(&self, start: i64, end: i64) -> Option<Pick> {
-        let ending = |own: &Timeline<'_>| {
-            let marker_ms = around(&own.markers, start, end).0?;
-            (around(&own.values, start, end).0 < Some(marker_ms)).then_some(marker_ms)
+        let ending = |timeline: &Timeline<'_>| {
+            let marker_ms = around(&timeline.markers, start, end).0?;
+            (around(&timeline.values, start, end).0 < Some(marker_ms)).then_some(marker_ms)
         };
         let carries_on = |replica: &Timeline<'_>, ended_ms: i64| {
             let (latest_ms, next_ms) = around(&replica.values, start, end);
@@ -257,21 +261,25 @@ impl<'a> Timelines<'a> {
                 })
         };
         if let Some(ended_ms) = self.all.iter().filter_map(ending).max()
-            && !self.all.iter().any(|own| carries_on(own, ended_ms))
+            && !self.all.iter().any(|timeline| carries_on(timeline, ended_ms))
         {
             return None;
         }
-        let latest = self.all.iter().map(|own| around(&own.values, start, end).0).enumerate();
-        latest.filter_map(|(replica, time)| Some((replica, time?))).reduce(|own, next| {
+        let latest =
+            self.all.iter().map(|timeline| around(&timeline.values, start, end).0).enumerate();
+        latest.filter_map(|(replica, time)| Some((replica, time?))).reduce(|best, next| {
             let gives_way =
-                || ending(&self.all[own.0]).is_some() || self.is_overdue(own, start, end);
-            if next.1 > own.1 && gives_way() { next } else { own }
+                || ending(&self.all[best.0]).is_some() || self.is_overdue(best, start, end);
+            if next.1 > best.1 && gives_way() { next } else { best }
         })
     }
 
     /// The shortest of the replicas' intervals after `start`, up to and including `end`.
     fn interval_ms(&self, start: i64, end: i64) -> Option<i64> {
-        self.all.iter().filter_map(|own| own.interval_ms(&between(&own.values, start, end))).min()
+        self.all
+            .iter()
+            .filter_map(|timeline| timeline.interval_ms(&between(&timeline.values, start, end)))
+            .min()
     }
 
     /// The last sample of each other replica that [`Self::instant`] chose within `reach_ms` before
@@ -284,10 +292,11 @@ impl<'a> Timelines<'a> {
     ) -> Vec<Pick> {
         let since_ms = start.max(chosen.1 - reach_ms);
         // A replica later in the order is left only as it ends, or as an earlier one begins or resumes.
-        let returns = self.all.iter().flat_map(|own| {
-            let within = between(&own.values, since_ms, chosen.1);
-            let runs = own.runs(within.start.saturating_sub(1)..within.end, 0).map(|run| run.0);
-            let slow = if self.shortest_ms > MAX_HOLE_MS { &own.values[within] } else { &[] };
+        let returns = self.all.iter().flat_map(|timeline| {
+            let within = between(&timeline.values, since_ms, chosen.1);
+            let runs =
+                timeline.runs(within.start.saturating_sub(1)..within.end, 0).map(|run| run.0);
+            let slow = if self.shortest_ms > MAX_HOLE_MS { &timeline.values[within] } else { &[] };
             runs.chain(slow.iter().copied())
                 .map(|time| time - 1)
                 .filter(move |&time| time >= since_ms)
@@ -297,8 +306,9 @@ impl<'a> Timelines<'a> {
             returns.filter_map(|at| Some((self.instant(start.max(at - lookback_ms), at)?.0, at)));
         let shown = picks.chain([chosen]).flat_map(|(last, at)| {
             let others = (0..=last).filter(|&replica| replica != chosen.0);
-            others
-                .filter_map(move |own| Some((own, around(&self.all[own].values, since_ms, at).0?)))
+            others.filter_map(move |replica| {
+                Some((replica, around(&self.all[replica].values, since_ms, at).0?))
+            })
         });
         let mut shown = Vec::from_iter(shown);
         shown.sort_unstable_by_key(|&pick| Reverse(pick));
@@ -316,22 +326,26 @@ impl<'a> Timelines<'a> {
         end: i64,
         reach_ms: i64,
     ) -> impl Iterator<Item = (Pick, Option<Pick>)> {
-        let all = self.all.iter().enumerate().flat_map(move |(replica, own)| {
-            own.values[between(&own.values, start, end)].iter().map(move |&time| (replica, time))
+        let all = self.all.iter().enumerate().flat_map(move |(replica, timeline)| {
+            timeline.values[between(&timeline.values, start, end)]
+                .iter()
+                .map(move |&time| (replica, time))
         });
-        all.filter_map(move |own @ (replica, time)| {
+        all.filter_map(move |pick @ (replica, time)| {
             if replica == 0 {
-                return Some((own, None));
+                return Some((pick, None));
             }
             let quick_ms = self.interval_ms(time - LOOKAHEAD_MS, time + LOOKAHEAD_MS);
             let reach_ms = quick_ms.map_or(reach_ms, |_| LOOKAHEAD_MS);
             let from = time - reach_ms;
             let to = time + reach_ms;
             let interval_ms = quick_ms.or_else(|| self.interval_ms(from, to)).unwrap_or(reach_ms);
-            let near = self.all[..replica].iter().map(|own| around(&own.values, from, time));
-            let before = near.clone().filter_map(|own| own.0).max();
-            let after = near.enumerate().filter_map(|(replica, own)| Some((replica, own.1?)));
-            let after = after.filter(|own| own.1 <= to).min_by_key(|own| own.1);
+            let near =
+                self.all[..replica].iter().map(|timeline| around(&timeline.values, from, time));
+            let before = near.clone().filter_map(|neighbours| neighbours.0).max();
+            let after =
+                near.enumerate().filter_map(|(replica, neighbours)| Some((replica, neighbours.1?)));
+            let after = after.filter(|pick| pick.1 <= to).min_by_key(|pick| pick.1);
             let near_ms = (with_jitter(interval_ms) - interval_ms) / 2;
             let is_missed = match (before, after) {
                 (Some(before), Some((_, after))) => {
@@ -350,7 +364,7 @@ impl<'a> Timelines<'a> {
                 (None, Some((_, after))) => reach_ms == LOOKAHEAD_MS || after - time >= interval_ms,
                 (None, None) => true,
             };
-            is_missed.then_some((own, before.and(after)))
+            is_missed.then_some((pick, before.and(after)))
         })
     }
 
@@ -358,17 +372,17 @@ impl<'a> Timelines<'a> {
     pub fn markers(&self, start: i64, end: i64) -> impl Iterator<Item = i64> {
         self.all
             .iter()
-            .map(move |own| &own.markers[between(&own.markers, start, end)])
+            .map(move |timeline| &timeline.markers[between(&timeline.markers, start, end)])
             .kmerge()
             .copied()
     }
 
     /// The times of all replicas' values that follow a stale marker, in the same range.
     pub fn after_markers(&self, start: i64, end: i64) -> impl Iterator<Item = i64> {
-        let each = self.all.iter().map(move |own| {
-            let markers = &own.markers[between(&own.markers, start - LOOKAHEAD_MS, end)];
+        let each = self.all.iter().map(move |timeline| {
+            let markers = &timeline.markers[between(&timeline.markers, start - LOOKAHEAD_MS, end)];
             markers.iter().filter_map(|&ms| {
-                around(&own.values, ms, ms).1.filter(|&own| own <= ms + LOOKAHEAD_MS)
+                around(&timeline.values, ms, ms).1.filter(|&value_ms| value_ms <= ms + LOOKAHEAD_MS)
             })
         });
         each.kmerge().filter(move |&time| start < time && time <= end)
@@ -380,8 +394,9 @@ impl<'a> Timelines<'a> {
     /// since. So a sample that is overdue stays so, and no later step goes back to it.
     fn is_overdue(&self, (replica, time): Pick, start: i64, end: i64) -> bool {
         let age_ms = end - time;
-        let has_shorter_step = |own: &Timeline<'_>| {
-            let steps = own.values[between(&own.values, start, end)].array_windows().rev();
+        let has_shorter_step = |timeline: &Timeline<'_>| {
+            let steps =
+                timeline.values[between(&timeline.values, start, end)].array_windows().rev();
             steps
                 .take_while(|[_, to]| *to >= time)
                 .any(|[from, to]| age_ms > with_jitter(to - from))

@@ -45,7 +45,7 @@ pub fn in_order(readings: Readings<'_>, runs: &[Run], switches: &mut Switches) -
         });
         let shift_ms =
             *shifts[run.replica].get_or_insert(shift_ms.clamp(-MAX_SKEW_MS, MAX_SKEW_MS));
-        let clocks_differ = from_ms > i64::MIN && newest.is_some_and(|own| own.1 != shift_ms);
+        let clocks_differ = from_ms > i64::MIN && newest.is_some_and(|newest| newest.1 != shift_ms);
         run.first_ms = if clocks_differ { from_ms } else { run.first_ms.max(from_ms) };
         if run.first_ms <= run.last_ms {
             newest = Some(((run.replica, run.last_ms), shift_ms));
@@ -64,8 +64,10 @@ fn catch_up(readings: Readings<'_>, replica: usize, other @ (_, other_ms): Pick)
     let near = Vec::from_iter(near.of(replica).iter());
     let (older, newer) = near.split_at(near.partition_point(|(time, _)| may_be_older(*time)));
     let [before, after] = [older.last(), newer.first()];
-    let mut own_ms =
-        other_ms.clamp(before.map_or(i64::MIN, |own| own.0), after.map_or(i64::MAX, |own| own.0));
+    let mut own_ms = other_ms.clamp(
+        before.map_or(i64::MIN, |sample| sample.0),
+        after.map_or(i64::MAX, |sample| sample.0),
+    );
     if own_ms != other_ms
         && let (Some(before), Some(value), Some(after)) = (before, readings.value(other), after)
         && !falls(&before.1, &after.1)
@@ -75,7 +77,7 @@ fn catch_up(readings: Readings<'_>, replica: usize, other @ (_, other_ms): Pick)
     {
         own_ms = before.0 + ((after.0 - before.0) as f64 * share).round() as i64;
     }
-    (before.map_or(i64::MIN, |own| own.0 + 1), other_ms - own_ms)
+    (before.map_or(i64::MIN, |sample| sample.0 + 1), other_ms - own_ms)
 }
 
 /// Decides what the steps of an instant selector show in place of the samples that they have chosen.

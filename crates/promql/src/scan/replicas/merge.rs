@@ -40,28 +40,28 @@ pub fn samples(
     };
     const { assert!(MAX_HOLE_MS + MAX_SKEW_MS <= LOOKAHEAD_MS) };
     let mut all = Vec::new();
-    for (own, next) in timelines.fillers(start - MAX_SKEW_MS, end, reach_ms) {
+    for (pick, next) in timelines.fillers(start - MAX_SKEW_MS, end, reach_ms) {
         // A reading from a clock that is behind would hide more samples than a short hole lacks.
-        if !next.is_some_and(|next| next.1 - own.1 <= MAX_HOLE_MS && is_misdated(next, own)) {
-            all.push(own);
+        if !next.is_some_and(|next| next.1 - pick.1 <= MAX_HOLE_MS && is_misdated(next, pick)) {
+            all.push(pick);
         }
     }
     all.sort_unstable_by_key(|&(replica, time)| (time, replica));
-    all.dedup_by_key(|own| own.1);
+    all.dedup_by_key(|pick| pick.1);
     let mut kept = Vec::new();
     let mut switched_ms = i64::MIN;
-    for (at, &own) in all.iter().enumerate() {
-        if at > 0 && all[at - 1].0 != own.0 {
+    for (at, &pick) in all.iter().enumerate() {
+        if at > 0 && all[at - 1].0 != pick.0 {
             switched_ms = all[at - 1].1;
         }
-        let since_ms = own.1 - MAX_SKEW_MS;
+        let since_ms = pick.1 - MAX_SKEW_MS;
         let mut is_newest = || {
             let recent = &all[all.partition_point(|other| other.1 < since_ms)..=at];
             let newer = |newest, next| if is_misdated(next, newest) { newest } else { next };
-            recent.iter().copied().reduce(newer) == Some(own)
+            recent.iter().copied().reduce(newer) == Some(pick)
         };
-        if own.1 > start && (switched_ms < since_ms || is_newest()) {
-            kept.push(own);
+        if pick.1 > start && (switched_ms < since_ms || is_newest()) {
+            kept.push(pick);
         }
     }
     kept

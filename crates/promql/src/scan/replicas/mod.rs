@@ -137,20 +137,22 @@ pub fn merged(series: &Series<'_>, extent: &Extent) -> Result<Vec<(i64, Option<V
     let values = picks
         .iter()
         .copied()
-        .filter(|own| start < own.1 && own.1 <= end)
-        .filter(|own| extent.lookback == 0 || shows(own.1));
+        .filter(|pick| start < pick.1 && pick.1 <= end)
+        .filter(|pick| extent.lookback == 0 || shows(pick.1));
     let returns = pair.timelines.after_markers(start, end).filter_map(|time| {
         let shown = pair.timelines.instant(time - LOOKAHEAD_MS, time)?;
         // By a wrong clock, it could be out of order with the samples around it.
-        let at = picks.partition_point(|own| own.1 < time);
-        let steps =
-            [picks[..at].last().map(|&own| (shown, own)), picks.get(at).map(|&own| (own, shown))];
+        let at = picks.partition_point(|pick| pick.1 < time);
+        let steps = [
+            picks[..at].last().map(|&pick| (shown, pick)),
+            picks.get(at).map(|&pick| (pick, shown)),
+        ];
         let falls = |(late, early)| merge::is_misdated(&pair.samples, late, early, is_counter);
         (extent.lookback > 0 && !shows(time - 1) && !steps.into_iter().flatten().any(falls))
             .then_some((time, shown))
     });
-    let values = values.map(|own| (own.1, own)).merge_by(returns, |a, b| a.0 <= b.0);
-    let values = values.map(|(time, own)| (time, pair.readings(i64::MIN, end).value(own)));
+    let values = values.map(|pick| (pick.1, pick)).merge_by(returns, |a, b| a.0 <= b.0);
+    let values = values.map(|(time, pick)| (time, pair.readings(i64::MIN, end).value(pick)));
     let markers = pair.timelines.markers(start, end).dedup();
     let markers = markers.filter(|&time| !shows(time)).map(|time| (time, None));
     Ok(values.merge_by(markers, |a, b| a.0 <= b.0).dedup_by(|a, b| a.0 == b.0).collect())
@@ -164,7 +166,8 @@ impl<'a> Pair<'a> {
     ) -> Result<Self> {
         buffers.resize_with(1 + series.others.len(), Buffer::default);
         let samples = buffers.iter_mut().zip(series.replicas());
-        let samples = samples.map(|(buffer, own)| buffer.live(&own, totals_only)).try_collect()?;
+        let samples =
+            samples.map(|(buffer, replica)| buffer.live(&replica, totals_only)).try_collect()?;
         let is_named_like_a_counter = is_named_like_a_counter(metric_name(&series.labels));
         Ok(Self { series, timelines: Timelines::of(series), samples, is_named_like_a_counter })
     }
@@ -285,7 +288,9 @@ impl<'a> Pair<'a> {
             context.budget.pace(CHOICE_POINTS * (self.samples.len() + runs.len())).await?;
         }
         let usual = self.read_usual(chosen.iter().flatten().copied(), source, out, context).await?;
-        for (step, replica) in chosen.into_iter().enumerate().filter(|own| own.1 != Some(usual)) {
+        for (step, replica) in
+            chosen.into_iter().enumerate().filter(|choice| choice.1 != Some(usual))
+        {
             let Some(replica) = replica else {
                 out.set(step, of_spliced.get(step));
                 continue;
@@ -324,7 +329,7 @@ impl<'a> Pair<'a> {
             run.first_ms = run.first_ms.max(last_ms + 1 - shift_ms);
             run.last_ms = run.last_ms.min(end - shift_ms);
             spliced.add(&self.samples, run, shift_ms);
-            last_ms = spliced.samples().last().map_or(last_ms, |own| own.0);
+            last_ms = spliced.samples().last().map_or(last_ms, |sample| sample.0);
         }
         spliced.samples()
     }

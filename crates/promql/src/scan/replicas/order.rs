@@ -51,14 +51,15 @@ impl<'a> Readings<'a> {
     }
 
     pub fn value(self, (replica, time): Pick) -> Option<Value> {
-        self.replicas[replica].between(time - 1, time).last().map(|own| own.1)
+        self.replicas[replica].between(time - 1, time).last().map(|sample| sample.1)
     }
 
     /// Whether they are a counter's, where no function says so. Gauges have such names too, so no
     /// replica may fall twice, and either each rises at most scrapes or the dates are shown to be wrong.
     pub fn look_like_a_counter(self, is_named_so: bool) -> bool {
-        let all =
-            (0..self.replicas.len()).map(|replica| self.of(replica)).filter(|own| !own.is_empty());
+        let all = (0..self.replicas.len())
+            .map(|replica| self.of(replica))
+            .filter(|samples| !samples.is_empty());
         let may_be_one = |samples: Samples<'_>| {
             (is_named_so || samples.floats.is_empty())
                 && samples.histograms.iter().all(|histogram| histogram.hint != Hint::Gauge)
@@ -73,21 +74,19 @@ impl<'a> Readings<'a> {
     }
 
     /// Whether one sample was read from the target before another.
-    pub fn is_older(self, own: Pick, other: Pick) -> bool {
-        let by_date = own.1 < other.1;
-        if own.0 == other.0 || (own.1 - other.1).abs() > MAX_SKEW_MS {
+    pub fn is_older(self, pick: Pick, other: Pick) -> bool {
+        let by_date = pick.1 < other.1;
+        if pick.0 == other.0 || (pick.1 - other.1).abs() > MAX_SKEW_MS {
             return by_date;
         }
-        let [early, late] = if by_date { [own, other] } else { [other, own] };
+        let [early, late] = if by_date { [pick, other] } else { [other, pick] };
         let near = self.between(early.1 - CONTEXT_MS, late.1 + CONTEXT_MS);
         if clocks_agree([near.of(early.0), near.of(late.0)]) {
             return by_date;
         }
-        let (early, late) = (
-            Outline::of(near.of(early.0), early.1, late.1 - MAX_SKEW_MS),
-            Outline::of(near.of(late.0), late.1, early.1 + MAX_SKEW_MS + 1),
-        );
-        by_date != dates_are_wrong(&early, &late)
+        let early_outline = Outline::of(near.of(early.0), early.1, late.1 - MAX_SKEW_MS);
+        let late_outline = Outline::of(near.of(late.0), late.1, early.1 + MAX_SKEW_MS + 1);
+        by_date != dates_are_wrong(&early_outline, &late_outline)
     }
 }
 
@@ -99,7 +98,7 @@ pub fn count_steps(samples: Samples<'_>, test: fn(&Value, &Value) -> bool) -> us
 /// Two replicas' samples in the order of their dates, each with whose it is.
 fn dated(replicas: [Samples<'_>; 2]) -> impl Iterator<Item = (i64, Value, usize)> {
     let [one, other] =
-        [0, 1].map(|side| replicas[side].iter().map(move |own| (own.0, own.1, side)));
+        [0, 1].map(|side| replicas[side].iter().map(move |sample| (sample.0, sample.1, side)));
     one.merge_by(other, |a, b| a.0 <= b.0)
 }
 
@@ -109,8 +108,8 @@ pub fn deny_a_fall(replicas: [Samples<'_>; 2]) -> bool {
         let earlier = || replicas[now.2].between(i64::MIN, now.0 - 1).last();
         let later = || replicas[before.2].between(before.0, i64::MAX).first();
         falls(&before.1, &now.1)
-            && (earlier().is_some_and(|own| !falls(&own.1, &now.1))
-                || later().is_some_and(|own| !falls(&before.1, &own.1)))
+            && (earlier().is_some_and(|sample| !falls(&sample.1, &now.1))
+                || later().is_some_and(|sample| !falls(&before.1, &sample.1)))
     })
 }
 
@@ -161,7 +160,7 @@ impl Outline {
                 next = at + 1;
             }
         }
-        let asked = landmarks.partition_point(|own| own.time < asked_ms);
+        let asked = landmarks.partition_point(|landmark| landmark.time < asked_ms);
         landmarks.truncate(asked + 1 + MAX_LANDMARKS);
         landmarks.drain(..asked.saturating_sub(MAX_LANDMARKS));
         Self { landmarks, asked: asked.min(MAX_LANDMARKS) }
@@ -175,7 +174,7 @@ fn dates_are_wrong(early: &Outline, late: &Outline) -> bool {
     if dated_resets == 0 {
         return false;
     }
-    let steps = [early, late].into_iter().flat_map(|own| own.landmarks.array_windows());
+    let steps = [early, late].into_iter().flat_map(|outline| outline.landmarks.array_windows());
     let (rise, millis) = (steps.filter(|[a, b]| !falls(&a.value, &b.value)))
         .fold((0.0, 1), |sum, [a, b]| {
             (sum.0 + size(&b.value) - size(&a.value), sum.1 + b.time - a.time)
@@ -212,7 +211,7 @@ impl Growth {
 
 /// Of the interleavings in which the first outline's asked reading comes before the second's.
 fn least_growth(outlines: [&Outline; 2], reset_cost: f64) -> Option<Growth> {
-    let all = outlines.map(|own| &own.landmarks);
+    let all = outlines.map(|outline| &outline.landmarks);
     // By how many landmarks of each have been taken, and by whose was last.
     let mut least = vec![vec![[None; 2]; all[1].len() + 1]; all[0].len() + 1];
     least[0][0][0] = Some(Growth::default());
@@ -226,7 +225,7 @@ fn least_growth(outlines: [&Outline; 2], reset_cost: f64) -> Option<Growth> {
             continue;
         };
         let passed = all[1 - side].get(taken[1 - side]);
-        if passed.is_some_and(|own| own.time + MAX_SKEW_MS < now.time)
+        if passed.is_some_and(|landmark| landmark.time + MAX_SKEW_MS < now.time)
             || side == 1 && second == outlines[1].asked && first <= outlines[0].asked
         {
             continue;
@@ -234,8 +233,8 @@ fn least_growth(outlines: [&Outline; 2], reset_cost: f64) -> Option<Growth> {
         match all[last].get(taken[last].wrapping_sub(1)) {
             Some(before) if falls(&before.value, &now.value) => {
                 // A replica that was watching saw no reset only if the counter grew back at once.
-                let unseen = passed.into_iter().chain([now]).filter(|own| own.is_watched);
-                let regrown: f64 = unseen.map(|own| size(&own.value)).sum();
+                let unseen = passed.into_iter().chain([now]).filter(|landmark| landmark.is_watched);
+                let regrown: f64 = unseen.map(|landmark| size(&landmark.value)).sum();
                 growth.amount += size(&now.value) + regrown + reset_cost;
                 growth.resets += 1;
             }

@@ -4,14 +4,15 @@ use super::*;
 
 /// One server that made all the replicas' scrapes.
 fn as_one(data: &Data) -> Data {
-    let of_hits = data.iter().filter(|own| own.0.get("__name__") == Some("hits"));
-    let samples = of_hits.flat_map(|own| own.1.clone());
-    let samples = samples.filter(|own| matches!(own.1, Sample::Float(value) if !value.is_nan()));
-    let samples = samples.sorted_by_key(|own| own.0).dedup_by(|a, b| a.0 == b.0);
+    let of_hits = data.iter().filter(|series| series.0.get("__name__") == Some("hits"));
+    let samples = of_hits.flat_map(|series| series.1.clone());
+    let samples =
+        samples.filter(|sample| matches!(sample.1, Sample::Float(value) if !value.is_nan()));
+    let samples = samples.sorted_by_key(|sample| sample.0).dedup_by(|a, b| a.0 == b.0);
     vec![(Labels::from_pairs([("__name__", "hits")]), samples.collect())]
 }
 
-/// The same, with every scrape dated by a right clock.
+/// The world as one Prometheus would see it, with every scrape dated by a right clock.
 pub(super) async fn one_prometheus(world: &World) -> Local {
     let mut true_clocks = world.clone();
     true_clocks.replicas.iter_mut().for_each(|replica| replica.skew_ms = 0);
@@ -47,11 +48,14 @@ async fn with_right_clocks_a_restart_anywhere_in_a_handover_reads_as_in_one_prom
             "increase(last_over_time(hits[2m])[20m:15s])",
         ] {
             let steps = Timing::range(22 * MINUTE, 29 * MINUTE, MINUTE);
-            for (own, other) in
+            for (point, other) in
                 ask(&pair, text, steps).await.into_iter().zip_eq(ask(&one, text, steps).await)
             {
                 // A step just after the restart may read a replica that has yet to see it.
-                assert!((own.1 - other.1).abs() <= 75_000.0, "{text} {own:?} {other:?} {world:?}");
+                assert!(
+                    (point.1 - other.1).abs() <= 75_000.0,
+                    "{text} {point:?} {other:?} {world:?}"
+                );
             }
         }
     }
@@ -64,7 +68,7 @@ async fn a_steady_rate_stays_steady_through_a_handover_between_clocks() {
         let local = store(&world.data(), Layout::Head).await;
         let rates =
             ask(&local, "rate(hits[5m])", Timing::range(6 * MINUTE, 30 * MINUTE, 5000)).await;
-        let wrong = Vec::from_iter(rates.iter().filter(|own| (own.1 - 1000.0).abs() >= 1.0));
+        let wrong = Vec::from_iter(rates.iter().filter(|rate| (rate.1 - 1000.0).abs() >= 1.0));
         assert!(rates.len() == 289 && wrong.is_empty(), "{wrong:?} {world:?}");
     }
 }
@@ -153,7 +157,7 @@ async fn no_growth_counts_twice_however_the_clocks_differ() {
 #[tokio::test]
 async fn no_growth_counts_twice_in_a_crash_loop_that_is_quicker_than_the_skew() {
     let seconds =
-        |all: &[(i64, i64)]| Vec::from_iter(all.iter().map(|own| own.0 * 1000..own.1 * 1000));
+        |all: &[(i64, i64)]| Vec::from_iter(all.iter().map(|span| span.0 * 1000..span.1 * 1000));
     let replicas = vec![
         Replica {
             phase_ms: 4316,
@@ -195,7 +199,7 @@ async fn a_raw_counter_never_steps_back_in_a_listing_or_a_graph() {
             let name = &format!("{name} and time() - timestamp(hits) < 100");
             let drawn = ask(&local, name, Timing::range(0, world.end_ms, world.end_ms / 300)).await;
             assert!(
-                listed.is_sorted_by_key(|own| own.1) && drawn.is_sorted_by_key(|own| own.1),
+                listed.is_sorted_by_key(|point| point.1) && drawn.is_sorted_by_key(|point| point.1),
                 "{world:?}"
             );
         }

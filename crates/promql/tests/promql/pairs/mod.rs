@@ -86,7 +86,7 @@ impl World {
 
     /// A replica's scrapes, each with whether the one before it was made too.
     fn scrapes(&self, replica: &Replica) -> Vec<(Scrape, bool)> {
-        let is_in = |all: &[Range<i64>], time: i64| all.iter().any(|own| own.contains(&time));
+        let is_in = |all: &[Range<i64>], time: i64| all.iter().any(|span| span.contains(&time));
         let times = (replica.phase_ms..self.end_ms).step_by(self.interval_ms as usize);
         let scrape = |time: i64| {
             let remembers = !is_in(&replica.outages, time - self.interval_ms);
@@ -104,7 +104,8 @@ impl World {
     }
 
     fn count(&self, time: i64) -> f64 {
-        let started = self.restarts.iter().map(|own| own.end).filter(|&end| end <= time).max();
+        let started =
+            self.restarts.iter().map(|restart| restart.end).filter(|&end| end <= time).max();
         started.map_or(FIRST_COUNT + time as f64, |start| (time - start) as f64)
     }
 
@@ -129,8 +130,9 @@ impl World {
             add(&[("__name__", "native")], &|time| Some(native(self.count(time))));
             add(&[("__name__", "source")], &|_| Some(Sample::Float(number as f64)));
             for version in 0..=self.deploys.len() {
-                let runs =
-                    |time| self.deploys.iter().filter(|&&own| own <= time).count() == version;
+                let runs = |time| {
+                    self.deploys.iter().filter(|&&deploy_ms| deploy_ms <= time).count() == version
+                };
                 let labels = [("__name__", "build"), ("version", &version.to_string())];
                 add(&labels, &|time| runs(time).then_some(Sample::Float(1.0)));
             }
@@ -199,20 +201,25 @@ async fn a_window_that_one_replica_covers_gets_that_replicas_answer() {
                 let all = [window.start].into_iter().chain(dates).chain([window.end]);
                 all.tuple_windows().all(|(a, b)| b - a <= world.interval_ms + slack_ms)
             };
-            let Some(whole) = world.replicas.iter().position(|own| covers(own, 7)) else {
+            let Some(whole) = world.replicas.iter().position(|replica| covers(replica, 7)) else {
                 continue;
             };
             // An earlier replica may be taken that has missed only a scrape at the very edge.
-            if world.replicas[..whole].iter().any(|own| covers(own, world.interval_ms / 3)) {
+            if world.replicas[..whole].iter().any(|replica| covers(replica, world.interval_ms / 3))
+            {
                 continue;
             }
             for text in
                 ["source@$", "increase(hits_total@$)", "rate(native@$)", "resets(hits_total@$)"]
             {
-                let own =
+                let of_replica =
                     text.replace('@', &format!("{{__replica__='{}'}}", ["a", "b", "c"][whole]));
                 let shown = over(&local, &text.replace('@', ""), &window).await;
-                assert_eq!(shown, over(&local, &own, &window).await, "{text} {window:?} {world:?}");
+                assert_eq!(
+                    shown,
+                    over(&local, &of_replica, &window).await,
+                    "{text} {window:?} {world:?}"
+                );
             }
             checked += 1;
         }
@@ -226,24 +233,29 @@ async fn no_hole_passes_a_minute_and_no_scrape_counts_twice() {
         let local = store(&world.data(), Layout::Head).await;
         let longest_ms = MINUTE.max(world.interval_ms * 5 / 4 + 10);
         for window in world.windows(seed) {
-            let dates = Vec::from_iter(world.replicas.iter().map(|own| world.dates(own, &window)));
+            let dates =
+                Vec::from_iter(world.replicas.iter().map(|replica| world.dates(replica, &window)));
             let shown = over(&local, "source$", &window).await;
             let case = format!("{window:?} {world:?}");
-            assert!(shown.iter().all(|(date, own)| dates[*own as usize].contains(date)), "{case}");
+            assert!(
+                shown.iter().all(|(date, replica)| dates[*replica as usize].contains(date)),
+                "{case}"
+            );
             // Where no replica has two samples in a row, a hole looks like a slower scrape.
-            let is_steady = |own: &Vec<i64>| {
-                let steps = own.array_windows().filter(|[a, b]| b - a < world.interval_ms + 10);
-                own.len() > 1 && steps.count() * 4 >= (own.len() - 1) * 3
+            let is_steady = |dates: &Vec<i64>| {
+                let steps = dates.array_windows().filter(|[a, b]| b - a < world.interval_ms + 10);
+                dates.len() > 1 && steps.count() * 4 >= (dates.len() - 1) * 3
             };
             if !dates.iter().any(is_steady) {
                 continue;
             }
-            let times = [window.start].into_iter().chain(shown.iter().map(|own| own.0));
+            let times = [window.start].into_iter().chain(shown.iter().map(|point| point.0));
             for (before, after) in times.chain([window.end]).tuple_windows() {
                 // A replica has a sample over an interval from both edges, or the other has one every interval.
                 let step_ms = world.interval_ms + 10;
-                let is_missed = dates.iter().any(|own| {
-                    let inside = own.iter().copied().filter(|date| (before..after).contains(date));
+                let is_missed = dates.iter().any(|of_replica| {
+                    let inside =
+                        of_replica.iter().copied().filter(|date| (before..after).contains(date));
                     let all = [before].into_iter().chain(inside.clone()).chain([after]);
                     dates.len() == 2 && all.tuple_windows().all(|(a, b)| b - a <= step_ms)
                         || inside.clone().any(|date| (date - before).min(after - date) > step_ms)
@@ -254,8 +266,8 @@ async fn no_hole_passes_a_minute_and_no_scrape_counts_twice() {
             let due = (window.end - window.start) / world.interval_ms + 2;
             assert!(shown.len() <= due as usize + switches, "{case}");
             // Each switch needs a hole of a minute in the replica that is left or taken.
-            let holes = |own: &Vec<i64>| {
-                2 + own
+            let holes = |of_replica: &Vec<i64>| {
+                2 + of_replica
                     .array_windows()
                     .filter(|[a, b]| b - a > MINUTE.max(world.interval_ms + 10))
                     .count()
@@ -271,7 +283,8 @@ async fn a_switch_is_never_taken_for_a_reset() {
     let mut stepped_back = 0;
     for (seed, world) in worlds(400) {
         let local = store(&world.data(), Layout::Head).await;
-        let skews = world.replicas.iter().map(|own| own.skew_ms).minmax().into_option().unwrap();
+        let skews =
+            world.replicas.iter().map(|replica| replica.skew_ms).minmax().into_option().unwrap();
         let one_prometheus = counters::one_prometheus(&world).await;
         // Some windows end just after a switch.
         let all = over(&local, "source$", &(0..world.end_ms)).await;
@@ -293,13 +306,13 @@ async fn a_switch_is_never_taken_for_a_reset() {
             assert!(resets <= seen, "{resets} resets for {seen}: {case}");
             // Where the replicas do not overlap and show no reset, a jump may be true.
             let is_bounded = |[(old_ms, old), (new_ms, new)]: &[(i64, f64); 2]| {
-                let dates = |own: f64| world.dates(&world.replicas[own as usize], &window);
+                let dates = |replica: f64| world.dates(&world.replicas[replica as usize], &window);
                 let until =
-                    shown.iter().filter(|own| (new_ms - 3 * MINUTE..=*old_ms).contains(&own.0));
+                    shown.iter().filter(|point| (new_ms - 3 * MINUTE..=*old_ms).contains(&point.0));
                 old == new
                     || dates(*new)[0] <= *old_ms
                     || dates(*old).last() >= Some(new_ms)
-                    || !until.is_sorted_by_key(|own| own.1)
+                    || !until.is_sorted_by_key(|point| point.1)
             };
             let width = (window.end - window.start) as f64;
             let excess = switches as i64 * (skews.1 - skews.0);
@@ -326,7 +339,7 @@ async fn a_switch_is_never_taken_for_a_reset() {
             }
             spliced += 1;
             stepped_back +=
-                usize::from(world.restarts.is_empty() && !shown.is_sorted_by_key(|own| own.1));
+                usize::from(world.restarts.is_empty() && !shown.is_sorted_by_key(|point| point.1));
         }
     }
     assert!(spliced > 200 && stepped_back > 10, "{spliced} {stepped_back}");
@@ -336,7 +349,7 @@ async fn a_switch_is_never_taken_for_a_reset() {
 #[tokio::test]
 async fn nor_is_it_beside_a_restart_or_where_the_target_answers_for_less_than_the_skew() {
     let seconds =
-        |all: &[(i64, i64)]| Vec::from_iter(all.iter().map(|own| own.0 * 1000..own.1 * 1000));
+        |all: &[(i64, i64)]| Vec::from_iter(all.iter().map(|span| span.0 * 1000..span.1 * 1000));
     let cases = [
         (seconds(&[(1065, 1245)]), seconds(&[(600, 1020)]), Vec::new(), 2220.0),
         (Vec::new(), Vec::new(), seconds(&[(600, 960), (1020, 1380)]), 2400.0),
@@ -377,14 +390,14 @@ async fn nor_is_it_in_a_subquery_of_a_selector() {
         let end = world.end_ms;
         let step = world.interval_ms;
         let shown = ask(&local, "hits", Timing::range(0, end, step)).await;
-        stepped_back += usize::from(!shown.is_sorted_by_key(|own| own.1));
+        stepped_back += usize::from(!shown.is_sorted_by_key(|point| point.1));
         for name in ["hits_total", "hits", "native"] {
             let window = format!("{name}[{}ms:{step}ms]", 20 * step);
             let steps = Timing::range(0, end, 7 * step);
             let resets = ask(&local, &format!("resets({window})"), steps).await;
-            assert!(resets.iter().all(|own| own.1 == 0.0), "{world:?}");
+            assert!(resets.iter().all(|point| point.1 == 0.0), "{world:?}");
             let increases = ask(&local, &format!("increase({window})"), steps).await;
-            assert!(increases.iter().all(|own| own.1 < FIRST_COUNT / 2.0), "{world:?}");
+            assert!(increases.iter().all(|point| point.1 < FIRST_COUNT / 2.0), "{world:?}");
         }
     }
     assert!(stepped_back > 10, "{stepped_back}");
@@ -395,17 +408,18 @@ async fn an_instant_selector_follows_the_replicas_that_are_live() {
     for seed in 0..200 {
         let world = World::generate(seed, 0);
         let local = store(&world.data(), Layout::Head).await;
-        let scrapes = Vec::from_iter(world.replicas.iter().map(|own| world.scrapes(own)));
+        let scrapes = Vec::from_iter(world.replicas.iter().map(|replica| world.scrapes(replica)));
         let steps = Timing::range(0, world.end_ms, world.end_ms / 400 + 1);
         let shown = ask(&local, "timestamp(source)", steps).await;
         let versions = ask(&local, "count(build)", steps).await;
         for time in (0..world.end_ms).step_by(world.end_ms as usize / 400 + 1) {
             let case = || format!("at {time}: {world:?}");
-            let at = |all: &[(i64, f64)]| all.iter().find(|own| own.0 == time).map(|own| own.1);
+            let at =
+                |all: &[(i64, f64)]| all.iter().find(|point| point.0 == time).map(|point| point.1);
             // Some replica scrapes with success from before this time until a minute after it.
             let around = time - world.interval_ms - 10..time + MINUTE + world.interval_ms + 10;
-            let is_healthy = |own: &Vec<(Scrape, bool)>| {
-                let made = own.iter().filter(|((date, _), _)| around.contains(date));
+            let is_healthy = |scrapes: &Vec<(Scrape, bool)>| {
+                let made = scrapes.iter().filter(|((date, _), _)| around.contains(date));
                 let due = (around.end - around.start) / world.interval_ms;
                 made.clone().all(|((_, at), remembers)| at.is_some() && *remembers)
                     && made.count() as i64 > due
@@ -423,15 +437,17 @@ async fn an_instant_selector_follows_the_replicas_that_are_live() {
             let ends = |deploy: i64| {
                 let is_ended = |[((_, before), _), ((date, at), remembers)]: &[(Scrape, bool);
                                      2]| {
-                    before.is_some_and(|own| own < deploy)
-                        && at.is_none_or(|own| own >= deploy)
+                    before.is_some_and(|scraped_ms| scraped_ms < deploy)
+                        && at.is_none_or(|scraped_ms| scraped_ms >= deploy)
                         && *remembers
                         && (deploy..=time).contains(date)
                 };
-                scrapes.iter().any(|own| own.array_windows().any(is_ended))
+                scrapes.iter().any(|of_replica| of_replica.array_windows().any(is_ended))
             };
-            let recent =
-                world.deploys.iter().filter(|&&own| (time - 5 * MINUTE..=time).contains(&own));
+            let recent = world
+                .deploys
+                .iter()
+                .filter(|&&deploy_ms| (time - 5 * MINUTE..=time).contains(&deploy_ms));
             assert!(at(&versions) <= Some(1.0) || !recent.copied().all(ends), "{}", case());
         }
     }
@@ -455,7 +471,7 @@ async fn a_series_and_its_successor_take_turns_even_at_the_live_edge() {
         };
         let local = store(&world.data(), Layout::Head).await;
         let counts = ask(&local, "count(build)", Timing::range(60_000, 599_000, 1000)).await;
-        assert!(counts.len() == 540 && counts.iter().all(|own| own.1 == 1.0), "{world:?}");
+        assert!(counts.len() == 540 && counts.iter().all(|point| point.1 == 1.0), "{world:?}");
         // The other replica is down, or has yet to send what it saw.
         for (late, until) in itertools::iproduct!(0..2, [deploy - 200_000, deploy - 60_000, deploy])
         {
@@ -464,7 +480,7 @@ async fn a_series_and_its_successor_take_turns_even_at_the_live_edge() {
             world.replicas[1].skew_ms = 0;
             let local = store(&world.data(), Layout::Head).await;
             let counts = ask(&local, "count(build)", Timing::range(60_000, 599_000, 1000)).await;
-            assert!(counts.len() == 540 && counts.iter().all(|own| own.1 == 1.0), "{world:?}");
+            assert!(counts.len() == 540 && counts.iter().all(|point| point.1 == 1.0), "{world:?}");
         }
     }
 }
@@ -483,12 +499,15 @@ async fn a_handover_and_a_scrape_missed_at_a_windows_edge_cost_nothing() {
         let steps = Timing::range(6 * MINUTE, 20 * MINUTE, 1000);
         let world = pair(interval_ms, phase_ms, at + 1..i64::MAX, -MINUTE..at);
         let shown = ask(&store(&world.data(), Layout::Head).await, "hits_total", steps).await;
-        assert!(shown.is_sorted_by_key(|own| own.1), "it went back to a dead replica: {world:?}");
+        assert!(
+            shown.is_sorted_by_key(|point| point.1),
+            "it went back to a dead replica: {world:?}"
+        );
         let world = pair(interval_ms, phase_ms, at..at + 1, 0..0);
         let rates =
             ask(&store(&world.data(), Layout::Head).await, "rate(hits_total[5m])", steps).await;
         assert!(
-            rates.len() == 841 && rates.iter().all(|own| (own.1 - 1000.0).abs() < 1.0),
+            rates.len() == 841 && rates.iter().all(|point| (point.1 - 1000.0).abs() < 1.0),
             "{world:?}"
         );
     }
@@ -508,10 +527,10 @@ async fn a_healthy_pair_reads_as_its_first_replica_however_seldom_it_scrapes() {
         let sources = ask(&local, &text, steps).await;
         let all = -9 * interval_ms - 2 * MINUTE..50 * interval_ms + 2 * MINUTE;
         assert_eq!(
-            Vec::from_iter(over(&local, "source$", &all).await.iter().map(|own| own.1)),
+            Vec::from_iter(over(&local, "source$", &all).await.iter().map(|point| point.1)),
             [0.0; 40]
         );
-        assert!(sources.len() > 90 && sources.iter().all(|own| own.1 == 0.0), "{world:?}");
+        assert!(sources.len() > 90 && sources.iter().all(|point| point.1 == 0.0), "{world:?}");
     }
 }
 
@@ -536,15 +555,16 @@ async fn a_step_is_the_same_in_every_range_layout_and_cached_result() {
             "rate(sum(hits_total)[$ms:#ms])",
             "rate(last_over_time(hits[$ms])[$ms:#ms])",
         ];
-        let texts = texts.map(|own| {
-            own.replace('$', &(30 * interval).to_string()).replace('#', &interval.to_string())
+        let texts = texts.map(|text| {
+            text.replace('$', &(30 * interval).to_string()).replace('#', &interval.to_string())
         });
         let steps = Timing::range(0, world.end_ms, step);
         // Samples arrive in the order of their dates, so that later ones must void what is cached.
         let ends = (1..8).map(|part| world.end_ms * part / 8).chain([i64::MAX]);
         for (from, to) in [i64::MIN].into_iter().chain(ends).tuple_windows() {
             let mut part = data.clone();
-            part.iter_mut().for_each(|own| own.1.retain(|sample| (from..to).contains(&sample.0)));
+            part.iter_mut()
+                .for_each(|series| series.1.retain(|sample| (from..to).contains(&sample.0)));
             write(&growing, &part, 0, 1).await;
             for text in &texts {
                 ask(&growing, text, steps).await;
@@ -590,7 +610,7 @@ async fn a_switch_is_no_reset_in_a_subquery_of_any_expression() {
         ] {
             let text = format!("resets({inner}[{}ms:{step}ms])", 20 * step);
             let resets = ask(&local, &text, Timing::range(0, world.end_ms, 7 * step)).await;
-            assert!(resets.iter().all(|own| own.1 == 0.0), "{text} {world:?}");
+            assert!(resets.iter().all(|point| point.1 == 0.0), "{text} {world:?}");
         }
     }
 }

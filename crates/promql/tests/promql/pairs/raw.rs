@@ -76,8 +76,8 @@ async fn hinted_read(
     let results = List::decode(&*snap::raw::Decoder::new().decompress_vec(&body).unwrap()).unwrap();
     let series = |bytes: Vec<u8>| {
         let Series { labels, samples } = Series::decode(&*bytes).unwrap();
-        let samples = samples.iter().map(|own| (own.millis, Sample::Float(own.value)));
-        (Labels::from_pairs(labels.iter().map(|own| (&**own.0, &**own.1))), samples.collect())
+        let samples = samples.iter().map(|sample| (sample.millis, Sample::Float(sample.value)));
+        (Labels::from_pairs(labels.iter().map(|label| (&**label.0, &**label.1))), samples.collect())
     };
     List::decode(&*results.items[0]).unwrap().items.into_iter().map(series).collect()
 }
@@ -96,7 +96,7 @@ async fn a_series_ends_in_the_copy_as_its_successor_begins() {
         world.replicas[1].skew_ms = skew_ms;
         let [_, copy] = with_copy(&world, "build").await;
         let counts = ask(&copy, "count(build)", Timing::range(MINUTE, 15 * MINUTE, 1000)).await;
-        assert!(counts.len() == 841 && counts.iter().all(|own| own.1 == 1.0), "{world:?}");
+        assert!(counts.len() == 841 && counts.iter().all(|point| point.1 == 1.0), "{world:?}");
     }
 }
 
@@ -110,7 +110,7 @@ async fn the_copy_has_no_hole_that_one_replica_covered() {
             ask(&local, "rate(hits_total[1m])", Timing::range(2 * MINUTE, 19 * MINUTE, 1000)).await;
         // The steps beside a switch are uneven, and so `rate` extrapolates less far.
         assert!(
-            rates.len() == 1021 && rates.iter().all(|own| (own.1 - 1000.0).abs() < 160.0),
+            rates.len() == 1021 && rates.iter().all(|point| (point.1 - 1000.0).abs() < 160.0),
             "{rates:?}"
         );
     }
@@ -123,12 +123,14 @@ async fn the_copy_is_the_same_in_whatever_pieces_it_is_read_and_has_no_false_res
         let local = store(&world.data(), Layout::Head).await;
         let mut copies = [Vec::new(), Vec::new()];
         for (copy, pieces) in copies.iter_mut().zip([1, 7]) {
-            for (from, to) in (0..=pieces).map(|own| world.end_ms * own / pieces).tuple_windows() {
+            for (from, to) in
+                (0..=pieces).map(|piece| world.end_ms * piece / pieces).tuple_windows()
+            {
                 copy.extend(
                     remote_read(&local, "hits_total", from..to)
                         .await
                         .into_iter()
-                        .flat_map(|own| own.1),
+                        .flat_map(|series| series.1),
                 );
             }
         }
@@ -187,9 +189,9 @@ async fn a_read_for_a_range_has_the_last_scrapes_of_a_replica_whose_clock_is_ahe
     let local = store(&world.data(), Layout::Head).await;
     let window = -1..world.end_ms + MINUTE;
     let copy = hinted_read(&local, "build", window.clone(), Some(Hints { range_ms: MINUTE })).await;
-    let first = copy.iter().find(|own| own.0.get("version") == Some("0")).unwrap();
+    let first = copy.iter().find(|series| series.0.get("version") == Some("0")).unwrap();
     let dates = world.dates(&world.replicas[0], &(0..5 * MINUTE + 39_000));
-    let lacking = dates.iter().filter(|&&date| first.1.iter().all(|own| own.0 != date));
+    let lacking = dates.iter().filter(|&&date| first.1.iter().all(|sample| sample.0 != date));
     assert_eq!((dates.len(), lacking.count()), (20, 0));
 }
 
@@ -199,19 +201,20 @@ async fn a_label_that_changes_and_changes_back_shows_one_series_at_every_moment(
         let series = itertools::iproduct!(["a", "b"].into_iter().zip(replicas), ["0", "1"]);
         let data = series.map(|((replica, (phase, skew)), state)| {
             let has = |second: i64| (600..600 + seconds).contains(&second) == (state == "1");
-            let scrapes = (phase..1200).step_by(15).filter(|&own| has(own) || has(own - 15));
-            let sample = |own| Sample::Float(if has(own) { 1.0 } else { STALE_NAN });
+            let scrapes =
+                (phase..1200).step_by(15).filter(|&second| has(second) || has(second - 15));
+            let sample = |second| Sample::Float(if has(second) { 1.0 } else { STALE_NAN });
             let labels = [("__name__", "x"), ("state", state), ("__replica__", replica)];
             (
                 Labels::from_pairs(labels),
-                scrapes.map(|own| ((own + skew) * 1000, sample(own))).collect(),
+                scrapes.map(|second| ((second + skew) * 1000, sample(second))).collect(),
             )
         });
         let pair = store(&data.collect(), Layout::Head).await;
         let copy = store(&remote_read(&pair, "x", 0..20 * MINUTE).await, Layout::Head).await;
         for local in [pair, copy] {
             let counts = ask(&local, "count(x)", Timing::range(MINUTE, 15 * MINUTE, 1000)).await;
-            assert!(counts.len() == 841 && counts.iter().all(|own| own.1 == 1.0), "{seconds}");
+            assert!(counts.len() == 841 && counts.iter().all(|point| point.1 == 1.0), "{seconds}");
         }
     }
 }

@@ -64,9 +64,9 @@ pub async fn push_trace(out: &mut String, query: &Query, id: &[u8], trace: Bytes
             }
         };
         // Each span repeats its scope.
-        let repeated = batch.scope_spans.iter().flat_map(|own| {
-            let scope = own.scope.as_ref()?;
-            Some(own.spans.len() * (scope.encoded_len() + TAG_BYTES * scope.attributes.len()))
+        let repeated = batch.scope_spans.iter().flat_map(|scoped| {
+            let scope = scoped.scope.as_ref()?;
+            Some(scoped.spans.len() * (scope.encoded_len() + TAG_BYTES * scope.attributes.len()))
         });
         let mut held = Charge::new(query);
         held.add(repeated.sum())?;
@@ -78,8 +78,8 @@ pub async fn push_trace(out: &mut String, query: &Query, id: &[u8], trace: Bytes
         Ok(())
     };
     push_batches(out, query, &[trace], push).await?;
-    push_list(out, [",\"processes\":{", "},\"warnings\":null}"], &processes, |out, own| {
-        out.push_str(own)
+    push_list(out, [",\"processes\":{", "},\"warnings\":null}"], &processes, |out, process| {
+        out.push_str(process)
     });
     Ok(())
 }
@@ -145,8 +145,9 @@ fn count_tag(key: &str, count: u32) -> Option<Json> {
 /// Jaeger's references have no attributes, so a link's become tags of its span.
 fn link_tags((position, link): (usize, &Link)) -> impl Iterator<Item = Json> {
     let key = move |key: &str| format!("{LINK_PREFIX}{position}.{key}");
-    let own = link.attributes.iter().filter(|pair| pair.key != REFERENCE_TYPE);
-    own.map(move |pair| tag(&KeyValue { key: key(&pair.key), ..pair.clone() }))
+    let attributes = link.attributes.iter().filter(|pair| pair.key != REFERENCE_TYPE);
+    attributes
+        .map(move |pair| tag(&KeyValue { key: key(&pair.key), ..pair.clone() }))
         .chain(text_tag(&key(TRACE_STATE), &link.trace_state))
 }
 

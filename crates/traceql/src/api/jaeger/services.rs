@@ -34,8 +34,8 @@ pub async fn is_service(querier: &Querier, name: &str) -> Result<Expr> {
         let Some(reading) = typed_readings(name) else { return Ok(text) };
         // The number 7 is also a reading of `007` and `7.0`, but is shown as neither.
         let all = all_names(querier).await?;
-        let equal = all.iter().filter(|own| is_equal(own, &reading));
-        let (shown, others): (Vec<_>, Vec<_>) = equal.partition(|own| own.to_string() == name);
+        let equal = all.iter().filter(|value| is_equal(value, &reading));
+        let (shown, others): (Vec<_>, Vec<_>) = equal.partition(|value| value.to_string() == name);
         let operand = Box::new(Expr::Field(Field::service_name()));
         return Ok(match (shown.is_empty(), others.is_empty()) {
             (true, _) => text,
@@ -91,7 +91,7 @@ async fn stored_names(querier: &Querier) -> Result<(BTreeSet<String>, bool)> {
         name.starts_with(['{', '[']) || BASE64_STANDARD.decode(name).is_ok() || name == "NaN"
     };
     let (odd, all): (Vec<_>, Vec<_>) =
-        all_names(querier).await?.into_iter().partition(|own| *own == ODD_SERVICE);
+        all_names(querier).await?.into_iter().partition(|value| *value == ODD_SERVICE);
     let (doubtful, mut names): (Vec<_>, Vec<_>) =
         all.iter().map(Datum::to_string).partition(may_be_odd);
     let finds =

@@ -12,7 +12,7 @@ const POWER: u8 = 5;
 
 /// How tightly a binary operator binds, and the loosest operator that its right side may hold.
 pub fn precedence(symbol: &str) -> Option<(u8, u8)> {
-    let own = match symbol {
+    let level = match symbol {
         "&&" | "||" => LOGIC,
         "=" | "!=" | "<" | "<=" | ">" | ">=" | "=~" | "!~" => COMPARISON,
         "+" | "-" => SUM,
@@ -20,7 +20,7 @@ pub fn precedence(symbol: &str) -> Option<(u8, u8)> {
         "^" => return Some((POWER, POWER)),
         _ => return None,
     };
-    Some((own, own + 1))
+    Some((level, level + 1))
 }
 
 impl Parser<'_> {
@@ -48,7 +48,7 @@ impl Parser<'_> {
         self.nested(|parser| {
             let mut left = parser.unary()?;
             while let Some((_, right_loosest)) =
-                precedence(parser.symbol()).filter(|&(own, _)| own >= loosest)
+                precedence(parser.symbol()).filter(|&(level, _)| level >= loosest)
             {
                 let symbol = parser.symbol();
                 let offset = parser.offset();

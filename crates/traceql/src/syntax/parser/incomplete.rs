@@ -11,7 +11,7 @@ impl Parser<'_> {
             let first = self.next;
             let stage = self.attempt(Self::one_stage)?;
             // Hints may follow, but a span set after a half-typed operator may be an alternative.
-            let rest = self.tokens[self.next..].iter().map(|own| &own.token);
+            let rest = self.tokens[self.next..].iter().map(|spanned| &spanned.token);
             let mut rest = rest.take_while(|&token| *token != Token::Symbol("|"));
             match stage.filter(|_| rest.all(|token| *token != Token::Symbol("{"))) {
                 Some(Stage::Filter(expr)) if expr == Expr::TRUE => {}

@@ -96,7 +96,7 @@ impl Parser<'_> {
                 let offset = parser.offset();
                 let structural = set_operator(symbol).map(|_| (COMPARISON, COMPARISON + 1));
                 let Some((_, right_loosest)) =
-                    precedence(symbol).or(structural).filter(|&(own, _)| own >= loosest)
+                    precedence(symbol).or(structural).filter(|&(level, _)| level >= loosest)
                 else {
                     return Ok(left);
                 };
