@@ -13,7 +13,8 @@ const MOST_ENDED: usize = 16;
 pub(super) fn list_ended_leases(map: &mut Map, base: &Map, roster: &Roster) {
     let mut ended = std::mem::take(&mut map.ended);
     for database in base.awake() {
-        for lease in database.holding.leases().filter(|own| !map.grants(database.id, own.token)) {
+        for lease in database.holding.leases().filter(|lease| !map.grants(database.id, lease.token))
+        {
             if !map.is_unreported(database.id, lease.token) {
                 continue;
             }

@@ -83,7 +83,7 @@ fn settle_all(map: &mut Map, roster: &Roster) {
         for range in 0..map.epochs[index].holdings.len() {
             let database = map.placement(index, range);
             let reports =
-                database.holding.leases().filter_map(|own| roster.report(database.id, own));
+                database.holding.leases().filter_map(|lease| roster.report(database.id, lease));
             let found = roster.found_backups.get(&database.id).copied();
             let noted = &mut map.epochs[index].woken_from[range];
             let backups = reports.map(|report| report.backup).chain(found);
@@ -125,11 +125,12 @@ fn stays_archived(map: &Map, roster: &Roster, index: usize, expired_below: Times
     let epoch = &map.epochs[index];
     let Some(summary) = &epoch.summary else { return false };
     // Its databases have the same times, and are equally far with erasures.
-    let opened = || map.databases_of(index).find(|own| own.holding.has_been_opened());
+    let opened = || map.databases_of(index).find(|database| database.holding.has_been_opened());
     summary.expires.is_none_or(|expires| expires > expired_below)
         && !roster.sleepers.is_asked_for(epoch.id)
         && roster.requests.cut.is_empty()
-        && (map.policy.id.version == 0 || !opened().is_some_and(|own| map.policy.is_due(&own)))
+        && (map.policy.id.version == 0
+            || !opened().is_some_and(|database| map.policy.is_due(&database)))
 }
 
 fn wake(map: &mut Map, index: usize, range: usize, dormant: Dormant) {
@@ -140,11 +141,11 @@ fn wake(map: &mut Map, index: usize, range: usize, dormant: Dormant) {
 
 /// Whether standbys have loaded all that `owner` serves. A promotion of one seals the log of all.
 pub(super) fn can_be_replaced(map: &Map, roster: &Roster, owner: MemberId) -> bool {
-    map.awake().filter(|own| own.holding.owner() == Some(owner)).all(|database| {
+    map.awake().filter(|database| database.holding.owner() == Some(owner)).all(|database| {
         let report = |lease: Option<Lease>| roster.report(database.id, lease?);
         let is_served = report(database.holding.lease())
-            .is_some_and(|own| own.progress == Progress::Serving && !own.is_idle);
-        let standby = report(database.holding.standby()).map(|own| own.progress);
+            .is_some_and(|report| report.progress == Progress::Serving && !report.is_idle);
+        let standby = report(database.holding.standby()).map(|report| report.progress);
         !is_served || !matches!(standby, None | Some(Progress::Opening | Progress::Failed))
     })
 }
@@ -154,7 +155,7 @@ pub(super) fn progress(map: &Map, roster: &Roster, id: DatabaseId, lease: Lease)
         let standby = map.holding(id).and_then(Holding::standby);
         let report = standby.and_then(|standby| roster.report(id, standby));
         standby == Some(lease)
-            || report.is_some_and(|own| own.progress != Progress::Opening)
+            || report.is_some_and(|report| report.progress != Progress::Opening)
                 && can_be_replaced(map, roster, lease.member)
     };
     let is_out = |cordon| cordon != Cordon::Slow || is_relieved();
@@ -177,7 +178,9 @@ fn settle(map: &mut Map, roster: &Roster, Placement { id, holding, .. }: Placeme
     let standby = holding.standby().map(|standby| progress(map, roster, id, standby));
     match (progress(map, roster, id, lease), standby) {
         // A dismissed standby may have served, unless the owner has shown that it did not.
-        (Released(dormant), None) if report.and_then(|own| own.fenced) == holding.dismissed() => {
+        (Released(dormant), None)
+            if report.and_then(|report| report.fenced) == holding.dismissed() =>
+        {
             map.set_holding(id, Holding::Dormant(dormant));
         }
         (Released(_) | Failed | HandedOver, None | Some(Failed)) => {
@@ -185,7 +188,7 @@ fn settle(map: &mut Map, roster: &Roster, Placement { id, holding, .. }: Placeme
         }
         (_, Some(Failed)) => map.dismiss(id),
         (Opening | Following | Promoting | Serving, None | Some(Opening | Following)) => {
-            if report.is_some_and(|own| own.is_idle) && !holding.is_moving() {
+            if report.is_some_and(|report| report.is_idle) && !holding.is_moving() {
                 map.dismiss(id);
             }
         }

@@ -181,7 +181,10 @@ impl Planner {
 
     /// Opens an epoch if one is due, or else returns the request for the keys to cut it by.
     fn scale(&mut self, map: &mut Map, base: &Map, now: Duration) -> Option<Step> {
-        self.roster.requests.scale.take_if(|own| self.last_changes.have_overtaken_scale(own, base));
+        self.roster
+            .requests
+            .scale
+            .take_if(|request| self.last_changes.have_overtaken_scale(request, base));
         match (self.scaler.due(map, &self.roster, &self.placer.loads, now), self.samples.take()) {
             (Some(ranges), None) => {
                 let gateways = map.members.values().filter(|member| member.roles.gateway);
@@ -207,7 +210,10 @@ impl Planner {
     fn obey_commands(&mut self, map: &mut Map, base: &Map) -> (bool, Option<Timestamp>) {
         let mut commands = std::mem::take(&mut self.roster.requests.settings);
         commands.retain(|change| !self.last_changes.have_overtaken(change, base));
-        (!commands.is_empty(), commands.iter().filter_map(|own| settings::obey(map, own)).max())
+        (
+            !commands.is_empty(),
+            commands.iter().filter_map(|command| settings::obey(map, command)).max(),
+        )
     }
 
     fn advance_time(&mut self, map: &mut Map, facts: Facts<'_>, delete_before: Option<Timestamp>) {

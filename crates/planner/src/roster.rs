@@ -251,9 +251,9 @@ impl Roster {
         map: &'a Map,
         now: Duration,
     ) -> impl Iterator<Item = (MemberId, Duration, Duration)> + 'a {
-        let own = map.coordinator.map(|lease| lease.member);
+        let coordinator = map.coordinator.map(|lease| lease.member);
         let least = if now < self.inherited_lease.1 { self.inherited_lease.0 } else { LEASE };
-        map.members.keys().filter(move |&&id| Some(id) != own).map(move |&id| {
+        map.members.keys().filter(move |&&id| Some(id) != coordinator).map(move |&id| {
             let (since, timeout) = match (self.peers.get(&id), self.absent_since.get(&id)) {
                 (Some(peer), _) => (peer.heard_at, peer.lapses.timeout(now).max(least)),
                 (None, Some(&since)) => (since, LEASE),
@@ -290,11 +290,11 @@ impl Roster {
     }
 
     /// Whether the coordinator has left, or is cordoned and has a deputy that can follow it.
-    pub(super) fn should_resign(&self, map: &Map, own: MemberId, now: Duration) -> bool {
+    pub(super) fn should_resign(&self, map: &Map, coordinator: MemberId, now: Duration) -> bool {
         let has_deputy = map.deputy.is_some_and(|deputy| self.is_well(deputy.member, now));
-        match map.members.get(&own) {
+        match map.members.get(&coordinator) {
             Some(member) => member.cordon.is_some() && has_deputy,
-            None => self.peers.get(&own).is_some_and(|peer| peer.last.gone),
+            None => self.peers.get(&coordinator).is_some_and(|peer| peer.last.gone),
         }
     }
 
@@ -366,7 +366,8 @@ impl Roster {
     /// At 3, half of the owners have no core to spare. So it is if their writes are very late, since
     /// other programs may be taking their cores.
     pub fn median_demand(&self, map: &Map) -> f32 {
-        let owners = BTreeSet::from_iter(map.awake().filter_map(|own| own.holding.owner()));
+        let owners =
+            BTreeSet::from_iter(map.awake().filter_map(|database| database.holding.owner()));
         let demands = owners.iter().filter_map(|id| Some(self.peers.get(id)?.last.demand));
         let mut demands = Vec::from_iter(demands);
         demands.sort_unstable_by(f32::total_cmp);
@@ -398,10 +399,11 @@ impl Roster {
     }
 
     /// Takes the lost off the map, puts the newly heard on it, and sees that there is a deputy.
-    pub(super) fn update_members(&mut self, map: &mut Map, own: MemberId, now: Duration) {
+    pub(super) fn update_members(&mut self, map: &mut Map, coordinator: MemberId, now: Duration) {
         let lost = self.silences(map, now).filter(|&(_, _, lost_at)| now >= lost_at);
         let mut lost = Vec::from_iter(lost.map(|(id, ..)| id));
-        let owners = BTreeSet::from_iter(map.awake().filter_map(|own| own.holding.owner()));
+        let owners =
+            BTreeSet::from_iter(map.awake().filter_map(|database| database.holding.owner()));
         lost.sort_by_key(|id| !owners.contains(id));
         lost.truncate(MOST_DROPPED.max(map.members.len() / DROP_ONE_IN));
         for id in lost {
@@ -414,7 +416,7 @@ impl Roster {
         let is_listed = |id: MemberId| self.is_well(id, now) || map.members.contains_key(&id);
         for (&id, peer) in self.peers.iter().filter(|(id, peer)| is_listed(**id) && !peer.last.gone)
         {
-            let rank = (id == own, peer.heard_at, id);
+            let rank = (id == coordinator, peer.heard_at, id);
             let best = newest.entry(peer.last.member.address.as_str()).or_insert(rank);
             *best = rank.max(*best);
         }
@@ -434,8 +436,8 @@ impl Roster {
             .retain(|id, peer| map.members.contains_key(id) || now < peer.heard_at + LONGEST_LEASE);
 
         let may_stand =
-            |id, member: &Member| id != own && member.roles.coordinator && !member.leaving;
-        let zone = map.members.get(&own).and_then(|member| member.zone.as_ref());
+            |id, member: &Member| id != coordinator && member.roles.coordinator && !member.leaving;
+        let zone = map.members.get(&coordinator).and_then(|member| member.zone.as_ref());
         let is_apart = |member: &Member| member.zone.as_ref() != zone;
         // The longest steady is the least likely to leave when the cluster shrinks.
         let candidates = self.available(map, now).filter(|&(id, member, _)| may_stand(id, member));

@@ -14,12 +14,12 @@ pub(super) fn follow_flags(map: &mut Map, roster: &Roster) {
     let members = Vec::from_iter(members);
     if !map.is_founded() && !map.is_retention_commanded {
         // The largest of each, so that the outcome does not depend on which node was elected.
-        let founders = members.iter().filter(|own| own.member.roles.coordinator);
-        let founders = founders.map(|own| own.flags.or(Settings::DEFAULT));
+        let founders = members.iter().filter(|beat| beat.member.roles.coordinator);
+        let founders = founders.map(|beat| beat.flags.or(Settings::DEFAULT));
         apply(map, founders.fold(Settings::default(), Settings::largest));
     }
     if !map.is_retention_commanded {
-        let flags = members.iter().filter_map(|own| own.flags.retention);
+        let flags = members.iter().filter_map(|beat| beat.flags.retention);
         map.retention = flags.fold(map.retention, Ord::max);
     }
 }

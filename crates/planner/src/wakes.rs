@@ -62,17 +62,17 @@ impl Sleepers {
         {
             let lease = database.holding.leases().next();
             let report = lease.and_then(|lease| roster.report(database.id, lease));
-            if lease.is_some() && report.is_none_or(|own| own.progress != Progress::Serving) {
+            if lease.is_some() && report.is_none_or(|report| report.progress != Progress::Serving) {
                 let since = unready_since.get(&database.id).copied().unwrap_or(now);
                 self.unready_since.insert(database.id, since);
             }
             // One that is loading or has closed reports nothing.
-            if let Some(report) = report.filter(|own| own.resident_share > 0.0) {
+            if let Some(report) = report.filter(|report| report.resident_share > 0.0) {
                 self.shares.insert(database.id, report.resident_share);
             } else if !database.holding.has_been_opened() {
                 self.shares.insert(database.id, 0.0);
-            } else if report.is_some_and(|own| {
-                !own.is_loading && !matches!(own.progress, Progress::Released(_))
+            } else if report.is_some_and(|report| {
+                !report.is_loading && !matches!(report.progress, Progress::Released(_))
             }) {
                 self.shares.entry(database.id).or_default();
             }
@@ -85,7 +85,7 @@ impl Sleepers {
         });
         let matters = |id: &DatabaseId| {
             self.asked_at.contains_key(id)
-                || map.epoch(id.epoch).is_some_and(|own| !own.is_archived())
+                || map.epoch(id.epoch).is_some_and(|epoch| !epoch.is_archived())
         };
         self.shares.retain(|id, _| matters(id));
         self.sized_up.retain(|id, _| matters(id));
@@ -235,7 +235,8 @@ impl<'a> Room<'a> {
                 room.awake.insert(index);
             }
         }
-        let writers = map.members.values().filter(|own| own.roles.writer && !own.leaving).count();
+        let writers =
+            map.members.values().filter(|member| member.roles.writer && !member.leaving).count();
         let fitting = |share: f32| (writers as f32 * share - held) / largest;
         // As at a cutover, one epoch beside the live one may use all that there is.
         let assured = fitting(1.0).min(1.0 - open);

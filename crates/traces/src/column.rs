@@ -72,25 +72,25 @@ impl Column {
 
     /// The column of some rows, with only their values.
     pub(crate) fn select(&self, rows: &[u32]) -> Self {
-        let mut own = Self::default();
+        let mut selected = Self::default();
         let mut known = vec![NO_VALUE; self.values.len()];
         for &row in rows.iter().filter(|_| !self.codes.is_empty()) {
             let codes = self.codes(row as usize);
             for &code in codes {
                 if known[code as usize] == NO_VALUE {
                     known[code as usize] =
-                        own.values.push(self.values.kind(code), self.values.bytes(code));
+                        selected.values.push(self.values.kind(code), self.values.bytes(code));
                 }
-                own.codes.push(known[code as usize]);
+                selected.codes.push(known[code as usize]);
             }
             if self.ends.is_empty() {
-                own.codes.extend(codes.is_empty().then_some(NO_VALUE));
+                selected.codes.extend(codes.is_empty().then_some(NO_VALUE));
             } else {
-                own.items.extend_from_slice(self.items(row as usize));
-                own.ends.push(own.codes.len() as u32);
+                selected.items.extend_from_slice(self.items(row as usize));
+                selected.ends.push(selected.codes.len() as u32);
             }
         }
-        own
+        selected
     }
 
     /// Changes a column with `ends` to one code a row, where that loses nothing.

@@ -75,10 +75,11 @@ pub(crate) async fn merge_files(
     }
     let mut tenants = BTreeMap::<_, Vec<_>>::new();
     let opened = try_join_all(inputs.iter().map(|file| Stored::open(files, file))).await?;
-    let floor_of = |tenant: &Tenant| erased.get(tenant).map_or(floor, |own| own.floor.max(floor));
+    let floor_of =
+        |tenant: &Tenant| erased.get(tenant).map_or(floor, |erased| erased.floor.max(floor));
     let has_spans = |stored: &Stored| {
         let floor = floor_of(&stored.section().tenant);
-        stored.section().blocks.iter().any(|own| own.time.end > floor)
+        stored.section().blocks.iter().any(|block| block.time.end > floor)
     };
     for stored in opened.into_iter().flatten().filter(has_spans) {
         tenants.entry(stored.section().tenant.clone()).or_default().push(stored);
@@ -104,7 +105,7 @@ pub(crate) async fn merge_files(
         let mut counts = if is_large { CountsWriter::both(segment.workspace) } else { Vec::new() };
         let start = segment.file.size();
         let late_before = main_start.plus_nanos(-LATE_NANOS);
-        let traces = erased.get(&tenant).map(|own| own.traces()).unwrap_or_default();
+        let traces = erased.get(&tenant).map(|erasure| erasure.traces()).unwrap_or_default();
         directory.sections.extend(
             merge_sections(
                 &sections,
@@ -119,10 +120,10 @@ pub(crate) async fn merge_files(
         let beside = neighbours.iter().map(|file| file.size as usize / 4).max().unwrap_or(0);
         let room =
             FREE_COUNTS_BYTES.max(beside.max(segment.file.size() - start) / MAX_COUNTS_SHARE);
-        for own in counts {
-            let key = counts_key(tenant.seed(), own.by_name);
-            let pages = own.encode(&mut segment.encoder);
-            let pages = pages.filter(|own| own.iter().map(Vec::len).sum::<usize>() <= room);
+        for table in counts {
+            let key = counts_key(tenant.seed(), table.by_name);
+            let pages = table.encode(&mut segment.encoder);
+            let pages = pages.filter(|pages| pages.iter().map(Vec::len).sum::<usize>() <= room);
             counted.extend(pages.map(|pages| (key, pages.map(|page| segment.file.push(&page)))));
         }
     }
@@ -187,7 +188,7 @@ async fn merge_sections(
     let trace_ids = try_join_all(each).await?;
     let mut census = Census::default();
     let mut has_spans = false;
-    let mut own: Vec<_> =
+    let mut censuses: Vec<_> =
         inputs.iter().map(|stored| stored.traces().map(|_| Census::default())).collect();
     let mut blocks = Blocks::new(inputs, &trace_ids, &steps, false, fetch_bytes);
     while let Some((step, decoded, named)) = blocks.next().await? {
@@ -202,15 +203,15 @@ async fn merge_sections(
             has_spans |= !rows.is_empty();
             census.add(&frame.select(&rows));
         }
-        own[step.input].iter_mut().for_each(|own| own.add(frame));
+        censuses[step.input].iter_mut().for_each(|input_census| input_census.add(frame));
     }
     if !has_spans {
         return Ok(None);
     }
     let ids = census.finish().await;
     let mut own_ids = Vec::new();
-    for own in own {
-        own_ids.push(own.unwrap_or_default().finish().await);
+    for input_census in censuses {
+        own_ids.push(input_census.unwrap_or_default().finish().await);
     }
 
     steps.sort_by_key(position);

@@ -137,10 +137,10 @@ impl Engine for SpanEngine {
                 .filter_map(main)
                 .fold(TimeRange::EMPTY, TimeRange::hull)
         };
-        let places = groups.iter().map(|own| (own[0].sequence, time(own))).collect_vec();
+        let places = groups.iter().map(|group| (group[0].sequence, time(group))).collect_vec();
         let mut jobs = Vec::new();
-        for (inputs, own) in groups.iter().zip(&places) {
-            if !places.iter().any(|other| other.0 < own.0 && other.1.overlaps(own.1)) {
+        for (inputs, place) in groups.iter().zip(&places) {
+            if !places.iter().any(|other| other.0 < place.0 && other.1.overlaps(place.1)) {
                 jobs.push(
                     JobDetail { neighbours: neighbours(inputs, list), ..JobDetail::default() }
                         .of(inputs.clone()),
@@ -150,7 +150,10 @@ impl Engine for SpanEngine {
         let indexes =
             list.iter().filter(|file| file.kind == INDEX && file.size > 0 && !is_spare(file));
         jobs.extend(
-            INDEX_TIERS.plan(indexes, phase).into_iter().map(|own| JobDetail::default().of(own)),
+            INDEX_TIERS
+                .plan(indexes, phase)
+                .into_iter()
+                .map(|inputs| JobDetail::default().of(inputs)),
         );
         jobs.extend(hours::plan(list, phase));
         jobs
@@ -204,7 +207,7 @@ impl Engine for SpanEngine {
                 true => Some(
                     Names::union(files, &inputs)
                         .await?
-                        .unlisting(|own| floor > Timestamp::MIN || erased.contains_key(own)),
+                        .unlisting(|tenant| floor > Timestamp::MIN || erased.contains_key(tenant)),
                 ),
                 false => None,
             };
@@ -301,12 +304,12 @@ impl Engine for SpanEngine {
 /// The segments that may share a span with some inputs, nearest first.
 fn neighbours(inputs: &[FileMeta], list: &[FileMeta]) -> Vec<FileMeta> {
     let minutes = |file: &FileMeta| Summary::decode(file).ok()?.counts.minutes;
-    let own = Minutes::from_iter(inputs.iter().filter_map(minutes));
+    let input_minutes = Minutes::from_iter(inputs.iter().filter_map(minutes));
     let others = list.iter().filter(|file| {
         (file.kind == SEGMENT
-            && own.times().any(|own| own.overlaps(file.time))
+            && input_minutes.times().any(|time| time.overlaps(file.time))
             && !inputs.contains(file))
-            && minutes(file).is_some_and(|theirs| !theirs.intersect(&own).is_empty())
+            && minutes(file).is_some_and(|theirs| !theirs.intersect(&input_minutes).is_empty())
     });
     let nearest =
         others.k_smallest_by_key(MAX_NEIGHBOURS, |file| file.sequence.abs_diff(inputs[0].sequence));

@@ -28,7 +28,7 @@ pub(crate) async fn plan(
     let run_of = |index: &FileMeta| {
         list.iter()
             .filter(is_index)
-            .filter(|own| own.sequence == index.sequence)
+            .filter(|other| other.sequence == index.sequence)
             .cloned()
             .collect_vec()
     };
@@ -37,31 +37,31 @@ pub(crate) async fn plan(
         let mut found = ErasedByTenant::new();
         if has_spans(file) {
             for section in &Directory::read(files, file).await?.sections {
-                let own = erased(&section.tenant);
-                if section.blocks.iter().any(|block| block.time.start < own.floor)
-                    || has_traces(files, file, &section.tenant, &own).await?
+                let erasure = erased(&section.tenant);
+                if section.blocks.iter().any(|block| block.time.start < erasure.floor)
+                    || has_traces(files, file, &section.tenant, &erasure).await?
                 {
-                    found.insert(section.tenant.clone(), own);
+                    found.insert(section.tenant.clone(), erasure);
                 }
             }
             jobs.extend((!found.is_empty()).then(|| job(with_spares(&[file], list), found)));
         } else if is_index(&file) {
             for tenant in Names::read(files, file).await?.listed_tenants() {
-                let own = erased(&tenant);
-                let keys = keys_of(&own);
-                let mut is_touched = file.time.start < own.floor;
+                let erasure = erased(&tenant);
+                let keys = keys_of(&erasure);
+                let mut is_touched = file.time.start < erasure.floor;
                 for part in run_of(file) {
                     is_touched = is_touched || !look_up(files, &part, &keys).await?.is_empty();
                 }
-                found.extend(is_touched.then_some((tenant, own)));
+                found.extend(is_touched.then_some((tenant, erasure)));
             }
             jobs.extend((!found.is_empty()).then(|| job(run_of(file), found)));
         }
     }
     let is_used =
-        |time: TimeRange| list.iter().any(|own| has_spans(own) && own.time.overlaps(time));
+        |time: TimeRange| list.iter().any(|other| has_spans(other) && other.time.overlaps(time));
     let unused =
-        list.iter().filter(is_index).filter(|own| !is_used(own.time)).cloned().collect_vec();
+        list.iter().filter(is_index).filter(|other| !is_used(other.time)).cloned().collect_vec();
     if jobs.is_empty() && !unused.is_empty() {
         jobs.push(JobDetail::dropping(unused));
     }
@@ -69,7 +69,13 @@ pub(crate) async fn plan(
 }
 
 fn keys_of(erased: &Erased) -> Vec<Key> {
-    erased.traces().ranges().iter().flat_map(|own| own.first.0..=own.last.0).map(Key).collect()
+    erased
+        .traces()
+        .ranges()
+        .iter()
+        .flat_map(|range| range.first.0..=range.last.0)
+        .map(Key)
+        .collect()
 }
 
 async fn has_traces(
@@ -87,5 +93,5 @@ async fn has_traces(
         && stored_spans(&query, (files, list), &keys, &wish)
             .await?
             .iter()
-            .any(|own| !own.rows.is_empty()))
+            .any(|hits| !hits.rows.is_empty()))
 }

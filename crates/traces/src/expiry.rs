@@ -33,13 +33,17 @@ pub(crate) fn plan(list: &[FileMeta], floor: Timestamp) -> Vec<Job> {
 pub(crate) fn expire(list: &[FileMeta], floor: Timestamp) -> Vec<FileMeta> {
     let indexes = || list.iter().filter(|file| file.kind == INDEX && !is_spare(file));
     let outlived = |index: &FileMeta| {
-        let next = indexes().map(|other| other.sequence).filter(|&own| own > index.sequence).min();
+        let next = indexes()
+            .map(|other| other.sequence)
+            .filter(|&sequence| sequence > index.sequence)
+            .min();
         // It reaches past the next if it was merged before that was made.
         let last = last_sequence(index);
         let has_its_spans = |file: &&FileMeta| {
             (has_spans(file) && file.level > 0 && file.time.overlaps(index.time))
                 && (file.sequence <= last || next.is_none_or(|next| file.sequence < next))
-                && Summary::decode(file).is_ok_and(|own| own.last_sequence >= index.sequence)
+                && Summary::decode(file)
+                    .is_ok_and(|summary| summary.last_sequence >= index.sequence)
         };
         let left = tombstone(index)?;
         let end = list.iter().filter(has_its_spans).map(|file| file.time.end).max()?;

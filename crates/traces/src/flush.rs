@@ -97,8 +97,8 @@ async fn encode(
     let mut directory = Directory::default();
     let mut names = Names::default();
     for (tenant, all) in tenants {
-        let (section, own) = writer.section(Tenant::from_stored(tenant), &all).await;
-        names.add(&section.tenant, Some(&own));
+        let (section, tenant_names) = writer.section(Tenant::from_stored(tenant), &all).await;
+        names.add(&section.tenant, Some(&tenant_names));
         directory.sections.push(section);
     }
     let FlushWriter { mut file, mut entries, merge_bytes: dictionary_bytes, minutes, .. } = writer;

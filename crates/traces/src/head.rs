@@ -66,7 +66,7 @@ impl Chunks {
             self.full = self
                 .full
                 .iter()
-                .map(|own| if is_first(own) { new } else { own })
+                .map(|chunk| if is_first(chunk) { new } else { chunk })
                 .cloned()
                 .collect();
         }

@@ -38,9 +38,9 @@ fn minutes_of(period: i64) -> Minutes {
 fn touching(list: &[FileMeta], kind: u8, period: i64) -> impl Iterator<Item = &FileMeta> {
     let minutes = minutes_of(period);
     list.iter().filter(move |file| {
-        let own = || Summary::decode(file).ok()?.counts.minutes;
+        let file_minutes = || Summary::decode(file).ok()?.counts.minutes;
         (file.kind == kind && minutes.times().any(|time| time.overlaps(file.time)))
-            && own().is_some_and(|own| !own.intersect(&minutes).is_empty())
+            && file_minutes().is_some_and(|covered| !covered.intersect(&minutes).is_empty())
     })
 }
 
@@ -51,13 +51,13 @@ fn tag_of<'a>(segments: impl Iterator<Item = &'a FileMeta>) -> u64 {
 /// The counts of a file of hours, if they are those of the segments that `list` has.
 pub(crate) fn current(list: &[FileMeta], file: &FileMeta) -> Option<Counts> {
     let tag = tag_of(touching(list, SEGMENT, period_of(file.time.start)));
-    Some(Summary::decode(file).ok()?.counts).filter(|own| own.tag == tag)
+    Some(Summary::decode(file).ok()?.counts).filter(|counts| counts.tag == tag)
 }
 
 /// Deletes the files of hours whose segments have changed.
 pub(crate) fn plan_deletion(list: &[FileMeta]) -> Option<Job> {
     let stale = list.iter().filter(|file| file.kind == HOURS && current(list, file).is_none());
-    Some(stale.cloned().collect_vec()).filter(|own| !own.is_empty()).map(JobDetail::dropping)
+    Some(stale.cloned().collect_vec()).filter(|stale| !stale.is_empty()).map(JobDetail::dropping)
 }
 
 /// Sums each period that has ended, and has no file of its present segments.
@@ -119,12 +119,12 @@ pub(crate) async fn write(
         let pages = sum.encode(&mut Encoder::new(Effort::Tight));
         tenants.extend(pages.map(|pages| (key, pages.map(|page| file.push(&page)))));
     }
-    let time = segments.iter().map(|own| own.time).fold(TimeRange::EMPTY, TimeRange::hull);
+    let time = segments.iter().map(|segment| segment.time).fold(TimeRange::EMPTY, TimeRange::hull);
     let meta = FileMeta {
         kind: HOURS,
         level: 1,
-        sequence: segments.iter().map(|own| own.sequence).max().unwrap_or_default(),
-        keys: segments.iter().map(|own| own.keys).reduce(key_hull).unwrap_or(KeyRange::ALL),
+        sequence: segments.iter().map(|segment| segment.sequence).max().unwrap_or_default(),
+        keys: segments.iter().map(|segment| segment.keys).reduce(key_hull).unwrap_or(KeyRange::ALL),
         time: minutes.times().fold(time, TimeRange::intersect),
         ..FileMeta::default()
     };

@@ -64,10 +64,10 @@ fn distinct<'a, T: Copy>(catalog: &Catalog, tied: &[T], span: impl Fn(&T) -> Spa
     let mut known = catalog.digests.lock();
     let each = tied.iter().map(|item| {
         let Span { shared, values, .. } = span(item);
-        let own = Digests::of(Record { layout: catalog.layout(shared.layout), values });
+        let span_digests = Digests::of(Record { layout: catalog.layout(shared.layout), values });
         let mut origin = |id| *known.entry(id).or_insert_with(|| Digests::of(catalog.origin(id)));
-        let all = [own, origin(shared.resource), origin(shared.scope)];
-        (all.map(|own| own.content), all.map(|own| own.as_sent), *item)
+        let all = [span_digests, origin(shared.resource), origin(shared.scope)];
+        (all.map(|digests| digests.content), all.map(|digests| digests.as_sent), *item)
     });
     let sorted = each.sorted_unstable_by(|a, b| (&a.0, &a.1).cmp(&(&b.0, &b.1)));
     sorted.dedup_by(|a, b| a.0 == b.0).map(|(.., item)| item).collect()

@@ -40,7 +40,7 @@ const SPARE: u64 = 1 << 63;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Entry {
     pub prefix: u64,
-    /// Or, in a flush's own file, a block's position.
+    /// The sequence of the flush that has the trace, or in a flush's own file, a block's position.
     pub sequence: u64,
 }
 
@@ -66,7 +66,7 @@ pub(crate) struct Pages {
 impl Pages {
     /// Appends entries, which are sorted and at least one.
     pub fn write(entries: &[Entry], effort: Effort, file: &mut FileBuilder) -> Self {
-        Self::write_as(entries, |own| *own, effort, file)
+        Self::write_as(entries, |entry| *entry, effort, file)
     }
 
     fn write_as<T>(
@@ -87,10 +87,11 @@ impl Pages {
             (page, rest) = rest.split_at(rest.partition_point(|e| entry(e).prefix < end));
             out = vec![];
             let prefixes =
-                [end - width].into_iter().chain(page.iter().map(|own| entry(own).prefix));
+                [end - width].into_iter().chain(page.iter().map(|stored| entry(stored).prefix));
             let gaps: Vec<_> = prefixes.tuple_windows().map(|(a, b)| (b - a) as i64).collect();
             put_integers(&mut encoder, &gaps, &mut out);
-            let sequences: Vec<_> = page.iter().map(|own| entry(own).sequence as i64).collect();
+            let sequences: Vec<_> =
+                page.iter().map(|stored| entry(stored).sequence as i64).collect();
             put_integers(&mut encoder, &sequences, &mut out);
             pages.lengths.push(file.push(&out).length);
         }
@@ -129,7 +130,7 @@ impl Pages {
         });
         let mut entries: Vec<_> = entries.collect();
         let is_within = |entry: &Entry| entry.prefix.wrapping_sub(first) < self.width;
-        if entries.is_sorted_by_key(|own| own.prefix) && entries.iter().all(is_within) {
+        if entries.is_sorted_by_key(|entry| entry.prefix) && entries.iter().all(is_within) {
             // Those of one prefix were written in the order of their whole keys.
             entries.sort();
             entries.dedup();
@@ -203,7 +204,7 @@ pub(crate) fn is_spare_of(flushed: &FileMeta, file: &FileMeta) -> bool {
 /// The inputs of a job that merges `files`. Spares leave with their flushes.
 pub(crate) fn with_spares(files: &[&FileMeta], list: &[FileMeta]) -> Vec<FileMeta> {
     let flushed = files.iter().filter(|file| file.kind == FLUSHED);
-    let spares = flushed.filter_map(|own| list.iter().find(|file| is_spare_of(own, file)));
+    let spares = flushed.filter_map(|flush| list.iter().find(|file| is_spare_of(flush, file)));
     files.iter().copied().chain(spares).cloned().collect()
 }
 
@@ -220,7 +221,8 @@ pub(crate) fn tombstone_of_all(list: &[FileMeta], unindexed: &FileMeta) -> FileM
     let mut all = FileMeta { name, kind: INDEX, size: 0, records: 0, ..unindexed.clone() };
     let mut last_sequence = 0;
     for file in list.iter().filter(|file| file.level > 0) {
-        (all.keys, all.time) = (key_hull(all.keys, file.keys), all.time.hull(file.time));
+        all.keys = key_hull(all.keys, file.keys);
+        all.time = all.time.hull(file.time);
         all.sequence = all.sequence.min(file.sequence);
         last_sequence = last_sequence.max(file.sequence);
     }
@@ -229,7 +231,7 @@ pub(crate) fn tombstone_of_all(list: &[FileMeta], unindexed: &FileMeta) -> FileM
 
 /// The highest sequence that an index file points to, or zero if it does not say.
 pub(crate) fn last_sequence(index: &FileMeta) -> u64 {
-    Summary::decode(index).map_or(0, |own| own.last_sequence)
+    Summary::decode(index).map_or(0, |summary| summary.last_sequence)
 }
 
 /// A second copy of a flush's keys. Without it, any trace might have spans in a flush that is lost.
@@ -250,7 +252,7 @@ pub(crate) fn first_indexed<'a>(list: impl IntoIterator<Item = &'a FileMeta>) ->
     indexes.map(|file| file.sequence).min().unwrap_or(u64::MAX)
 }
 
-/// Those of `keys`, which rise, that lie in `range`.
+/// The part of the sorted `keys` that lies in `range`.
 pub(crate) fn keys_within(keys: &[Key], range: KeyRange) -> &[Key] {
     let keys = &keys[keys.partition_point(|&key| key < range.first)..];
     &keys[..keys.partition_point(|&key| key <= range.last)]
@@ -294,9 +296,9 @@ pub(crate) async fn merge(
         }
         taken.sort();
         if let Some(rest) = &mut traces {
-            for key in taken.iter().map(|own| own.key).dedup() {
-                *rest = &rest[gallop(rest, |own| own.0 < key)..];
-                let found = &rest[..gallop(rest, |own| prefix(own.0) == prefix(key))];
+            for key in taken.iter().map(|timed| timed.key).dedup() {
+                *rest = &rest[gallop(rest, |trace| trace.0 < key)..];
+                let found = &rest[..gallop(rest, |trace| prefix(trace.0) == prefix(key))];
                 let deleted = [(key, Lifetime::new(meta.time.start.0, meta.time.start.0))];
                 let timed = |&(key, lifetime)| Timed { key, sequence: meta.sequence, lifetime };
                 merged.extend(if found.is_empty() { &deleted } else { found }.iter().map(timed));

@@ -17,7 +17,7 @@ pub(crate) fn last_of(length: i64, minute: i64) -> i64 {
 pub(crate) struct Minutes(Vec<(i64, i64)>);
 
 impl Minutes {
-    /// Those that `time` touches.
+    /// The minutes that `time` touches.
     pub fn of(time: TimeRange) -> Self {
         Self(Vec::from_iter(
             (!time.is_empty()).then(|| (time.start.minute(), time.end.plus_nanos(-1).minute())),
@@ -29,13 +29,15 @@ impl Minutes {
     }
 
     pub fn hull(&self) -> RangeInclusive<i64> {
-        self.0.first().map_or(1, |own| own.0)..=self.0.last().map_or(0, |own| own.1)
+        self.0.first().map_or(1, |stretch| stretch.0)..=self.0.last().map_or(0, |stretch| stretch.1)
     }
 
     /// The cells of `length` minutes that it touches.
     pub fn widened(&self, length: i64) -> Self {
-        let each =
-            self.0.iter().map(|own| (last_of(length, own.0) - length + 1, last_of(length, own.1)));
+        let each = self
+            .0
+            .iter()
+            .map(|stretch| (last_of(length, stretch.0) - length + 1, last_of(length, stretch.1)));
         Self::joining(each.collect(), 1)
     }
 
@@ -63,13 +65,18 @@ impl Minutes {
 
     #[inline]
     pub fn contains(&self, minute: i64) -> bool {
-        self.0.get(self.0.partition_point(|own| own.1 < minute)).is_some_and(|own| own.0 <= minute)
+        self.0
+            .get(self.0.partition_point(|stretch| stretch.1 < minute))
+            .is_some_and(|stretch| stretch.0 <= minute)
     }
 
     pub fn intersect(&self, other: &Self) -> Self {
         let pairs = self.0.iter().cartesian_product(&other.0);
         Self(
-            pairs.map(|(a, b)| (a.0.max(b.0), a.1.min(b.1))).filter(|own| own.0 <= own.1).collect(),
+            pairs
+                .map(|(a, b)| (a.0.max(b.0), a.1.min(b.1)))
+                .filter(|stretch| stretch.0 <= stretch.1)
+                .collect(),
         )
     }
 

@@ -22,10 +22,10 @@ use crate::{
 /// Past these, names probably contain ids. They are then not listed, and readers scan instead.
 const MAX_OPERATIONS_PER_SERVICE: usize = 5000;
 const MAX_ENTRIES_PER_TENANT: usize = 1 << 20;
-/// The same for the text of a service's operations, and of all that a file lists.
+/// Bound the listed text of a service's operations, and of a whole file. Past them, readers scan.
 const MAX_SERVICE_BYTES: usize = 1 << 20;
 const MAX_TEXT_BYTES: usize = 32 << 20;
-/// The same for one field's values, and for those of all of a tenant's fields.
+/// Bound the listed values of one field, and of all of a tenant's fields. Past them, readers scan.
 pub(crate) const MAX_LIST_BYTES: usize = 256 << 10;
 pub(crate) const MAX_LISTS_BYTES: usize = 2 << 20;
 const ENTRY_BYTES: usize = 96;
@@ -62,14 +62,18 @@ impl Names {
     fn decode(stored: &[u8]) -> Result<Self> {
         let (mut all, rest) = wire::take::<Self>(stored)?;
         let lists: Vec<_> = if rest.is_empty() { Vec::new() } else { wire::decode(rest)? };
-        all.tenants.values_mut().flatten().zip(lists).for_each(|(own, lists)| own.values = lists);
+        all.tenants
+            .values_mut()
+            .flatten()
+            .zip(lists)
+            .for_each(|(names, lists)| names.values = lists);
         Ok(all)
     }
 
     /// Gives a tenant, whose other names have all been added, its lists of values.
     pub fn set_values(&mut self, tenant: &Tenant, values: BTreeMap<Field, Values>) {
-        if let Some(Some(own)) = self.tenants.get_mut(tenant) {
-            own.values = values;
+        if let Some(Some(names)) = self.tenants.get_mut(tenant) {
+            names.values = values;
         }
     }
 
@@ -85,17 +89,17 @@ impl Names {
 
     /// Says of some tenants that their names are not listed here.
     pub fn unlisting(mut self, is_meant: impl Fn(&Tenant) -> bool) -> Self {
-        self.tenants.iter_mut().filter(|own| is_meant(own.0)).for_each(|own| *own.1 = None);
+        self.tenants.iter_mut().filter(|entry| is_meant(entry.0)).for_each(|entry| *entry.1 = None);
         self
     }
 
     pub fn listed_tenants(&self) -> Vec<Tenant> {
-        self.tenants.iter().filter(|own| own.1.is_some()).map(|own| own.0.clone()).collect()
+        self.tenants.iter().filter(|entry| entry.1.is_some()).map(|entry| entry.0.clone()).collect()
     }
 
     pub fn write(&self, effort: Effort, file: &mut FileBuilder) -> Extent {
         let mut block = Vec::new();
-        let lists = Vec::from_iter(self.tenants.values().flatten().map(|own| &own.values));
+        let lists = Vec::from_iter(self.tenants.values().flatten().map(|names| &names.values));
         Encoder::new(effort).bytes(&wire::encode(&(self, lists)), &mut block);
         file.push(&block)
     }
@@ -118,12 +122,13 @@ impl Names {
             names.add_values(more);
             extend(&mut names.fields, &more.fields);
             for (service, more) in &more.services {
-                let own = names.services.entry(service.clone()).or_insert(Some(BTreeSet::new()));
-                *own = own.take().zip(more.as_ref()).and_then(|(mut own, more)| {
-                    extend(&mut own, more);
-                    (own.len() <= MAX_OPERATIONS_PER_SERVICE
-                        && text_bytes(&own) <= MAX_SERVICE_BYTES)
-                        .then_some(own)
+                let operations =
+                    names.services.entry(service.clone()).or_insert(Some(BTreeSet::new()));
+                *operations = operations.take().zip(more.as_ref()).and_then(|(mut known, more)| {
+                    extend(&mut known, more);
+                    (known.len() <= MAX_OPERATIONS_PER_SERVICE
+                        && text_bytes(&known) <= MAX_SERVICE_BYTES)
+                        .then_some(known)
                 });
             }
             let text_bytes = self.text_bytes + names.text_bytes();
@@ -214,23 +219,25 @@ impl TenantNames {
         let new = more.values.keys().filter(|field| !self.fields.contains(field));
         self.values.extend(new.map(|field| (field.clone(), Values::default())));
         let mut lists = Vec::new();
-        for (field, own) in self.values.iter().filter(|own| is_known(own.0)) {
+        for (field, values) in self.values.iter().filter(|entry| is_known(entry.0)) {
             let mut all = Interner::default();
-            [own].into_iter().chain(more.values.get(field)).for_each(|own| all.extend(own));
+            [values].into_iter().chain(more.values.get(field)).for_each(|list| all.extend(list));
             lists.push((field.clone(), all.values));
         }
-        lists.sort_by_key(|own| own.1.memory_bytes());
+        lists.sort_by_key(|list| list.1.memory_bytes());
         let mut bytes = 0;
-        let fits = |(_, own): &(Field, Values)| {
-            bytes += own.memory_bytes();
-            own.memory_bytes() <= MAX_LIST_BYTES && bytes <= MAX_LISTS_BYTES
+        let fits = |(_, values): &(Field, Values)| {
+            bytes += values.memory_bytes();
+            values.memory_bytes() <= MAX_LIST_BYTES && bytes <= MAX_LISTS_BYTES
         };
         self.values = lists.into_iter().take_while(fits).collect();
     }
 
     fn text_bytes(&self) -> usize {
-        let services =
-            self.services.iter().map(|(name, own)| name.len() + own.as_ref().map_or(0, text_bytes));
+        let services = self
+            .services
+            .iter()
+            .map(|(name, operations)| name.len() + operations.as_ref().map_or(0, text_bytes));
         services.chain(self.fields.iter().map(|field| field.key.len())).sum()
     }
 

@@ -49,7 +49,7 @@ pub struct Reader {
     shard: Shard,
     /// The traces that it gathers are known to start no span outside this.
     reach: TimeRange,
-    /// Its units take turns to [settle](Self::settle) many ties.
+    /// Makes the reader's units take turns to [settle](Self::settle) many ties.
     large_batch: Arc<tokio::sync::Mutex<()>>,
 }
 
@@ -94,7 +94,9 @@ impl Reader {
             };
             for rows in rows.split_inclusive(is_enough) {
                 let before = out.len();
-                assemble(&all, rows).iter().for_each(|own| message::encode(1, own, &mut out));
+                assemble(&all, rows)
+                    .iter()
+                    .for_each(|resource_spans| message::encode(1, resource_spans, &mut out));
                 // The reply lives until the task ends.
                 self.query().charge(out.len() - before)?;
                 tokio::task::yield_now().await;

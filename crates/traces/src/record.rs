@@ -93,7 +93,7 @@ impl RecordBuilder {
         if key.is_empty() { self.layout.push(0) } else { put_bytes(&mut self.layout, key) }
     }
 
-    /// The same, if the caller appends the key too.
+    /// Adds the slot of a value whose key the caller appends too.
     #[inline(always)]
     pub fn start_slot(&mut self, place: Place, kind: Type) {
         self.layout.extend_from_slice(&[place as u8, kind as u8]);

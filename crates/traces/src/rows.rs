@@ -135,7 +135,7 @@ pub(crate) struct Span<'a> {
 }
 
 impl<'a> Span<'a> {
-    /// Its third value.
+    /// The status code, which is the span's third value.
     #[inline]
     pub fn status(&self) -> i64 {
         read_number(take_sized(&mut &self.values[self.operation().len()..]).unwrap_or_default())
@@ -193,7 +193,7 @@ impl Rows {
         for row in rows {
             let mut origin = |id| out.catalog.add_origin(catalog.origin(id));
             let shared = match last {
-                Some((own, shared)) if own == row.shared => shared,
+                Some((original, shared)) if original == row.shared => shared,
                 _ => Shared {
                     resource: origin(row.shared.resource),
                     scope: origin(row.shared.scope),

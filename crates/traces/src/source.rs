@@ -112,7 +112,7 @@ impl Frame {
             for parent in parents.iter_mut().filter(|parent| (RANKED..NO_PARENT).contains(parent)) {
                 let id = all
                     .number(&trace.id)
-                    .and_then(|own| all.of(own).get((*parent - RANKED) as usize));
+                    .and_then(|number| all.of(number).get((*parent - RANKED) as usize));
                 *parent = ids.len() as u32 / 8;
                 ids.extend_from_slice(&id.ok_or_else(|| damaged("a parent's rank"))?.to_be_bytes());
             }
@@ -132,27 +132,27 @@ impl Frame {
         if rows.len() == self.len() {
             return self.clone();
         }
-        let mut own = Self::default();
+        let mut selected = Self::default();
         let mut ids = vec![[0; 8]; rows.len()];
         let mut last = None;
-        own.reserve(rows.len());
+        selected.reserve(rows.len());
         ids.reserve_exact(rows.len());
         for (position, (trace, row)) in (0..).zip(self.with_traces(rows)) {
             if last.replace(trace.rows.start) != Some(trace.rows.start) {
-                own.traces.push(Trace { rows: position..position, ..*trace });
+                selected.traces.push(Trace { rows: position..position, ..*trace });
             }
-            own.traces.last_mut().expect("one was added").rows.end += 1;
+            selected.traces.last_mut().expect("one was added").rows.end += 1;
             ids[position as usize] = self.id(row).to_be_bytes();
-            own.parents.push(match self.parents[row as usize] {
+            selected.parents.push(match self.parents[row as usize] {
                 parent @ RANKED.. => parent,
                 parent => (ids.len() as u32, ids.push(self.id(parent).to_be_bytes())).0,
             });
-            own.starts.push(self.starts[row as usize]);
-            own.ends.push(self.ends[row as usize]);
+            selected.starts.push(self.starts[row as usize]);
+            selected.ends.push(self.ends[row as usize]);
         }
-        own.ids = ids.into_flattened().into();
-        own.find_time();
-        own
+        selected.ids = ids.into_flattened().into();
+        selected.find_time();
+        selected
     }
 
     #[inline(always)]
@@ -296,7 +296,7 @@ impl RowSource {
         let catalog = &self.all.catalog;
         let place = field.place;
         let mut cells = Column::default();
-        let mut own = Interner::default();
+        let mut interner = Interner::default();
         // For each layout, the positions, types and items of the field.
         let mut of_layout = vec![None; catalog.layouts.values.len()];
         let find = |layout: u32| {
@@ -331,7 +331,7 @@ impl RowSource {
                 &*of_layout[layout as usize].get_or_insert_with(|| find(layout))
             {
                 cells.items.extend(place.item_opener().map(|_| item));
-                cells.codes.push(own.intern(kind, values.nth(position - next).unwrap_or(&[])));
+                cells.codes.push(interner.intern(kind, values.nth(position - next).unwrap_or(&[])));
                 next = position + 1;
             }
             if let Some(known) = of_origin.get_mut(origin as usize) {
@@ -339,7 +339,7 @@ impl RowSource {
             }
             cells.ends.push(cells.codes.len() as u32);
         }
-        Column { values: own.values, ..cells }.simplified()
+        Column { values: interner.values, ..cells }.simplified()
     }
 }
 

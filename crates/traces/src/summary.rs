@@ -31,10 +31,10 @@ pub(crate) struct Summary {
     pub pages: Option<Pages>,
     /// In each segment, and in the last file of each run of indexes.
     pub names: Option<Extent>,
-    /// It is stored after the rest, since format 2 has none.
+    /// Stored after the other fields, since format 2 has no counts.
     #[serde(skip)]
     pub counts: Counts,
-    /// Likewise, in an index file: a page for each of `pages`.
+    /// In an index file, a page for each of `pages`. Stored after `counts`.
     #[serde(skip)]
     pub lifetimes: Option<Pages>,
 }
@@ -42,7 +42,7 @@ pub(crate) struct Summary {
 /// Where a segment's counts are, and when they may be added to others.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Counts {
-    /// They cover its spans, and those of a flush.
+    /// The minutes that cover the spans of a segment or a flush.
     pub minutes: Option<Minutes>,
     /// By [`crate::segment::counts::counts_key`].
     pub tenants: Vec<(u64, [Extent; 3])>,

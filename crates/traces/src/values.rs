@@ -17,7 +17,7 @@ use crate::{
     value::{Type, put_number_bytes, read_number},
 };
 
-/// This plus a scale is the stored type of a double that is stored as its decimal digits.
+/// A double that is stored as its decimal digits has this stored type, plus its scale.
 const FIRST_DECIMAL: i64 = 16;
 const UNITS: [f64; 10] = [1.0, 1e1, 1e2, 1e3, 1e4, 1e5, 1e6, 1e7, 1e8, 1e9];
 
@@ -128,7 +128,7 @@ impl Values {
         let doubles = (0..self.len() as u32).filter(|&code| self.kind(code) == Type::Double);
         let sample = Vec::from_iter(doubles.take(16).map(|code| read_number(self.bytes(code))));
         (0..UNITS.len())
-            .find(|&scale| sample.iter().all(|&own| decimal_digits(own, scale).is_some()))
+            .find(|&scale| sample.iter().all(|&bits| decimal_digits(bits, scale).is_some()))
     }
 
     pub(crate) fn decode(input: &mut &[u8]) -> Result<Self> {
@@ -250,8 +250,10 @@ impl Interner {
     #[inline]
     pub fn intern(&mut self, kind: Type, bytes: &[u8]) -> u32 {
         let hash = self.hasher.hash_one(bytes) as u32;
-        let same = |&(code, own): &(u32, u32)| own == hash && self.values.holds(code, kind, bytes);
-        match self.codes.entry(widen(hash), same, |&(_, own)| widen(own)) {
+        let same = |&(code, stored_hash): &(u32, u32)| {
+            stored_hash == hash && self.values.holds(code, kind, bytes)
+        };
+        match self.codes.entry(widen(hash), same, |&(_, stored_hash)| widen(stored_hash)) {
             Entry::Occupied(entry) => entry.get().0,
             Entry::Vacant(entry) => entry.insert((self.values.push(kind, bytes), hash)).get().0,
         }

@@ -70,11 +70,13 @@ pub(crate) async fn verify_file(
                 let entry = stored.entry(block);
                 let frame = &extract.frame;
                 let before = due.len();
-                let own = Bounds { keys: entry.keys.unwrap_or(file.keys), time: entry.time };
+                let block_bounds =
+                    Bounds { keys: entry.keys.unwrap_or(file.keys), time: entry.time };
                 for trace in &frame.traces {
                     for start in trace.rows.clone().map(|row| Timestamp(frame.starts[row as usize]))
                     {
-                        let within = [bounds, Bounds { keys: file.keys, time: file.time }, own];
+                        let within =
+                            [bounds, Bounds { keys: file.keys, time: file.time }, block_bounds];
                         if !within.iter().all(|bounds| bounds.contains(trace.key, start)) {
                             return fault(
                                 "a span lies outside the keys and times of its block, file or database",
@@ -91,7 +93,7 @@ pub(crate) async fn verify_file(
             let located = locate_files(files, &indexes, &due, TimeRange::ALL)
                 .await?
                 .pop()
-                .map(|(_, own)| own)
+                .map(|(_, entries)| entries)
                 .unwrap_or_default();
             let (_, found) = locate_blocks(&stored, &located, TimeRange::ALL).await?;
             if located.iter().map(|&(_, key)| key).collect::<HashSet<_>>().len() < due.len()

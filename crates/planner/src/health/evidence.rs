@@ -35,14 +35,15 @@ const CONTROLS: usize = 3;
 impl Roster {
     /// Compares the members by their last heartbeats, once in a heartbeat's time. `own` is the
     /// coordinator. Returns those that it has just cordoned.
-    pub fn judge(&mut self, map: &Map, own: MemberId, now: Duration) -> Vec<MemberId> {
+    pub fn judge(&mut self, map: &Map, coordinator: MemberId, now: Duration) -> Vec<MemberId> {
         if now < self.health.judged_at + HEARTBEAT_EVERY {
             return Vec::new();
         }
         let excused = self.excused(map, now);
         // What a silent member last said is stale, and its lease deals with it.
         let heard = self.peers.values().filter(|peer| now < peer.heard_at + HEARTBEAT_EVERY * 2);
-        let owners = BTreeSet::from_iter(map.awake().filter_map(|own| own.holding.owner()));
+        let owners =
+            BTreeSet::from_iter(map.awake().filter_map(|database| database.holding.owner()));
         let shares = heard.clone().filter(|peer| owners.contains(&peer.last.from));
         let mut shares = Vec::from_iter(shares.map(|peer| peer.last.busy));
         shares.sort_unstable_by(f32::total_cmp);
@@ -54,7 +55,7 @@ impl Roster {
         strains.extend(self.health.crowded_out.iter().map(|&id| (id, Strain::Starved)));
         let writes = writes(owners, &Vec::from_iter(heard.clone()), &strains, &excused);
         let heard = Vec::from_iter(heard.map(|peer| &peer.last));
-        let pings = pings(map, &heard, own);
+        let pings = pings(map, &heard, coordinator);
         let steals = Vec::from_iter(heard.iter().map(|last| {
             Reading::new(
                 last.from,
@@ -80,15 +81,17 @@ impl Roster {
         let stalls = Vec::from_iter(self.peers.iter_mut().map(|(&member, peer)| {
             let judged = std::mem::take(&mut peer.last.delays.writes).slowest;
             peer.judged_writes.retain(|_, (_, at)| now < *at + IN_A_ROW);
-            peer.judged_writes.extend(judged.into_iter().map(|own| (own.writer, (own, now))));
+            peer.judged_writes.extend(
+                judged.into_iter().map(|write_delay| (write_delay.writer, (write_delay, now))),
+            );
             let delay = std::mem::take(&mut peer.unjudged_stall);
             Reading::new(member, delay, delay.clamp(HEARTBEAT_EVERY, LONGEST_STALL))
         }));
 
         let Self { health, peers, .. } = self;
         health.judged_at = now;
-        let late = writes.iter().filter(|own| own.whole > Work::Writes.rule().harmless);
-        let late = BTreeSet::from_iter(late.map(|own| Some(own.member)));
+        let late = writes.iter().filter(|reading| reading.whole > Work::Writes.rule().harmless);
+        let late = BTreeSet::from_iter(late.map(|reading| Some(reading.member)));
         for (&id, (_, at)) in &mut health.taken {
             if map.holding(id).is_some_and(|holding| late.contains(&holding.owner())) {
                 *at = now;
@@ -116,12 +119,12 @@ impl Roster {
     /// The owners that lose much of their CPU to their hypervisors, while their standbys do not.
     fn crowded_out(&self, map: &Map) -> BTreeSet<MemberId> {
         let last = |lease: Option<Lease>| Some(&self.peers.get(&lease?.member)?.last);
-        let pairs = map
-            .awake()
-            .filter_map(|own| last(own.holding.lease()).zip(last(own.holding.standby())));
+        let pairs = map.awake().filter_map(|database| {
+            last(database.holding.lease()).zip(last(database.holding.standby()))
+        });
         pairs
             .filter(|(owner, standby)| is_crowded_out(owner, standby))
-            .map(|own| own.0.from)
+            .map(|pair| pair.0.from)
             .collect()
     }
 
@@ -142,7 +145,7 @@ impl Roster {
                     Some(_) => false,
                 };
             if !is_settled {
-                self.health.unsettled_at.extend(holding.leases().map(|own| (own.member, now)));
+                self.health.unsettled_at.extend(holding.leases().map(|lease| (lease.member, now)));
             }
             if self.health.taken.get(&id).is_some_and(|&(from, _)| from != lease.member) {
                 excused.insert(lease.member);
@@ -163,7 +166,7 @@ impl Roster {
         let health = &self.health;
         let work = Work::Probe(probe);
         let is_suspect = |last: &&Heartbeat| {
-            let outlier = health.outliers.get(&last.from).map(|own| own.work);
+            let outlier = health.outliers.get(&last.from).map(|outlier| outlier.work);
             // The map does not tell a new coordinator which of the two it failed.
             let has_failed_one = matches!(outlier, Some(Work::Probe(_) | Work::Polls));
             has_failed_one
@@ -227,24 +230,30 @@ fn writes(
     strains: &BTreeMap<MemberId, Strain>,
     excused: &BTreeSet<MemberId>,
 ) -> Vec<Reading> {
-    let counted =
-        |own: &WriteDelay| strains.get(&own.writer).copied().unwrap_or_default().blame(own);
+    let counted = |write_delay: &WriteDelay| {
+        strains.get(&write_delay.writer).copied().unwrap_or_default().blame(write_delay)
+    };
     let mut others = Vec::from_iter(heard.iter().filter_map(|peer| peer.last.delays.writes.others));
     let usual = median(&mut others);
     // The delays that name each writer, and how many gateways count it among their others.
     let mut named: BTreeMap<_, (Vec<_>, usize)> = BTreeMap::new();
     for Peer { last, judged_writes, .. } in heard {
-        for own in &last.delays.writes.slowest {
-            let (delays, unnamed) = named.entry(own.writer).or_insert((Vec::new(), others.len()));
-            let before = judged_writes.get(&own.writer).map(|(before, _)| counted(before));
-            delays.push([counted(own), own.whole, counted(own).min(before.unwrap_or_default())]);
+        for write_delay in &last.delays.writes.slowest {
+            let (delays, unnamed) =
+                named.entry(write_delay.writer).or_insert((Vec::new(), others.len()));
+            let before = judged_writes.get(&write_delay.writer).map(|(before, _)| counted(before));
+            delays.push([
+                counted(write_delay),
+                write_delay.whole,
+                counted(write_delay).min(before.unwrap_or_default()),
+            ]);
             *unnamed -= usize::from(last.delays.writes.others.is_some());
         }
     }
     let reading = |member| {
         let (mut delays, unnamed) = named.remove(&member).unwrap_or((Vec::new(), 1));
-        delays.extend(std::iter::repeat_n(usual.map(|own| [own; 3]), unnamed).flatten());
-        let of = |at: usize| median(&mut Vec::from_iter(delays.iter().map(|own| own[at])));
+        delays.extend(std::iter::repeat_n(usual.map(|figures| [figures; 3]), unnamed).flatten());
+        let of = |at: usize| median(&mut Vec::from_iter(delays.iter().map(|figures| figures[at])));
         let delay = of(0)?;
         let whole = of(1)?;
         let twice = of(2)?;
@@ -265,19 +274,20 @@ fn writes(
 
 /// A member passes if any other reaches it. Heartbeats show that of the coordinator, which instead
 /// fails if it reaches none of those that others do, and they could do its work.
-fn pings(map: &Map, heard: &[&Heartbeat], own: MemberId) -> Vec<Reading> {
+fn pings(map: &Map, heard: &[&Heartbeat], coordinator: MemberId) -> Vec<Reading> {
     let mut reached = BTreeMap::new();
     for &(id, is_answered) in heard.iter().flat_map(|last| &last.delays.pings) {
         *reached.entry(id).or_default() |= is_answered;
     }
     let is_mute = |last: &Heartbeat| {
-        let others = map.members.iter().filter(|(id, other)| **id != own && !other.leaving);
+        let others = map.members.iter().filter(|(id, other)| **id != coordinator && !other.leaving);
         last.delays.pings.iter().all(|&(_, is_answered)| !is_answered)
             && last.delays.pings.iter().any(|(id, _)| reached[id])
             && last.member.roles.are_among(others.map(|(_, other)| other.roles))
     };
     let reading = |last: &&Heartbeat| {
-        let passes = if last.from == own { !is_mute(last) } else { *reached.get(&last.from)? };
+        let passes =
+            if last.from == coordinator { !is_mute(last) } else { *reached.get(&last.from)? };
         let delay = if passes { Duration::ZERO } else { PING_TIMEOUT };
         Some(Reading::new(last.from, delay, HEARTBEAT_EVERY))
     };

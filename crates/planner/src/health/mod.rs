@@ -224,7 +224,10 @@ impl Health {
     }
 
     pub fn cordon(&self, id: MemberId) -> Option<Cordon> {
-        self.outliers.get(&id).filter(|own| own.is_cordoned).map(|own| own.work.rule().cordon)
+        self.outliers
+            .get(&id)
+            .filter(|outlier| outlier.is_cordoned)
+            .map(|outlier| outlier.work.rule().cordon)
     }
 
     fn record(&self, id: MemberId, work: Work) -> Record {
@@ -259,16 +262,15 @@ impl Health {
     /// Compares readings that were taken together.
     fn compare(&mut self, work: Work, readings: &[Reading], now: Duration) {
         let rule = work.rule();
-        for own in readings {
-            self.records.entry((own.member, work)).or_default().note(own.whole, now);
+        for reading in readings {
+            self.records.entry((reading.member, work)).or_default().note(reading.whole, now);
         }
         // Not every writer replies in every round.
         let since =
             now.saturating_sub(if work == Work::Writes { MEANWHILE } else { Duration::ZERO });
-        let peers = self
-            .records
-            .iter()
-            .filter(|&(&(_, own), record)| own == work && record.read_at >= since);
+        let peers = self.records.iter().filter(|&(&(_, recorded_work), record)| {
+            recorded_work == work && record.read_at >= since
+        });
         let mut far_behind = 0;
         let mut stalls = Vec::new();
         let mut longest = Vec::from_iter(peers.map(|(&(id, _), record)| {
@@ -297,7 +299,7 @@ impl Health {
         for &Reading { member, delay, whole, twice, span, is_excused, needs_probe } in readings {
             let probe = self.record(member, Work::Probe(Probe::Write));
             let has_room = work != Work::Steal
-                || self.outliers.values().filter(|own| own.work == work).count()
+                || self.outliers.values().filter(|outlier| outlier.work == work).count()
                     < readings.len() / STOLEN_ONE_IN;
             let is_confirmed =
                 !needs_probe || probe.was_unfit && now < probe.read_at + STILL_LATE_FOR;
@@ -313,7 +315,7 @@ impl Health {
             *has_failed = matches!(work, Work::Probe(probe) if delay >= probe.timeout());
             // That the controls have failed too does not show that an outlier is well.
             if *was_unfit || *has_failed {
-                self.outliers.entry(member).and_modify(|own| own.unfit_at = now);
+                self.outliers.entry(member).and_modify(|outlier| outlier.unfit_at = now);
             }
             // Writes that are only a little late must be so more often.
             let is_nearly_late = work == Work::Writes && delay > limit * 5 / 8;
@@ -356,23 +358,25 @@ impl Health {
             member.roles.writer && !member.leaving && !self.outliers.contains_key(&id)
         });
         self.recovered.retain(|_, (at, _)| now < *at + RELAPSE_WITHIN);
-        self.outliers.retain(|&id, own| {
-            let is_well = now >= own.late_at.max(own.unfit_at) + own.probation();
-            own.is_cordoned &= own.needs_cordon(now);
+        self.outliers.retain(|&id, outlier| {
+            let is_well = now >= outlier.late_at.max(outlier.unfit_at) + outlier.probation();
+            outlier.is_cordoned &= outlier.needs_cordon(now);
             if is_well {
                 tracing::info!(address = map.address(id), "a slow member is well again");
-                self.recovered.insert(id, (now, own.doublings));
+                self.recovered.insert(id, (now, outlier.doublings));
             }
             // A slow writer is better than none.
             let is_writer = map.members.get(&id).is_some_and(|member| member.roles.writer);
-            !is_well && (has_writer || !is_writer || own.work == Work::Pings)
+            !is_well && (has_writer || !is_writer || outlier.work == Work::Pings)
         });
 
-        let cordoned = self.outliers.values().filter(|own| own.is_cordoned).count();
+        let cordoned = self.outliers.values().filter(|outlier| outlier.is_cordoned).count();
         let mut room = (map.members.len() / CORDON_ONE_IN).max(1).saturating_sub(cordoned);
-        let is_waiting = |own: &Outlier| !own.is_cordoned && now < own.late_at + STILL_LATE_FOR;
-        let mut waiting = Vec::from_iter(self.outliers.iter_mut().filter(|own| is_waiting(own.1)));
-        waiting.sort_by_key(|(_, own)| own.since);
+        let is_waiting =
+            |outlier: &Outlier| !outlier.is_cordoned && now < outlier.late_at + STILL_LATE_FOR;
+        let mut waiting =
+            Vec::from_iter(self.outliers.iter_mut().filter(|entry| is_waiting(entry.1)));
+        waiting.sort_by_key(|(_, outlier)| outlier.since);
         let mut newly = Vec::new();
         for (&id, outlier) in waiting {
             // Cordoning one that cannot be called, or cannot reach the store, takes no capacity away.

@@ -17,8 +17,8 @@ const SATURATED: f32 = 0.8;
 /// A machine is crowded out once its hypervisor takes this share, and twice what it takes of a peer's.
 const STOLEN_FROM: f32 = 0.3;
 
-pub(super) fn is_crowded_out(own: &Heartbeat, peer: &Heartbeat) -> bool {
-    own.stolen > STOLEN_FROM.max(peer.stolen * 2.0)
+pub(super) fn is_crowded_out(beat: &Heartbeat, peer: &Heartbeat) -> bool {
+    beat.stolen > STOLEN_FROM.max(peer.stolen * 2.0)
 }
 
 #[derive(Clone, Copy, Default, PartialEq)]

@@ -93,14 +93,16 @@ impl<'a> Balancer<'a> {
         let mut counts = BTreeMap::<_, usize>::new();
         let keys = epoch.keys(range);
         let names = [keys.first, keys.last].map(Key::of_same_name).into_iter();
-        let names = names.map(|own| epoch.range_of(own.first)..epoch.range_of(own.last) + 1);
+        let names = names.map(|keys| epoch.range_of(keys.first)..epoch.range_of(keys.last) + 1);
         // Nearly every boundary cuts some name in two.
-        let others = names.filter(|own| own.len() > 2).flatten();
-        for owner in others.filter_map(|own| self.moves.destination(&map.placement(index, own))) {
+        let others = names.filter(|ranges| ranges.len() > 2).flatten();
+        for owner in others
+            .filter_map(|other_range| self.moves.destination(&map.placement(index, other_range)))
+        {
             *counts.entry(owner).or_default() += 1;
         }
         counts.retain(|id, _| self.shares.get(id).is_some_and(&may_take));
-        counts.into_iter().max_by_key(|own| own.1).map(|own| own.0)
+        counts.into_iter().max_by_key(|count| count.1).map(|count| count.0)
     }
 
     /// The lightest of those that have not given the database back, or else the one that did so first.
@@ -126,7 +128,7 @@ impl<'a> Balancer<'a> {
             return;
         }
         let weights = self.weigh(map, index);
-        let is_new = map.databases_of(index).all(|own| own.holding == Holding::Vacant)
+        let is_new = map.databases_of(index).all(|database| database.holding == Holding::Vacant)
             && weights.iter().all(|&weight| weight == weights[0]);
         let first_owners = is_new.then(|| self.first_owners(map, index));
         needy.sort_by_key(|database| Reverse(weights[database.id.range as usize]));
@@ -135,11 +137,11 @@ impl<'a> Balancer<'a> {
             let range = id.range as usize;
             let standby = successor(map, self.roster, &database);
             let first = first_owners.as_ref().map(|owners| owners[range]);
-            let first = first.filter(|&own| self.failures.last(id, own).is_none());
-            let has_room = |own: &Share| own.weight_in_epoch + weights[range] / 2 < mean;
+            let first = first.filter(|&member| self.failures.last(id, member).is_none());
+            let has_room = |share: &Share| share.weight_in_epoch + weights[range] / 2 < mean;
             let member = standby.or(first).or_else(|| {
                 let member = self.with_same_name(map, index, range, has_room);
-                member.filter(|&own| self.failures.last(id, own).is_none())
+                member.filter(|&member| self.failures.last(id, member).is_none())
             });
             let Some(member) = member.or_else(|| self.next_to_try(id)) else { return };
             self.add(member, weights[range]);
@@ -185,8 +187,9 @@ impl<'a> Balancer<'a> {
             extra -= usize::from(*count > each);
             true
         };
-        let overlaps =
-            |range| self.overlaps(map, index, range).into_iter().map(move |own| (range, own));
+        let overlaps = |range| {
+            self.overlaps(map, index, range).into_iter().map(move |overlap| (range, overlap))
+        };
         let mut claims = Vec::from_iter((0..ranges).flat_map(overlaps));
         claims.sort_by(|(_, (_, a)), (_, (_, b))| b.total_cmp(a));
         let mut owners = vec![None; ranges];
@@ -208,9 +211,9 @@ impl<'a> Balancer<'a> {
         let weights = self.weigh(map, index);
         let weight = |database: &Placement| weights[database.id.range as usize];
         let mean = weights.iter().sum::<u64>() / self.owners.len().max(1) as u64;
-        let may_take = |own: &Share| match evens {
-            true => own.steady_for.0 >= SETTLE_IN,
-            false => own.steady_for.0 >= JOINING_FOR && own.weight_in_epoch == 0,
+        let may_take = |share: &Share| match evens {
+            true => share.steady_for.0 >= SETTLE_IN,
+            false => share.steady_for.0 >= JOINING_FOR && share.weight_in_epoch == 0,
         };
         if self.lightest(may_take).is_none() {
             return;
@@ -218,7 +221,9 @@ impl<'a> Balancer<'a> {
         let mut movable: BTreeMap<MemberId, Vec<Placement>> = BTreeMap::new();
         let mut databases = Vec::from_iter(map.databases_of(index));
         databases.sort_by_key(|database| Reverse(weight(database)));
-        for database in databases.into_iter().filter(|own| may_follow(map, self.roster, own)) {
+        for database in
+            databases.into_iter().filter(|database| may_follow(map, self.roster, database))
+        {
             let stays = |&owner: &MemberId| self.moves.destination(&database) == Some(owner);
             let Some(owner) = database.holding.owner().filter(stays) else { continue };
             if self.shares.contains_key(&owner) {
@@ -234,22 +239,23 @@ impl<'a> Balancer<'a> {
         while let Some(taker) = self.lightest(may_take) {
             let light = self.shares[&taker].weight_in_epoch;
             let is_future = map.epochs[index].start > map.time;
-            let has_keys = |own: &Placement| {
-                is_future && self.overlaps(map, index, own.id.range as usize).contains_key(&taker)
+            let has_keys = |database: &Placement| {
+                is_future
+                    && self.overlaps(map, index, database.id.range as usize).contains_key(&taker)
             };
             let best_of = |(giver, owned): (&MemberId, &Vec<Placement>)| {
                 let heavy = self.shares[giver].weight_in_epoch;
                 let is_worth_it = is_far(heavy.max(mean), mean) || is_far(light.min(mean), mean);
                 let margin = if light == 0 { 0 } else { mean / 20 };
-                let helps = |own: &Placement| {
+                let helps = |database: &Placement| {
                     is_worth_it
-                        && light + weight(own) + margin < heavy
-                        && self.failures.last(own.id, taker).is_none()
+                        && light + weight(database) + margin < heavy
+                        && self.failures.last(database.id, taker).is_none()
                 };
-                let worse = |own| (heavy - weight(own)).max(light + weight(own));
-                let helpful = owned.iter().enumerate().filter(|&(_, own)| helps(own));
+                let worse = |database| (heavy - weight(database)).max(light + weight(database));
+                let helpful = owned.iter().enumerate().filter(|&(_, database)| helps(database));
                 let (position, best) =
-                    helpful.min_by_key(|&(_, own)| (worse(own), !has_keys(own)))?;
+                    helpful.min_by_key(|&(_, database)| (worse(database), !has_keys(database)))?;
                 Some((has_keys(best) && heavy >= mean + weight(best), heavy, *giver, position))
             };
             let Some((.., giver, position)) = movable.iter().filter_map(best_of).max() else {

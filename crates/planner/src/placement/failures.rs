@@ -22,7 +22,7 @@ impl Failures {
         for database in map.awake() {
             for lease in database.holding.leases() {
                 let report = roster.report(database.id, lease);
-                if report.is_some_and(|own| own.progress == Progress::Failed) {
+                if report.is_some_and(|report| report.progress == Progress::Failed) {
                     self.0.entry(database.id).or_default().insert(lease.member, now);
                 }
             }

@@ -119,7 +119,8 @@ impl Loads {
         let Some(epoch) = map.epoch_at(map.time).map(|index| &map.epochs[index]) else { return };
         for sample in samples {
             let id = DatabaseId { epoch: epoch.id, range: epoch.range_of(sample.key) as u32 };
-            let written = self.by_database.get(&id).map_or(0, |own| own.load) + self.idle();
+            let written =
+                self.by_database.get(&id).map_or(0, |measured| measured.load) + self.idle();
             let more = sample.weight as f64 * self.of_queries(id) as f64 / written as f64;
             sample.weight = sample.weight.saturating_add(more as u64);
         }
@@ -132,7 +133,7 @@ impl Loads {
     /// For each of an epoch's ranges. One that has not been measured gets the mean.
     pub fn latest(&self, map: &Map, index: usize) -> Vec<u64> {
         let of_queries = |id| self.of_queries(id).min(self.usual / MOST_QUERY_SHARE);
-        let load = |id| self.by_database.get(&id).map(|own| own.load + of_queries(id));
+        let load = |id| self.by_database.get(&id).map(|measured| measured.load + of_queries(id));
         let loads: Vec<_> = map.databases_of(index).map(|database| load(database.id)).collect();
         let measured = loads.iter().flatten();
         let mean = measured.clone().sum::<u64>() / measured.count().max(1) as u64;

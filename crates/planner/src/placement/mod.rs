@@ -87,7 +87,8 @@ impl Placer {
     pub fn new(map: &Map, usual_load: u64, now: Duration) -> Self {
         let standbys = Standbys::on(map);
         let replicas = Replicas::on(map, now);
-        let owners = BTreeSet::from_iter(map.awake().filter_map(|own| own.holding.owner()));
+        let owners =
+            BTreeSet::from_iter(map.awake().filter_map(|database| database.holding.owner()));
         let evened_among = Some(owners.len());
         Self { loads: Loads::new(usual_load), evened_among, standbys, replicas, ..Self::default() }
     }
@@ -106,11 +107,13 @@ impl Placer {
 
     /// Finds an owner for each database that needs one, and plans the moves that even the owners.
     fn deal(&mut self, map: &mut Map, roster: &Roster, writers: &Writers, now: Duration) {
-        let staying =
-            map.members.iter().filter(|(id, own)| own.roles.writer && roster.stays(map, **id));
+        let staying = map
+            .members
+            .iter()
+            .filter(|(id, member)| member.roles.writer && roster.stays(map, **id));
         let staying = BTreeSet::from_iter(staying.map(|(&id, _)| id));
         if staying != self.staying {
-            let is_leaving = |id| map.members.get(id).is_some_and(|own| own.leaving);
+            let is_leaving = |id| map.members.get(id).is_some_and(|member| member.leaving);
             self.is_shrinking = self.staying.difference(&staying).any(is_leaving);
             self.staying = staying;
             self.changed_at = Some(now);
@@ -121,13 +124,13 @@ impl Placer {
             Vec::from_iter((0..map.epochs.len()).filter(|&at| map.epoch_time(at).end > map.time));
         let databases = || live.iter().flat_map(|&index| map.databases_of(index));
         let is_served = |id, lease| {
-            roster.report(id, lease).is_some_and(|own| own.progress == Progress::Serving)
+            roster.report(id, lease).is_some_and(|report| report.progress == Progress::Serving)
         };
         // One that never opens must not stop the others from being evened.
-        let is_opening = databases().any(|own| {
-            own.holding.owner().is_some_and(|owner| map.members[&owner].leaving)
-                || !own.holding.is_moving()
-                    && !own.holding.lease().is_some_and(|lease| is_served(own.id, lease))
+        let is_opening = databases().any(|database| {
+            database.holding.owner().is_some_and(|owner| map.members[&owner].leaving)
+                || !database.holding.is_moving()
+                    && !database.holding.lease().is_some_and(|lease| is_served(database.id, lease))
         });
         self.is_evening &= !self.moves.is_empty();
         let has_settled = |id| writers.get(id).is_some_and(|&steady_for| steady_for >= SETTLE_IN);
@@ -138,12 +141,13 @@ impl Placer {
         };
         let has_changed = self.changed_at.take_if(|at| now >= *at + wait).is_some();
 
-        let present = databases()
-            .filter_map(|own| successor(map, roster, &own).or(self.moves.destination(&own)));
+        let present = databases().filter_map(|database| {
+            successor(map, roster, &database).or(self.moves.destination(&database))
+        });
         let present = BTreeSet::from_iter(present.filter(|id| self.staying.contains(id)));
         let has_shrunk = has_changed && self.is_shrinking;
         // A newcomer cannot own until it has been called, and a standby would be made an owner in its place.
-        let is_reached = |id: &MemberId| roster.peers.get(id).is_none_or(|own| own.is_reachable);
+        let is_reached = |id: &MemberId| roster.peers.get(id).is_none_or(|peer| peer.is_reachable);
         let reached = BTreeSet::from_iter(self.staying.iter().copied().filter(is_reached));
         let (count, is_resized) =
             self.owners.count(map, roster, &present, &reached, has_shrunk, now);
@@ -193,7 +197,7 @@ fn successor(map: &Map, roster: &Roster, database: &Placement) -> Option<MemberI
 fn is_warm(map: &Map, roster: &Roster, id: DatabaseId, member: MemberId) -> bool {
     match map.holding(id).and_then(Holding::standby).filter(|lease| lease.member == member) {
         Some(lease) => {
-            roster.report(id, lease).is_some_and(|own| own.progress == Progress::Following)
+            roster.report(id, lease).is_some_and(|report| report.progress == Progress::Following)
         }
         None => roster.peers.get(&member).is_some_and(|peer| peer.last.warm_replicas.contains(&id)),
     }

@@ -38,18 +38,21 @@ impl Moves {
 
     /// A database's owner, once what is planned has been done.
     pub fn destination(&self, database: &Placement) -> Option<MemberId> {
-        self.0.get(&database.id).map(|own| own.to).or(database.holding.next_owner())
+        self.0.get(&database.id).map(|planned| planned.to).or(database.holding.next_owner())
     }
 
     /// Forgets the moves that have ended, or that events have overtaken.
     pub fn prune(&mut self, map: &Map, roster: &Roster, failures: &Failures, now: Duration) {
-        self.0.retain(|&id, own| {
-            map.holding(id).and_then(Holding::owner) == Some(own.from)
-                && failures.last(id, own.to).is_none()
-                && [own.from, own.to].iter().all(|&member| roster.stays(map, member))
-                && own.started_at.is_none_or(|at| {
+        self.0.retain(|&id, planned| {
+            map.holding(id).and_then(Holding::owner) == Some(planned.from)
+                && failures.last(id, planned.to).is_none()
+                && [planned.from, planned.to].iter().all(|&member| roster.stays(map, member))
+                && planned.started_at.is_none_or(|at| {
                     now < at + GIVE_UP_AFTER
-                        && roster.peers.get(&own.to).is_some_and(|taker| taker.steady_since <= at)
+                        && roster
+                            .peers
+                            .get(&planned.to)
+                            .is_some_and(|taker| taker.steady_since <= at)
                 })
         });
     }
@@ -57,14 +60,14 @@ impl Moves {
     /// Starts as many as there is room for.
     pub fn start(&mut self, now: Duration) {
         let (started, waiting): (Vec<_>, Vec<_>) =
-            self.0.values_mut().partition(|own| own.started_at.is_some());
-        let mut takers = Vec::from_iter(started.iter().map(|own| own.to));
-        for own in waiting {
+            self.0.values_mut().partition(|planned| planned.started_at.is_some());
+        let mut takers = Vec::from_iter(started.iter().map(|planned| planned.to));
+        for planned in waiting {
             if takers.len() < MOST_MOVES
-                && takers.iter().filter(|&&taker| taker == own.to).count() < MOST_LOADING
+                && takers.iter().filter(|&&taker| taker == planned.to).count() < MOST_LOADING
             {
-                own.started_at = Some(now);
-                takers.push(own.to);
+                planned.started_at = Some(now);
+                takers.push(planned.to);
             }
         }
     }
@@ -79,26 +82,31 @@ pub(super) fn carry_out(map: &mut Map, roster: &Roster, moves: &Moves, standbys:
         let cold = holding.standby().filter(|lease| !is_warm(map, roster, id, lease.member));
         cold.into_iter().for_each(|lease| *loading.entry(lease.member).or_default() += 1);
         let is_leavers = holding.owner().is_some_and(|owner| !roster.stays(map, owner));
-        awaited.extend(cold.filter(|_| is_leavers && holding.is_moving()).map(|own| own.member));
+        awaited
+            .extend(cold.filter(|_| is_leavers && holding.is_moving()).map(|lease| lease.member));
     }
     let may_load =
         |map: &Map, id, member| !awaited.contains(&member) || is_warm(map, roster, id, member);
     // A follower that began before a leaver's flush had ended would replay what that is to spare it.
     let may_change =
-        |own: &Placement| own.holding.owner().is_some_and(|id| !roster.is_flushing(id));
+        |database: &Placement| database.holding.owner().is_some_and(|id| !roster.is_flushing(id));
     let owned = Vec::from_iter(map.awake().filter(may_change));
     // A log's databases change their standby together, or a failover would have to wait for two.
-    let lacks_next_standby = |own: &&Placement| {
-        let wanted = own.holding.owner().and_then(|owner| standbys.of(owner));
-        moves.destination(own) == own.holding.owner()
-            && may_follow(map, roster, own)
-            && wanted.is_some_and(|wanted| !is_warm(map, roster, own.id, wanted))
+    let lacks_next_standby = |database: &&Placement| {
+        let wanted = database.holding.owner().and_then(|owner| standbys.of(owner));
+        moves.destination(database) == database.holding.owner()
+            && may_follow(map, roster, database)
+            && wanted.is_some_and(|wanted| !is_warm(map, roster, database.id, wanted))
     };
-    let unready = owned.iter().filter(lacks_next_standby).map(|own| own.holding.owner());
+    let unready = owned.iter().filter(lacks_next_standby).map(|database| database.holding.owner());
     let unready = BTreeSet::from_iter(unready);
     // The newest epochs take the writes, so they come first.
     for database @ Placement { id, holding, .. } in owned.into_iter().rev() {
-        let taker = moves.0.get(&id).filter(|own| own.started_at.is_some()).map(|own| own.to);
+        let taker = moves
+            .0
+            .get(&id)
+            .filter(|planned| planned.started_at.is_some())
+            .map(|planned| planned.to);
         let next_owner = holding.next_owner().filter(|_| holding.is_moving()).or(taker);
         if let Some(next_standby) =
             next_owner.and_then(|to| standbys.after_move(map, holding.owner()?, to))
@@ -109,9 +117,12 @@ pub(super) fn carry_out(map: &mut Map, roster: &Roster, moves: &Moves, standbys:
         let wanted = taker.or(holding.owner().and_then(|owner| standbys.of(owner)));
         let is_free = !holding.is_moving() && may_follow(map, roster, &database);
         let present = holding.standby().map(|lease| lease.member);
-        let Some(wanted) = wanted.filter(|&own| is_free && may_load(map, id, own)) else {
+        let Some(wanted) = wanted.filter(|&candidate| is_free && may_load(map, id, candidate))
+        else {
             // A member that is shutting down waits for this.
-            if !holding.is_moving() && present.is_some_and(|own| !roster.stays(map, own)) {
+            if !holding.is_moving()
+                && present.is_some_and(|candidate| !roster.stays(map, candidate))
+            {
                 map.dismiss(id);
             }
             continue;
@@ -119,7 +130,7 @@ pub(super) fn carry_out(map: &mut Map, roster: &Roster, moves: &Moves, standbys:
         let is_ready = is_warm(map, roster, id, wanted);
         let unguarded = holding.owner().filter(|_| !is_ready && present.is_none());
         let stand_in = unguarded.and_then(|owner| {
-            standbys.stand_ins(map, owner).find(|&own| is_warm(map, roster, id, own))
+            standbys.stand_ins(map, owner).find(|&candidate| is_warm(map, roster, id, candidate))
         });
         if let Some(stand_in) = stand_in {
             map.appoint(id, stand_in);
@@ -134,8 +145,9 @@ pub(super) fn carry_out(map: &mut Map, roster: &Roster, moves: &Moves, standbys:
         }
         let waits_for_rest = taker.is_none()
             && unready.contains(&holding.owner())
-            && present.is_some_and(|own| own != wanted && roster.stays(map, own));
-        if (!is_ready || waits_for_rest) && present.is_some_and(|own| is_warm(map, roster, id, own))
+            && present.is_some_and(|candidate| candidate != wanted && roster.stays(map, candidate));
+        if (!is_ready || waits_for_rest)
+            && present.is_some_and(|candidate| is_warm(map, roster, id, candidate))
         {
             map.replicas.entry(id).or_default().insert(wanted);
         } else if taker.is_some() {

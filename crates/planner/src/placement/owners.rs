@@ -83,7 +83,7 @@ pub(super) fn choose(
     let in_zone = |owners: &BTreeSet<MemberId>, id: &MemberId| {
         let zone = map.members[id].zone.as_ref();
         zone.map(|zone| {
-            owners.iter().filter(|own| map.members[own].zone.as_ref() == Some(zone)).count()
+            owners.iter().filter(|owner| map.members[owner].zone.as_ref() == Some(zone)).count()
         })
     };
     let best_free = |owners: &BTreeSet<MemberId>| {

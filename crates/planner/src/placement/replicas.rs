@@ -76,9 +76,13 @@ impl Replicas {
             let last = &roster.peers[&id].last;
             let replicas = self.0.values().filter(|group| group.members.contains(&id)).count();
             // A node whose cores other programs take has a queue, and does not look busy.
-            let queued: f32 = last.spilled_cores.iter().map(|own| own.1).sum();
-            let used =
-                last.query_cores.iter().map(|own| own.1).sum::<f32>().max(last.busy * last.cores);
+            let queued: f32 = last.spilled_cores.iter().map(|used_cores| used_cores.1).sum();
+            let used = last
+                .query_cores
+                .iter()
+                .map(|used_cores| used_cores.1)
+                .sum::<f32>()
+                .max(last.busy * last.cores);
             let (cores, busy) = match queued > WORTHWHILE * used {
                 true => (used.min(last.cores), 1.0),
                 false => (last.cores, last.busy),
@@ -95,9 +99,9 @@ impl Replicas {
             let group = self.0.entry(id).or_default();
             let demand = Demand { map, roster, id, cores };
             let holders = demand.holders();
-            let is_replica = |own: &MemberId| !holders.is_empty() && !holders.contains(own);
-            group.members.retain(|own| roster.stays(map, *own) && is_replica(own));
-            let are_warm = group.members.iter().all(|&own| is_warm(map, roster, id, own));
+            let is_replica = |member: &MemberId| !holders.is_empty() && !holders.contains(member);
+            group.members.retain(|member| roster.stays(map, *member) && is_replica(member));
+            let are_warm = group.members.iter().all(|&member| is_warm(map, roster, id, member));
             let shows = group.warm.has_lasted(are_warm, SHOWS_AFTER, now);
             if shows || group.members.is_empty() || now >= group.added.1 + LOADS_WITHIN {
                 settled.push(demand);
@@ -117,7 +121,7 @@ impl Replicas {
             {
                 demand.shift(&mut queriers, &group.members, replica);
                 group.members.push(replica);
-                queriers.entry(replica).and_modify(|own| own.replicas += 1);
+                queriers.entry(replica).and_modify(|querier| querier.replicas += 1);
                 group.added = (group.members.len() - before, now);
                 group.warm = Streak::default();
             }
@@ -159,7 +163,11 @@ impl Demand<'_> {
         if !self.holders().iter().any(|id| queriers.contains_key(id)) {
             let answers = |id: &&MemberId| {
                 !replicas.contains(id)
-                    && self.roster.peers[id].last.query_cores.iter().any(|own| own.0 == self.id)
+                    && self.roster.peers[id]
+                        .last
+                        .query_cores
+                        .iter()
+                        .any(|used_cores| used_cores.0 == self.id)
             };
             servers.extend(queriers.keys().filter(answers));
         }
@@ -171,7 +179,7 @@ impl Demand<'_> {
     fn memory(&self) -> f32 {
         let lease = self.map.holding(self.id).and_then(Holding::lease);
         let report = lease.and_then(|lease| self.roster.report(self.id, lease));
-        report.map_or(f32::INFINITY, |own| own.resident_share * 2.0)
+        report.map_or(f32::INFINITY, |report| report.resident_share * 2.0)
     }
 
     /// The idlest node, if one more would help. One that reads the owner's log already is cheaper.
@@ -184,16 +192,16 @@ impl Demand<'_> {
         let share = self.cores / (servers.len() + 1) as f32;
         let memory = self.memory();
         let owner = map.holding(self.id)?.owner();
-        let same_log = map.awake().filter(|own| own.holding.owner() == owner);
-        let readers = BTreeSet::from_iter(same_log.flat_map(|own| map.followers(own.id)));
-        let helpful = queriers.iter().filter(|(id, own)| {
+        let same_log = map.awake().filter(|database| database.holding.owner() == owner);
+        let readers = BTreeSet::from_iter(same_log.flat_map(|database| map.followers(database.id)));
+        let helpful = queriers.iter().filter(|(id, querier)| {
             !servers.contains(id)
-                && share >= WORTHWHILE * own.cores.min(most_cores(queriers, &servers))
-                && share / own.cores < busy - own.busy - WORTHWHILE
-                && own.has_room(memory)
+                && share >= WORTHWHILE * querier.cores.min(most_cores(queriers, &servers))
+                && share / querier.cores < busy - querier.busy - WORTHWHILE
+                && querier.has_room(memory)
         });
-        let ranked = helpful.map(|(&id, own)| {
-            (id, own.busy - if readers.contains(&id) { WORTHWHILE * 2.0 } else { 0.0 })
+        let ranked = helpful.map(|(&id, querier)| {
+            (id, querier.busy - if readers.contains(&id) { WORTHWHILE * 2.0 } else { 0.0 })
         });
         ranked.min_by(|a, b| a.1.total_cmp(&b.1)).map(|(id, _)| id)
     }
@@ -204,11 +212,11 @@ impl Demand<'_> {
         let share = self.cores / (servers.len() + 1) as f32;
         for &id in &servers {
             let relief = share / servers.len() as f32;
-            queriers.entry(id).and_modify(|own| own.busy -= relief / own.cores);
+            queriers.entry(id).and_modify(|querier| querier.busy -= relief / querier.cores);
         }
-        queriers.entry(more).and_modify(|own| {
-            own.busy += share / own.cores;
-            own.memory += self.memory();
+        queriers.entry(more).and_modify(|querier| {
+            querier.busy += share / querier.cores;
+            querier.memory += self.memory();
         });
     }
 
@@ -216,7 +224,7 @@ impl Demand<'_> {
     fn can_spare(&self, queriers: &Queriers, replicas: &[MemberId]) -> bool {
         let Some((newest, rest)) = replicas.split_last() else { return false };
         let (servers, busy) = self.servers(queriers, rest);
-        let cores = queriers.get(newest).map_or(f32::INFINITY, |own| own.cores);
+        let cores = queriers.get(newest).map_or(f32::INFINITY, |querier| querier.cores);
         let cores = cores.min(most_cores(queriers, &servers));
         let share = self.cores / (servers.len() + 1) as f32 / cores;
         share < WORTHWHILE / 2.0 || busy + share / (servers.len().max(1) as f32) < CALM

@@ -21,8 +21,10 @@ pub(super) struct Standbys {
 impl Standbys {
     /// Those that an earlier coordinator chose.
     pub fn on(map: &Map) -> Self {
-        let holdings = map.awake().map(|own| own.holding).filter(|own| !own.is_moving());
-        let pairs = holdings.filter_map(|own| Some((own.owner()?, own.standby()?.member)));
+        let holdings =
+            map.awake().map(|database| database.holding).filter(|holding| !holding.is_moving());
+        let pairs =
+            holdings.filter_map(|holding| Some((holding.owner()?, holding.standby()?.member)));
         Self { by_owner: pairs.collect() }
     }
 
@@ -56,10 +58,10 @@ impl Standbys {
     /// Gives each owner the writer with the fewest logs, in another zone if there is one. A standby
     /// is replaced only by a better one.
     pub fn pair(&mut self, map: &Map, roster: &Roster, writers: &Writers, moves: &Moves) {
-        let next_owners = map.awake().filter_map(|own| moves.destination(&own));
+        let next_owners = map.awake().filter_map(|database| moves.destination(&database));
         let next_owners = BTreeSet::from_iter(next_owners.filter(|&id| !roster.is_flushing(id)));
         let mut owners = next_owners.clone();
-        owners.extend(map.awake().filter_map(|own| own.holding.owner()));
+        owners.extend(map.awake().filter_map(|database| database.holding.owner()));
         self.by_owner
             .retain(|owner, standby| owners.contains(owner) && roster.stays(map, *standby));
         // The logs that each member will write or follow.

@@ -93,11 +93,11 @@ impl Bench {
             fenced: None,
         };
         let held = self.map().databases().flat_map(|database| {
-            let own = database.holding.leases().filter(|lease| lease.member == from);
+            let leases = database.holding.leases().filter(|lease| lease.member == from);
             let follows = move |lease| {
                 database.holding.standby() == Some(lease) && !database.holding.is_moving()
             };
-            own.map(move |lease| {
+            leases.map(move |lease| {
                 let progress = if follows(lease) { Progress::Following } else { Progress::Serving };
                 (Target { database: database.id, token: lease.token }, progress)
             })
@@ -146,7 +146,7 @@ impl Bench {
             let now = self.now;
             let base = &self.stored[self.stored.len() - 1].1;
             self.planner.roster.judge(base, COORDINATOR, now);
-            let backed_up = Some(base).filter(|own| !own.epochs.is_empty());
+            let backed_up = Some(base).filter(|map| !map.epochs.is_empty());
             let facts = Facts { now, store_time: self.wall(), backed_up, is_restored: false };
             match self.planner.next(base, facts) {
                 Step::Store(map) => {
@@ -166,7 +166,7 @@ impl Bench {
     /// How many databases of the newest epoch each member owns.
     fn shares(&self) -> Vec<usize> {
         let holdings = &self.map().epochs.last().unwrap().holdings;
-        let owned = |id| holdings.iter().filter(|own| own.owner() == Some(id)).count();
+        let owned = |id| holdings.iter().filter(|holding| holding.owner() == Some(id)).count();
         self.running.keys().copied().map(owned).collect()
     }
 
@@ -232,7 +232,7 @@ fn check_step((old_at, old): &(Duration, Map), (new_at, new): &(Duration, Map)) 
     for database in new.databases() {
         for lease in database.holding.leases() {
             let mut before = old.holding(database.id).into_iter().flat_map(Holding::leases);
-            assert!(lease.token.0 == new.generation || before.any(|own| own == lease));
+            assert!(lease.token.0 == new.generation || before.any(|earlier| earlier == lease));
         }
         assert!(database.holding.owner().is_none_or(|owner| new.members.contains_key(&owner)));
         assert!(
@@ -273,8 +273,13 @@ fn random_reports_break_no_rule_of_the_map_and_calm_gives_every_live_range_an_ow
         bench.stored.windows(2).for_each(|pair| check_step(&pair[0], &pair[1]));
         let map = bench.map();
         assert!(map.members.keys().eq(bench.running.keys()));
-        let mut live = map.databases().filter(|own| own.bounds.time.end > map.time);
-        assert!(live.all(|own| matches!(own.holding, Holding::Owned { is_moving: false, .. })));
+        let mut live = map.databases().filter(|database| database.bounds.time.end > map.time);
+        assert!(
+            live.all(|database| matches!(
+                database.holding,
+                Holding::Owned { is_moving: false, .. }
+            ))
+        );
     }
 }
 

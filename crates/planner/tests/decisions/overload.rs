@@ -7,7 +7,7 @@ use treering_map::{Epoch, Map, MemberId, health::WriteDelay};
 use super::{Bench, LAYOUTS, seconds};
 
 fn owners(map: &Map) -> Vec<MemberId> {
-    Vec::from_iter(BTreeSet::from_iter(map.awake().filter_map(|own| own.holding.owner())))
+    Vec::from_iter(BTreeSet::from_iter(map.awake().filter_map(|database| database.holding.owner())))
 }
 
 /// Twelve new writers get an uneven load. The first owner and the others each have a share of their
@@ -80,7 +80,7 @@ fn lasting_steal_cordons_up_to_one_member_in_eight_unless_most_have_it() {
         for expected in [0, cordoned] {
             bench.run(seconds(15));
             let members = bench.map().members.values();
-            assert_eq!(members.filter(|own| own.cordon.is_some()).count(), expected);
+            assert_eq!(members.filter(|member| member.cordon.is_some()).count(), expected);
         }
     }
 }

@@ -14,7 +14,9 @@ const HOT: DatabaseId = DatabaseId { epoch: 0, range: 0 };
 impl Bench {
     /// Each owner with each of its standbys.
     fn pairs(&self) -> BTreeSet<[u64; 2]> {
-        let pair = |own: Holding| [own.lease(), own.standby()].map(|own| own.unwrap().member.0);
+        let pair = |holding: Holding| {
+            [holding.lease(), holding.standby()].map(|lease| lease.unwrap().member.0)
+        };
         self.map().databases().map(|database| pair(database.holding)).collect()
     }
 
@@ -175,8 +177,10 @@ fn no_standby_becomes_an_owner_in_place_of_a_newcomer_that_is_yet_to_be_called()
     assert_eq!(bench.map().members.len(), 13);
     bench.join(12..13);
     bench.run(seconds(20));
-    let owners = |map: &Map| BTreeSet::from_iter(map.awake().map(|own| own.holding.owner()));
-    let mut new = BTreeSet::from_iter(bench.stored[first..].iter().flat_map(|own| owners(&own.1)));
+    let owners =
+        |map: &Map| BTreeSet::from_iter(map.awake().map(|database| database.holding.owner()));
+    let mut new =
+        BTreeSet::from_iter(bench.stored[first..].iter().flat_map(|stored| owners(&stored.1)));
     new.retain(|id| !owners(&map).contains(id));
     assert_eq!(new, [Some(MemberId(12))].into());
 }
@@ -245,7 +249,8 @@ fn more_writers_own_for_as_long_as_writes_strain_the_owners() {
     let mut bench = Bench::owning(HALF_OF_A_DOZEN, 12);
     for (share_each, owners) in [(0.05, 6), (0.1, 10), (0.05, 6)] {
         bench.adjust = Box::new(move |map, beat| {
-            let owned = map.databases().filter(|own| own.holding.owner() == Some(beat.from));
+            let owned =
+                map.databases().filter(|database| database.holding.owner() == Some(beat.from));
             beat.busy = share_each * owned.count() as f32;
         });
         bench.run(seconds(120));
@@ -350,9 +355,9 @@ fn but_a_flood_of_queries_leaves_no_owner_with_far_more_writes() {
         let mut bench = Bench::owning(layout, 12);
         bench.adjust = Box::new(|map, beat| {
             beat.leases.iter_mut().for_each(|report| report.load_bytes_per_second = 4 << 20);
-            let hot = map.databases().filter(|own| own.id.range < 3);
-            let own = hot.filter(|own| own.holding.owner() == Some(beat.from));
-            beat.query_cores = own.map(|own| (own.id, 3.0)).collect();
+            let hot = map.databases().filter(|database| database.id.range < 3);
+            let owned = hot.filter(|database| database.holding.owner() == Some(beat.from));
+            beat.query_cores = owned.map(|database| (database.id, 3.0)).collect();
         });
         bench.run(seconds(150));
         assert!(bench.shares().iter().max() <= Some(&most), "{:?}", bench.shares());
@@ -404,12 +409,13 @@ fn standbys_and_the_deputy_are_in_other_zones_and_a_lost_zone_opens_nothing_cold
         bench.running.retain(|id, _| id.0 < 8);
         bench.run(seconds(5));
         let opens_nothing = |old: &Map, new: &Map| {
-            new.databases().all(|own| old.grants(own.id, own.holding.lease().unwrap().token))
+            new.databases()
+                .all(|database| old.grants(database.id, database.holding.lease().unwrap().token))
         };
         assert!(
             bench.stored[first - 1..].windows(2).all(|pair| opens_nothing(&pair[0].1, &pair[1].1))
         );
-        assert!(bench.map().databases().all(|own| own.holding.owner().unwrap().0 < 8));
+        assert!(bench.map().databases().all(|database| database.holding.owner().unwrap().0 < 8));
         // Standbys that own too then even their shares by handoffs.
         assert!(layout == ALL_OWN_UP_TO || opens_nothing(&before, bench.map()));
     }

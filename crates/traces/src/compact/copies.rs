@@ -33,7 +33,7 @@ pub(crate) struct Copies {
     /// The ids of the new spans of those minutes, each with its minute, and their times by service.
     suspects: HashMap<u64, i32>,
     times: HashMap<u32, TimeRange>,
-    own: SeenMinutes,
+    ours: SeenMinutes,
     shared: SeenMinutes,
     workspace: Workspace,
 }
@@ -49,8 +49,8 @@ impl Copies {
     #[inline]
     pub fn add(&mut self, service: u32, header: &Header, has_twin: bool) {
         let minute = header.start.minute();
-        self.own.add(minute);
-        let is_near = self.their_times.iter().any(|own| own.contains(header.start))
+        self.ours.add(minute);
+        let is_near = self.their_times.iter().any(|time| time.contains(header.start))
             && self.theirs.contains(minute);
         if !has_twin && !is_near {
             return;
@@ -71,12 +71,12 @@ impl Copies {
         neighbours: &[FileMeta],
         own_bytes: usize,
     ) -> Result<(Minutes, Minutes, Vec<u64>)> {
-        let own = std::mem::take(&mut self.own).finish().coarsened();
+        let minutes_here = std::mem::take(&mut self.ours).finish().coarsened();
         let mut room = FREE_BYTES + 2 * own_bytes;
         let mut checked = Vec::new();
         for file in neighbours {
             let counts = Summary::of(files, file)?.counts;
-            if counts.minutes.is_some_and(|theirs| !theirs.intersect(&own).is_empty()) {
+            if counts.minutes.is_some_and(|theirs| !theirs.intersect(&minutes_here).is_empty()) {
                 match self.compare(files, file, &mut room).await {
                     // It has just been compacted, or is for a query to fail on.
                     Err(error) if is_loss(&error) => {}
@@ -84,7 +84,7 @@ impl Copies {
                 }
             }
         }
-        Ok((own, self.shared.finish().coarsened(), checked))
+        Ok((minutes_here, self.shared.finish().coarsened(), checked))
     }
 
     async fn compare(&mut self, files: &Files, file: &FileMeta, room: &mut usize) -> Result<bool> {
@@ -92,7 +92,7 @@ impl Copies {
         for section in &Directory::read(files, file).await?.sections {
             let wanted = section.services.iter().filter(|entry| {
                 let theirs = section.blocks[entry.block as usize].time_until(entry.last);
-                self.times.get(&entry.service).is_some_and(|own| own.overlaps(theirs))
+                self.times.get(&entry.service).is_some_and(|time| time.overlaps(theirs))
             });
             let blocks = wanted.map(|entry| entry.block as usize).sorted_unstable().dedup();
             fronts.extend(blocks.map(|at| (section.blocks[at].front, section.blocks[at].spans)));
@@ -106,7 +106,8 @@ impl Copies {
             bytes >= self.workspace.scaled(FETCH_BYTES) && std::mem::take(&mut bytes) > 0
         };
         for fronts in fronts.split_inclusive(fills) {
-            let stored = files.blocks(file, &fronts.iter().map(|own| own.0).collect_vec()).await?;
+            let stored =
+                files.blocks(file, &fronts.iter().map(|front| front.0).collect_vec()).await?;
             for (front, &(_, spans)) in stored.iter().zip(fronts) {
                 let trees = &mut take_bytes(&mut &front[..])?;
                 let ids = take_integers(trees).and_then(|_traces| decode_bytes(trees))?;

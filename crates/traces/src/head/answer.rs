@@ -161,7 +161,7 @@ impl Reading<'_> {
                                 &chunk.parsed(self.selection.tenant.as_str())?.fields
                         {
                             for Field { place, key } in
-                                fields.values().filter(|own| own.place.is_attribute())
+                                fields.values().filter(|field| field.place.is_attribute())
                             {
                                 found.intern(
                                     Type::Bytes,
@@ -222,7 +222,9 @@ impl Reading<'_> {
         let parsed = chunk.parsed(tenant.as_str())?;
         let mut rows = parsed.matches(filter)?;
         parsed.frame().narrow_to(*time, &mut rows);
-        if parsed.keys.is_some_and(|own| !rows.is_empty() && keys.clip(own).ranges() != [own]) {
+        if parsed.keys.is_some_and(|chunk_keys| {
+            !rows.is_empty() && keys.clip(chunk_keys).ranges() != [chunk_keys]
+        }) {
             let each = parsed.frame().with_traces(&rows);
             rows = each.filter(|(trace, _)| keys.contains(trace.key)).map(|(_, row)| row).collect();
         }

@@ -64,7 +64,8 @@ impl Chunk {
 
     pub fn push(&mut self, record: Bytes, spans: usize, time: TimeRange) {
         self.bytes += record.len() + RECORD_BYTES;
-        (self.spans, self.time) = (self.spans + spans, self.time.hull(time));
+        self.spans += spans;
+        self.time = self.time.hull(time);
         self.records.push(record);
     }
 
@@ -72,7 +73,8 @@ impl Chunk {
         let mut all = Self::default();
         for chunk in chunks {
             all.records.extend_from_slice(&chunk.records);
-            (all.spans, all.bytes) = (all.spans + chunk.spans, all.bytes + chunk.bytes);
+            all.spans += chunk.spans;
+            all.bytes += chunk.bytes;
             all.time = all.time.hull(chunk.time);
         }
         all

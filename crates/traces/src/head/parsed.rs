@@ -96,9 +96,12 @@ impl Parsed {
         let durations = starts.iter().zip(ends).map(|(&start, &end)| duration_nanos(start, end));
         let longest_nanos = durations.max().unwrap_or(0);
         let keys = traces.iter().map(|trace| KeyRange::new(trace.key, trace.key)).reduce(key_hull);
-        let own = size_of::<Self>() + fields.as_ref().map_or(0, |own| own.len()) * FIELD_BYTES;
-        chunk_bytes
-            .fetch_add(own + source.frame().memory_bytes() + row_bytes(&source.all), Relaxed);
+        let parsed_bytes =
+            size_of::<Self>() + fields.as_ref().map_or(0, |fields| fields.len()) * FIELD_BYTES;
+        chunk_bytes.fetch_add(
+            parsed_bytes + source.frame().memory_bytes() + row_bytes(&source.all),
+            Relaxed,
+        );
         Self {
             body: Body::Rows(source.into()),
             longest_nanos,

@@ -27,7 +27,7 @@ pub const LEAST_LONG_NANOS: u64 = 1 << 28;
 pub(crate) struct Lifetime(i64);
 
 impl Lifetime {
-    /// That of an entry from before format 3.
+    /// The lifetime of an entry from before format 3.
     const UNKNOWN: Self = Self(i64::MIN);
 
     pub fn new(start: i64, end: i64) -> Self {
@@ -64,7 +64,7 @@ impl Timed {
 
 /// Appends a page for each of `pages`, which have these entries, unless a lifetime is unknown.
 pub(super) fn write(mut all: &[Timed], pages: &Pages, file: &mut FileBuilder) -> Option<Pages> {
-    if all.iter().any(|own| own.lifetime == Lifetime::UNKNOWN) {
+    if all.iter().any(|timed| timed.lifetime == Lifetime::UNKNOWN) {
         return None;
     }
     let mut written = Pages { offset: file.size() as u32, lengths: Vec::new(), ..*pages };
@@ -76,13 +76,15 @@ pub(super) fn write(mut all: &[Timed], pages: &Pages, file: &mut FileBuilder) ->
         firsts = HashMap::default();
         // A tick is stored as its step from the first of its sequence, which is minutes away at most.
         let mut bases = Vec::new();
-        let tick = |own: &Timed| own.lifetime.0 >> 8;
-        let steps = entries.iter().map(|own| {
-            tick(own) - *firsts.entry(own.sequence).or_insert_with(|| *bases.push_mut(tick(own)))
+        let tick = |timed: &Timed| timed.lifetime.0 >> 8;
+        let steps = entries.iter().map(|timed| {
+            tick(timed)
+                - *firsts.entry(timed.sequence).or_insert_with(|| *bases.push_mut(tick(timed)))
         });
         let steps = steps.collect_vec();
-        let rests = entries.iter().map(|own| (own.key.0 % (1 << DROPPED_BITS)) as i64).collect();
-        let classes = entries.iter().map(|own| own.lifetime.class().into()).collect();
+        let rests =
+            entries.iter().map(|timed| (timed.key.0 % (1 << DROPPED_BITS)) as i64).collect();
+        let classes = entries.iter().map(|timed| timed.lifetime.class().into()).collect();
         for column in [rests, bases, steps, classes] {
             put_integers(&mut encoder, &column, &mut out);
         }
@@ -99,7 +101,9 @@ pub(crate) async fn read(
 ) -> Result<Vec<Timed>> {
     let Summary { pages, lifetimes, .. } = Summary::of(files, file)?;
     let pages = pages.ok_or_else(|| files.blame(file, damaged("its trace index")))?;
-    let Some(lifetimes) = lifetimes.filter(|own| own.count() == pages.count()) else {
+    let Some(lifetimes) =
+        lifetimes.filter(|lifetime_pages| lifetime_pages.count() == pages.count())
+    else {
         let timed = |Entry { prefix, sequence }| Timed {
             key: Key(prefix << DROPPED_BITS),
             sequence,
@@ -140,6 +144,6 @@ fn decode(
             lifetime: Lifetime(first.wrapping_add(step) << 8 | class),
         }
     }));
-    let is_sound = out.len() == end && out[start..].is_sorted_by_key(|own| own.key);
+    let is_sound = out.len() == end && out[start..].is_sorted_by_key(|timed| timed.key);
     is_sound.then_some(()).ok_or_else(|| damaged("the lifetimes in its trace index"))
 }

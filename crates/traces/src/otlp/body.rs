@@ -36,8 +36,8 @@ impl<'a> Body<'a> {
         let is_ascii = self.window(slice).is_some_and(|window| {
             let masks = TOP_BITS.as_flattened()[WINDOW - slice.len()..][..WINDOW].as_chunks().0;
             let words = window.as_chunks().0.iter().zip(masks);
-            words.fold(0, |all, (&own, &mask)| {
-                all | u64::from_ne_bytes(own) & u64::from_ne_bytes(mask)
+            words.fold(0, |all, (&word, &mask)| {
+                all | u64::from_ne_bytes(word) & u64::from_ne_bytes(mask)
             }) == 0
         });
         is_ascii || str::from_utf8(slice).is_ok()
@@ -55,11 +55,11 @@ mod tests {
         for start in 0..bytes.len() {
             for slice in (start..=bytes.len()).map(|end| &bytes[start..end]) {
                 let body = Body(&bytes);
-                let mut own = vec![1];
+                let mut fast = vec![1];
                 let mut plain = vec![1];
-                body.put_bytes(&mut own, slice);
+                body.put_bytes(&mut fast, slice);
                 treering_core::varint::put_bytes(&mut plain, slice);
-                assert_eq!((own, body.is_text(slice)), (plain, slice.is_ascii()));
+                assert_eq!((fast, body.is_text(slice)), (plain, slice.is_ascii()));
             }
         }
     }

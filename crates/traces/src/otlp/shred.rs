@@ -84,7 +84,7 @@ pub(crate) struct Shredder<'a> {
 }
 
 impl<'a> Shredder<'a> {
-    /// It is quickest on messages that lie within `body`.
+    /// The shredder is quickest on messages that lie within `body`.
     pub fn new(body: &'a [u8]) -> Self {
         Self { body: Body(body), ..Self::default() }
     }

@@ -60,13 +60,14 @@ pub(super) fn split(
     let mut counted = Vec::new();
     let cell_minutes = if by_name { NAMED_MINUTES } else { 1 };
     let mut stored = TimeRange::EMPTY;
-    let mut open = vec![Minutes::from_iter(unflushed.iter().map(|&own| Timestamp(own).minute()))];
+    let mut open =
+        vec![Minutes::from_iter(unflushed.iter().map(|&start| Timestamp(start).minute()))];
     for position in files {
         let file = &snapshot.list[position];
         let Summary { counts, main_start, .. } = Summary::of(&snapshot.files, file)?;
         let minutes = counts.minutes.clone().unwrap_or_else(|| Minutes::of(file.time));
         let has_erased = !snapshot.is_purged && snapshot.erased.reaches(file.time);
-        match counts.tenants.iter().find(|own| own.0 == key && !has_erased) {
+        match counts.tenants.iter().find(|entry| entry.0 == key && !has_erased) {
             None => open.push(minutes),
             Some(&(_, extents)) => {
                 open.push(counts.shared.clone());
@@ -77,21 +78,25 @@ pub(super) fn split(
     }
     // An epoch's edge has no spans beyond it, and so cuts no cell.
     for edge in
-        [time.start, time.end].into_iter().filter(|&own| stored.start < own && own < stored.end)
+        [time.start, time.end].into_iter().filter(|&edge| stored.start < edge && edge < stored.end)
     {
         let [before, after] =
-            [edge.plus_nanos(-1), edge].map(|own| last_of(cell_minutes, own.minute()));
+            [edge.plus_nanos(-1), edge].map(|edge| last_of(cell_minutes, edge.minute()));
         open.extend((before == after).then(|| Minutes::from_iter([edge.minute()])));
     }
     let inside = Minutes::of(time.intersect(stored)).hull();
     let ends =
         (steps.last_minute(*inside.start())..*inside.end()).step_by(steps.minutes.max(1) as usize);
     open.extend(by_name.then(|| Minutes::from_iter(ends.filter(|end| end % cell_minutes != 0))));
-    let stretches = counted.iter().flat_map(|own| own.2.times().map(move |time| (time, &own.3)));
-    let stretches: Vec<(_, &Counts)> = stretches.sorted_by_key(|own| own.0.start).collect();
-    for (at, (time, own)) in stretches.iter().enumerate() {
-        for (later, other) in stretches[at + 1..].iter().take_while(|own| own.0.start < time.end) {
-            if !own.checked.contains(&other.tag) && !other.checked.contains(&own.tag) {
+    let stretches = counted
+        .iter()
+        .flat_map(|counted_file| counted_file.2.times().map(move |time| (time, &counted_file.3)));
+    let stretches: Vec<(_, &Counts)> = stretches.sorted_by_key(|stretch| stretch.0.start).collect();
+    for (at, (time, counts)) in stretches.iter().enumerate() {
+        for (later, other) in
+            stretches[at + 1..].iter().take_while(|stretch| stretch.0.start < time.end)
+        {
+            if !counts.checked.contains(&other.tag) && !other.checked.contains(&counts.tag) {
                 open.push(Minutes::of(time.intersect(*later)));
             }
         }
@@ -112,8 +117,9 @@ pub(super) fn split(
         last: time.intersect(stored).end.plus_nanos(-1),
         parts: Vec::new(),
     };
-    let counted =
-        counted.iter().map(|own| part(own.0, own.1, own.2.widened(cell_minutes).intersect(&left)));
+    let counted = counted.iter().map(|counted_file| {
+        part(counted_file.0, counted_file.1, counted_file.2.widened(cell_minutes).intersect(&left))
+    });
     let mut counted = counted.collect_vec();
     let mut sums = Vec::new();
     for (position, file) in snapshot.list.iter().enumerate() {
@@ -121,7 +127,7 @@ pub(super) fn split(
             && file.time.overlaps(time)
             && let Some(Counts { minutes: Some(all), tenants, .. }) =
                 hours::current(&snapshot.list, file)
-            && let Some(&(_, extents)) = tenants.iter().find(|own| own.0 == key)
+            && let Some(&(_, extents)) = tenants.iter().find(|entry| entry.0 == key)
         {
             let hours =
                 all.hull().step_by(60).filter(|&first| steps.last_minute(first) >= first + 59);
@@ -129,22 +135,22 @@ pub(super) fn split(
             // An hour also sums the segments beyond the search's time, which opened no minute.
             let is_whole = |hour: &Minutes| {
                 hour.without(&left).is_empty()
-                    && hour.times().all(|own| time.covers(own.intersect(file.time)))
+                    && hour.times().all(|stretch| time.covers(stretch.intersect(file.time)))
             };
             let mut sum = part(position, extents, hours.filter(is_whole).collect());
-            for own in &mut counted {
-                let minutes = own.minutes.intersect(&sum.minutes);
+            for counted_file in &mut counted {
+                let minutes = counted_file.minutes.intersect(&sum.minutes);
                 if !minutes.is_empty() {
-                    own.minutes = own.minutes.without(&minutes);
-                    sum.parts.push(part(own.file, own.extents, minutes));
+                    counted_file.minutes = counted_file.minutes.without(&minutes);
+                    sum.parts.push(part(counted_file.file, counted_file.extents, minutes));
                 }
             }
             left = left.without(&sum.minutes);
             sums.extend((!sum.parts.is_empty()).then_some(sum));
         }
     }
-    sums.extend(counted.into_iter().filter(|own| !own.minutes.is_empty()));
-    Ok((sums, open.times().map(|own| own.intersect(time)).collect()))
+    sums.extend(counted.into_iter().filter(|counted_file| !counted_file.minutes.is_empty()));
+    Ok((sums, open.times().map(|stretch| stretch.intersect(time)).collect()))
 }
 
 impl Counted {

@@ -94,7 +94,7 @@ impl<'a> Wish<'a> {
 pub(crate) struct Extract {
     pub frame: Frame,
     columns: Vec<(Field, Arc<Column>)>,
-    /// Its headers may be out of date: the frame's count.
+    /// The whole spans. Their headers may be out of date, so read those in `frame`.
     whole: Option<Rows>,
     charge: Charge,
 }
@@ -107,7 +107,7 @@ impl Extract {
         whole: Option<Rows>,
     ) -> Result<Self> {
         let mut charge = Charge::new(query);
-        let of_columns = columns.iter().map(|(_, own)| own.weight_bytes());
+        let of_columns = columns.iter().map(|(_, column)| column.weight_bytes());
         charge.add(
             frame.memory_bytes()
                 + of_columns.sum::<usize>()
@@ -239,7 +239,7 @@ impl Source for Extract {
     }
 
     fn column(&self, field: &Field) -> Result<Arc<Column>> {
-        let found = self.columns.iter().find(|(own, _)| own == field);
+        let found = self.columns.iter().find(|(column_field, _)| column_field == field);
         found.map(|(_, column)| column.clone()).ok_or_else(not_asked_for)
     }
 }
@@ -278,11 +278,11 @@ pub(crate) async fn extract_as(
         for fetched in batch {
             let block = fetched.block;
             let decoded = stored.decode(fetched, wish.filter, &mut dictionary);
-            let own = decoded.and_then(|decoded| match decoded {
+            let extracted = decoded.and_then(|decoded| match decoded {
                 Some(decoded) => Extract::of_block(query, stored, block, decoded, wish),
                 None => Ok(None),
             });
-            found.extend(own.map_err(|error| stored.blame(error))?.map(keep));
+            found.extend(extracted.map_err(|error| stored.blame(error))?.map(keep));
             budget::give_way().await;
         }
     }
@@ -296,6 +296,6 @@ pub(crate) async fn name_traces(stored: &Stored, extracts: &mut [Extract]) -> Re
     let ids = traces.ids(pages).await?;
     extracts
         .iter_mut()
-        .try_for_each(|own| ids.name(&mut own.frame))
+        .try_for_each(|extract| ids.name(&mut extract.frame))
         .map_err(|error| stored.blame(error))
 }

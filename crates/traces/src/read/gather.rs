@@ -34,7 +34,7 @@ impl Reader {
         self.gather_wished(keys, &Wish { time, ..Wish::every_span(detail) }).await
     }
 
-    /// Those spans of the traces that pass, at any time, from only the blocks that the indexes
+    /// The traces' spans that pass, at any time, from only the blocks that the indexes
     /// leave. Unless the filter is `All`, a parent's id may be any number but 0.
     pub(super) async fn gather_passing(
         &self,
@@ -128,13 +128,13 @@ pub(crate) async fn locate_files<'a>(
             && (file.sequence < first_indexed
                 || unindexed.iter().any(|&time| file.time.overlaps(time)))
         {
-            let own = keys_within(keys, file.keys).iter().map(|&key| (file.sequence, key));
-            located.push((file, own.collect()));
+            let candidates = keys_within(keys, file.keys).iter().map(|&key| (file.sequence, key));
+            located.push((file, candidates.collect()));
         } else if !from.is_empty() {
             let last_sequence = Summary::of(files, file)?.last_sequence;
             located.push((
                 file,
-                from.iter().take_while(|own| own.0 <= last_sequence).copied().collect(),
+                from.iter().take_while(|entry| entry.0 <= last_sequence).copied().collect(),
             ));
         }
     }
@@ -182,8 +182,8 @@ pub(crate) async fn locate_blocks(
             .collect()
     } else {
         let first = stored.first_block() as u64;
-        let own = located.iter().filter_map(|(block, _)| block.checked_sub(first));
-        own.filter(|&block| block < entries.len() as u64).map(|block| block as u32).collect()
+        let in_section = located.iter().filter_map(|(block, _)| block.checked_sub(first));
+        in_section.filter(|&block| block < entries.len() as u64).map(|block| block as u32).collect()
     };
     blocks.sort_unstable();
     blocks.dedup();
@@ -208,9 +208,11 @@ pub(crate) async fn stored_spans(
     });
     let each = located.iter().map(|(file, located)| async move {
         let sections = Stored::open(files, file).await?;
-        let own = sections.iter().filter(|stored| stored.section().tenant == *query.tenant());
-        try_join_all(own.map(|stored| section_spans(query, stored, located, wish, pruner.as_ref())))
-            .await
+        let of_tenant = sections.iter().filter(|stored| stored.section().tenant == *query.tenant());
+        try_join_all(
+            of_tenant.map(|stored| section_spans(query, stored, located, wish, pruner.as_ref())),
+        )
+        .await
     });
     Ok(try_join_all(each).await?.into_iter().flatten().flatten().collect())
 }
@@ -225,7 +227,8 @@ async fn section_spans(
     let (traces, mut blocks) = locate_blocks(stored, located, wish.time).await?;
     if let Some(pruner) = pruner {
         let possible = pruner.blocks(stored, &KeySet::all(), wish.time).await?;
-        blocks.retain(|block| possible.binary_search_by_key(block, |own| own.0).is_ok());
+        blocks
+            .retain(|block| possible.binary_search_by_key(block, |candidate| candidate.0).is_ok());
     }
     let wish = Wish { traces: Some(&traces), time: TimeRange::ALL, ..wish.clone() };
     let mut extracts = extract(query, stored, &blocks, &wish).await?;

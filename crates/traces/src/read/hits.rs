@@ -19,7 +19,7 @@ pub(super) type Keys = foldhash::HashSet<Key>;
 #[derive(Clone)]
 pub(crate) struct Hits {
     pub source: Arc<dyn Source>,
-    /// They rise.
+    /// Rows of the source, in rising order.
     pub rows: Vec<u32>,
 }
 

@@ -63,12 +63,14 @@ impl Reader {
         let mut rest = &join.found[..];
         let mut units = Vec::new();
         while !rest.is_empty() {
-            let own;
+            let unit_traces;
             // The newest may well be enough.
-            (own, rest) = rest.split_at(rest.len().min(UNIT_TRACES).min(4 + 4 * units.len()));
-            let reach = own.iter().map(|own| own.1).fold(TimeRange::EMPTY, TimeRange::hull);
+            (unit_traces, rest) =
+                rest.split_at(rest.len().min(UNIT_TRACES).min(4 + 4 * units.len()));
+            let reach =
+                unit_traces.iter().map(|trace| trace.1).fold(TimeRange::EMPTY, TimeRange::hull);
             let plan = Self { reach, ..self.clone() }.new_plan(search.clone(), false);
-            let share = Share::Keys(own.iter().map(|own| own.0).collect());
+            let share = Share::Keys(unit_traces.iter().map(|trace| trace.0).collect());
             units.extend(Unit { plan, time: reach, share }.within(join.time));
         }
         Ok(Some((join.time.start, units)))
@@ -79,7 +81,7 @@ impl Reader {
         let none =
             Wanted::Matches { filter: Filter::Or(Vec::new()), fields: Vec::new(), newest: Some(1) };
         let all = snapshots(&self.shard, TimeRange::ALL, &none).await?;
-        let files = all.iter().flat_map(|own| own.0.list.iter());
+        let files = all.iter().flat_map(|database| database.0.list.iter());
         Ok(files.filter(|file| file.kind == INDEX || file.level == 0).map(|file| file.size).sum())
     }
 
@@ -89,7 +91,7 @@ impl Reader {
         let mut fetches = Vec::new();
         let mut unindexed = Vec::new();
         for (snapshot, head) in snapshots(&self.shard, TimeRange::ALL, &wanted).await? {
-            let list = snapshot.list.iter().filter(|own| own.time.overlaps(snapshot.bounds.time));
+            let list = snapshot.list.iter().filter(|file| file.time.overlaps(snapshot.bounds.time));
             let mut untimed = Vec::new();
             for file in list.clone().filter(|file| file.kind == INDEX && !is_spare(file)) {
                 let Some(pages) = Summary::of(&snapshot.files, file)?.lifetimes else {
@@ -116,15 +118,16 @@ impl Reader {
             unindexed
                 .push((Snapshot { list: others.cloned().collect(), ..snapshot }, head.matches));
         }
-        let records = unindexed.iter().flat_map(|own| own.0.list.iter()).map(|file| file.records);
+        let records =
+            unindexed.iter().flat_map(|database| database.0.list.iter()).map(|file| file.records);
         if records.sum::<u64>() > MAX_UNINDEXED_SPANS {
             return Ok(false);
         }
         let mut charge = Charge::new(self.query());
         join.open.push(self.lifetimes_of(unindexed, &mut charge).await?.into_iter());
 
-        fetches.sort_by_key(|own| own.0);
-        let frontiers = fetches.iter().skip(1).map(|own| own.0).collect_vec();
+        fetches.sort_by_key(|fetch| fetch.0);
+        let frontiers = fetches.iter().skip(1).map(|fetch| fetch.0).collect_vec();
         let room = self.query().limits().memory_bytes as usize / MEMORY_SHARES;
         let width = (room / FETCH_BYTES).clamp(1, MAX_FETCHES);
         let mut held = Charge::new(self.query());
@@ -187,7 +190,7 @@ impl Reader {
 struct Join {
     least_nanos: u64,
     keys: KeySet,
-    /// Its start rises when too many traces are found.
+    /// The time searched, whose start rises when too many traces are found.
     time: TimeRange,
     /// What is left of each list of entries that has been fetched.
     open: Vec<std::vec::IntoIter<Timed>>,
@@ -205,39 +208,39 @@ impl Join {
         let mut suspects = Vec::new();
         let least_class = duration_class(self.least_nanos);
         loop {
-            self.open.retain(|own| own.len() > 0);
+            self.open.retain(|list| list.len() > 0);
             let step = 1 + WINDOW_ENTRIES / self.open.len().max(1);
-            let ahead = self.open.iter().filter_map(|own| Some(own.as_slice().get(step)?.key));
+            let ahead = self.open.iter().filter_map(|list| Some(list.as_slice().get(step)?.key));
             let last = ahead.fold(frontier, Key::min);
-            let windows = self.open.iter().map(|own| {
-                &own.as_slice()[..own.as_slice().partition_point(|own| own.key <= last)]
+            let windows = self.open.iter().map(|list| {
+                &list.as_slice()[..list.as_slice().partition_point(|timed| timed.key <= last)]
             });
             let windows = windows.collect_vec();
             // Nearly every trace is short and has one entry, which a bit for each key shows.
             seen.clear();
             seen.resize(WINDOW_BITS / 64, 0u64);
             for window in &windows {
-                for own in *window {
-                    let word = own.key.0 as usize % WINDOW_BITS / 64;
-                    let bit = 1 << (own.key.0 % 64);
-                    if seen[word] & bit != 0 || own.lifetime.class() >= least_class {
-                        suspects.push(own.key);
+                for timed in *window {
+                    let word = timed.key.0 as usize % WINDOW_BITS / 64;
+                    let bit = 1 << (timed.key.0 % 64);
+                    if seen[word] & bit != 0 || timed.lifetime.class() >= least_class {
+                        suspects.push(timed.key);
                     }
                     seen[word] |= bit;
                 }
             }
             suspects.sort();
-            let lengths = windows.iter().map(|own| own.len()).collect_vec();
+            let lengths = windows.iter().map(|list| list.len()).collect_vec();
             let mut windows = windows;
             for key in suspects.drain(..).dedup() {
                 let mut time = TimeRange::EMPTY;
                 let mut entries = 0;
                 let mut class = 0;
                 for rest in &mut windows {
-                    *rest = &rest[crate::source::gallop(rest, |own| own.key < key)..];
-                    for own in rest.iter().take_while(|own| own.key == key) {
-                        time = time.hull(own.lifetime.time());
-                        class = own.lifetime.class();
+                    *rest = &rest[crate::source::gallop(rest, |timed| timed.key < key)..];
+                    for timed in rest.iter().take_while(|timed| timed.key == key) {
+                        time = time.hull(timed.lifetime.time());
+                        class = timed.lifetime.class();
                         entries += 1;
                     }
                 }
@@ -252,8 +255,8 @@ impl Join {
                     self.found.push((key, time));
                 }
             }
-            for (own, length) in self.open.iter_mut().zip(lengths).filter(|own| own.1 > 0) {
-                own.nth(length - 1);
+            for (list, length) in self.open.iter_mut().zip(lengths).filter(|entry| entry.1 > 0) {
+                list.nth(length - 1);
             }
             if self.found.len() > 2 * MAX_TRACES {
                 self.keep_newest();
@@ -266,7 +269,7 @@ impl Join {
     }
 
     fn keep_newest(&mut self) {
-        self.found.sort_unstable_by_key(|own| Reverse(own.1.end));
+        self.found.sort_unstable_by_key(|trace| Reverse(trace.1.end));
         if let Some((_, dropped)) = self.found.get(MAX_TRACES) {
             self.time.start = dropped.end.clamp(self.time.start, self.time.end);
         }
@@ -292,20 +295,22 @@ mod tests {
                 let start = rng.random_range(0..9000 * SECOND);
                 let gap = if rng.random_ratio(1, one_in) { 10 * SECOND } else { 0 };
                 for at in [start, start + gap].into_iter().dedup() {
-                    let own = Timed { key, sequence: 0, lifetime: Lifetime::new(at, at) };
-                    lists[rng.random_range(0..5)].push(own);
+                    let timed = Timed { key, sequence: 0, lifetime: Lifetime::new(at, at) };
+                    lists[rng.random_range(0..5)].push(timed);
                 }
                 long.extend((gap > 0).then_some((key, Timestamp(start + gap))));
             }
             let mut join = Join::new(10 * SECOND as u64, KeySet::all(), TimeRange::ALL);
-            join.open.extend(lists.into_iter().map(|own| own.into_iter().sorted()));
+            join.open.extend(lists.into_iter().map(|list| list.into_iter().sorted()));
             for frontier in [u64::MAX / 3, u64::MAX] {
                 join.advance_through(Key(frontier)).await;
             }
             join.keep_newest();
             let found = HashMap::from_iter(join.found);
             assert_eq!(found.len(), long.len().min(MAX_TRACES));
-            assert!(long.iter().all(|own| found.contains_key(&own.0) || own.1 < join.time.start));
+            assert!(
+                long.iter().all(|trace| found.contains_key(&trace.0) || trace.1 < join.time.start)
+            );
         }
     }
 }

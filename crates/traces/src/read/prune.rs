@@ -119,13 +119,14 @@ impl Pruner {
             return Ok(Vec::new());
         }
         if stored.file().kind == FORMAT_1_SEGMENT {
-            let own = (0..)
+            let overlapping = (0..)
                 .zip(&section.blocks)
-                .filter(|(_, entry)| entry.keys.is_none_or(|own| keys.overlaps(own)));
-            let timed = own.map(|(block, entry)| (block, entry.time.intersect(time)));
+                .filter(|(_, entry)| entry.keys.is_none_or(|block_keys| keys.overlaps(block_keys)));
+            let timed = overlapping.map(|(block, entry)| (block, entry.time.intersect(time)));
             return Ok(timed.filter(|(_, time)| !time.is_empty()).collect());
         }
-        let absent = self.probes.iter().map(|own| (!stored.has_field(&own.field)).then(Vec::new));
+        let absent =
+            self.probes.iter().map(|probe| (!stored.has_field(&probe.field)).then(Vec::new));
         let mut values: Vec<_> = absent.collect();
         let services = self.need.services(&|probe| values[probe].is_some());
         if services.is_some() || values.iter().all(Option::is_some) {

@@ -137,14 +137,16 @@ impl Reader {
         let mut databases = snapshots(&self.shard, time, &wanted).await?;
         if plan.search.counts.is_some() {
             let keys = &self.shard.keys;
-            databases.retain(|own| keys.contains(own.0.bounds.keys.first));
+            databases.retain(|database| keys.contains(database.0.bounds.keys.first));
             let is_cut = |bounds: KeyRange| keys.clip(bounds).ranges() != [bounds];
-            let cut = databases.extract_if(.., |own| is_cut(own.0.bounds.keys)).map(|own| {
-                let Bounds { keys, time: own } = own.0.bounds;
-                let wanted = &wanted;
-                let shard = Shard { keys: KeySet::from_iter([keys]), ..self.shard.clone() };
-                async move { snapshots(&shard, time.intersect(own), wanted).await }
-            });
+            let cut = databases.extract_if(.., |database| is_cut(database.0.bounds.keys)).map(
+                |database| {
+                    let Bounds { keys, time: database_time } = database.0.bounds;
+                    let wanted = &wanted;
+                    let shard = Shard { keys: KeySet::from_iter([keys]), ..self.shard.clone() };
+                    async move { snapshots(&shard, time.intersect(database_time), wanted).await }
+                },
+            );
             let whole = try_join_all(Vec::from_iter(cut)).await?;
             databases.extend(whole.into_iter().flatten());
             let reader = Self::new(Shard { keys: KeySet::all(), ..self.shard.clone() });
@@ -194,12 +196,12 @@ pub(super) fn units(
             stats.files_pruned += pruned;
             stats.files_read += inputs.len() as u64;
         });
-        let own = head.frame.time;
+        let head_time = head.frame.time;
         let records = head.frame.len() as u64;
-        inputs.extend(own.overlaps(time).then_some(Input {
+        inputs.extend(head_time.overlaps(time).then_some(Input {
             file: None,
-            time: own,
-            main_start: own.start,
+            time: head_time,
+            main_start: head_time.start,
             records,
         }));
 
@@ -210,10 +212,10 @@ pub(super) fn units(
             let files = inputs.iter().filter_map(|input| input.file);
             (counted, open) =
                 counted::split((plan, steps), &snapshot, files, &head.frame.starts, time)?;
-            units.extend(counted.into_iter().map(|own| Unit {
+            units.extend(counted.into_iter().map(|sum| Unit {
                 plan: plan.clone(),
-                time: snapshot.list[own.file].time.intersect(time),
-                share: Share::Counts(own, steps, Vec::new()),
+                time: snapshot.list[sum.file].time.intersect(time),
+                share: Share::Counts(sum, steps, Vec::new()),
             }));
         }
         let mut add = |time: TimeRange, inputs: Vec<&Input>| {
@@ -229,7 +231,9 @@ pub(super) fn units(
         if plan.allows_repeats {
             inputs.iter().for_each(|input| add(input.time.intersect(time), vec![input]));
         } else {
-            for slice in Vec::from_iter(open.into_iter().flat_map(|own| slices(&inputs, own))) {
+            for slice in
+                Vec::from_iter(open.into_iter().flat_map(|stretch| slices(&inputs, stretch)))
+            {
                 add(slice, inputs.iter().filter(|input| input.time.overlaps(slice)).collect());
             }
         }

@@ -55,7 +55,7 @@ type Traces = Vec<(TraceId, Range<usize>)>;
 impl Spans {
     pub(crate) fn charged(mut self, query: &Query) -> Result<Self> {
         self.charge = Charge::new(query);
-        let counts = self.counts.as_ref().map_or(0, |own| own.memory_bytes());
+        let counts = self.counts.as_ref().map_or(0, |counts| counts.memory_bytes());
         self.charge.add(ROW_BYTES * self.starts.len() + counts).map(|()| self)
     }
 

@@ -38,8 +38,9 @@ pub(super) fn by_recency(time: TimeRange, mut piece: Piece, whole_traces: bool) 
         });
         (taken, rest) = rest.split_at(1 + more.count());
         done += taken.iter().map(weight).sum::<u64>();
-        let own = taken.iter().fold(TimeRange::EMPTY, |hull, candidate| hull.hull(candidate.time));
-        cuts.push((own, Piece { blocks: taken.to_vec(), head: None, ..piece.clone() }));
+        let taken_time =
+            taken.iter().fold(TimeRange::EMPTY, |hull, candidate| hull.hull(candidate.time));
+        cuts.push((taken_time, Piece { blocks: taken.to_vec(), head: None, ..piece.clone() }));
     }
     cuts
 }
@@ -53,13 +54,13 @@ pub(super) fn disjointly(time: TimeRange, mut piece: Piece, whole_traces: bool) 
         let spans = blocks.iter().map(weight).sum::<u64>();
         let hull = piece.keys.ranges().iter().copied().reduce(key_hull).unwrap_or(KeyRange::ALL);
         let each = intervals(hull, spans.div_ceil(WHOLE_TRACES_UNIT_SPANS).max(1)).map(|keys| {
-            let own = blocks
-                .iter()
-                .filter(|one| entry(one).keys.is_none_or(|own| own.intersect(keys).is_some()));
+            let overlapping = blocks.iter().filter(|one| {
+                entry(one).keys.is_none_or(|block_keys| block_keys.intersect(keys).is_some())
+            });
             (
                 time,
                 Piece {
-                    blocks: own.cloned().collect(),
+                    blocks: overlapping.cloned().collect(),
                     keys: piece.keys.clip(keys),
                     ..piece.clone()
                 },
@@ -72,20 +73,26 @@ pub(super) fn disjointly(time: TimeRange, mut piece: Piece, whole_traces: bool) 
     let mut firsts = vec![0];
     let mut spans = 0;
     for alike in blocks.chunk_by(|a, b| entry(a).services.start() == entry(b).services.start()) {
-        let own = alike.iter().map(weight).sum::<u64>();
-        if spans > 0 && spans + own > most {
+        let alike_spans = alike.iter().map(weight).sum::<u64>();
+        if spans > 0 && spans + alike_spans > most {
             firsts.push(*entry(&alike[0]).services.start());
             spans = 0;
         }
-        spans += own;
+        spans += alike_spans;
     }
     let mut cuts = Vec::new();
     for (position, &first) in firsts.iter().enumerate() {
         let last = firsts.get(position + 1).map_or(u32::MAX, |next| next - 1);
         let before = &blocks[..blocks.partition_point(|one| *entry(one).services.start() <= last)];
-        let own =
+        let overlapping =
             before.iter().filter(|one| *entry(one).services.end() >= first).cloned().collect();
-        by_time(time, Piece { services: first..=last, ..piece.clone() }, own, 2 * most, &mut cuts);
+        by_time(
+            time,
+            Piece { services: first..=last, ..piece.clone() },
+            overlapping,
+            2 * most,
+            &mut cuts,
+        );
     }
     cuts
 }
@@ -108,11 +115,11 @@ fn by_time(
         spans += weight(candidate);
     }
     for start in starts.into_iter().chain([Timestamp::MIN]) {
-        let own = time.intersect(TimeRange::new(start, Timestamp::MAX));
-        if !own.is_empty() {
-            let blocks = blocks.iter().filter(|one| one.time.overlaps(own)).cloned().collect();
-            out.push((own, Piece { blocks, ..piece.clone() }));
-            time.end = own.start;
+        let slice = time.intersect(TimeRange::new(start, Timestamp::MAX));
+        if !slice.is_empty() {
+            let blocks = blocks.iter().filter(|one| one.time.overlaps(slice)).cloned().collect();
+            out.push((slice, Piece { blocks, ..piece.clone() }));
+            time.end = slice.start;
         }
     }
 }

@@ -225,7 +225,8 @@ impl Listing<'_> {
             match answer {
                 Some(answer) if is_inside(file) => listed.sure.push(answer),
                 answer => {
-                    possible = possible.zip(answer).map(|(mut all, own)| (all.extend(&own), all).1);
+                    possible =
+                        possible.zip(answer).map(|(mut all, more)| (all.extend(&more), all).1);
                     unlisted.push(file);
                 }
             }
@@ -240,11 +241,12 @@ impl Listing<'_> {
         segments.sort_by_key(|file| {
             (is_indexed(file), !visible.covers(file.time), Reverse(file.time.end))
         });
-        let is_always_listed = !matches!(&self.subject, Subject::Values(own) if !own.is_listed());
+        let is_always_listed =
+            !matches!(&self.subject, Subject::Values(field) if !field.is_listed());
         let mut sure = Interner::default();
         let mut may_be_listed = is_always_listed || self.filter == Filter::All;
         for wave in segments.chunks(PARALLEL_READS) {
-            listed.sure.drain(..).for_each(|own| sure.extend(&own));
+            listed.sure.drain(..).for_each(|values| sure.extend(&values));
             if is_indexed(wave[0])
                 && possible.as_ref().is_some_and(|all| sure.contains_all(&all.values))
             {

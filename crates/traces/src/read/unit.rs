@@ -104,12 +104,12 @@ impl Unit {
             let extents = entries.flat_map(|entry| [entry.front, entry.values, entry.dictionary]);
             if extents.map(|extent| u64::from(extent.length)).sum::<u64>() <= FEW_BYTES {
                 let files = blocks.chunk_by(|a, b| a.stored.identity() == b.stored.identity());
-                let fetch = async |own: &[Candidate]| {
-                    let blocks = Vec::from_iter(own.iter().map(|one| one.block));
+                let fetch = async |of_file: &[Candidate]| {
+                    let blocks = Vec::from_iter(of_file.iter().map(|one| one.block));
                     // A read that needs them meets the failure again.
-                    drop(own[0].stored.fetch(&blocks, |_| true).await);
+                    drop(of_file[0].stored.fetch(&blocks, |_| true).await);
                 };
-                join_all(Vec::from_iter(files.map(|own| fetch(own).boxed()))).await;
+                join_all(Vec::from_iter(files.map(|of_file| fetch(of_file).boxed()))).await;
             }
         }
         Ok(self.cut())
@@ -228,9 +228,9 @@ impl Unit {
         let wanted = piece.blocks.iter().filter(|candidate| candidate.time.overlaps(time));
         let wanted: Vec<_> =
             wanted.sorted_by_key(|one| (one.stored.identity(), one.block)).collect();
-        let each = wanted.chunk_by(|a, b| a.stored.identity() == b.stored.identity()).map(|own| {
-            let stored = &own[0].stored;
-            let blocks = Vec::from_iter(own.iter().map(|one| one.block));
+        let each = wanted.chunk_by(|a, b| a.stored.identity() == b.stored.identity()).map(|of_file| {
+            let stored = &of_file[0].stored;
+            let blocks = Vec::from_iter(of_file.iter().map(|one| one.block));
             async move { Result::<_>::Ok((stored, extract(query, stored, &blocks, wish).await?)) }
         });
         let mut found = try_join_all(Vec::from_iter(each)).await?;
@@ -250,24 +250,24 @@ impl Unit {
             // Only the traces that are kept need their ids fetched.
             found
                 .iter()
-                .flat_map(|(_, own)| own)
-                .for_each(|own| newest.see(&own.frame, &rows_of(own)));
+                .flat_map(|(_, extracts)| extracts)
+                .for_each(|extract| newest.see(&extract.frame, &rows_of(extract)));
             all.iter_mut().for_each(|hits| newest.keep(hits.source.frame(), &mut hits.rows));
-            for extract in found.iter_mut().flat_map(|(_, own)| own) {
+            for extract in found.iter_mut().flat_map(|(_, extracts)| extracts) {
                 let mut rows = rows_of(extract);
                 newest.keep(&extract.frame, &mut rows);
                 *extract = Extract::of(query, extract, &rows, detail)?;
             }
         }
         try_join_all(Vec::from_iter(
-            found.iter_mut().map(|(stored, own)| name_traces(stored, own)),
+            found.iter_mut().map(|(stored, extracts)| name_traces(stored, extracts)),
         ))
         .await?;
         let is_covered =
             |stored: &Stored| piece.keys.clip(stored.file().keys).ranges() == [stored.file().keys];
         let is_narrower =
             !found.iter().all(|(stored, _)| is_covered(stored)) || piece.head.is_some();
-        all.extend(found.into_iter().flat_map(|(_, own)| own).map(Extract::into_hits));
+        all.extend(found.into_iter().flat_map(|(_, extracts)| extracts).map(Extract::into_hits));
         if is_narrower {
             keep_traces(&mut all, |key| piece.keys.contains(key));
         }

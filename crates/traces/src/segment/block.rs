@@ -22,7 +22,7 @@ use crate::{
 const PREFETCH_ROWS: usize = 64;
 const UNKNOWN: u32 = u32::MAX;
 
-/// It does not hold its dictionary, which the cache weighs and drops separately.
+/// A decoded block. It does not hold its dictionary, which the cache weighs and drops separately.
 pub(crate) struct Block {
     trees: Trees,
     first_span: u32,

@@ -120,7 +120,7 @@ impl CountsWriter {
             return;
         }
         let [name, kind, status] = [(); 3].map(|()| take_sized(&mut values).unwrap_or_default());
-        let [kind, status] = [kind, status].map(|own| read_number(own) as i64);
+        let [kind, status] = [kind, status].map(|number| read_number(number) as i64);
         let name = if self.by_name { self.names.intern(Type::Str, name) } else { NO_VALUE };
         let series =
             Series { service: self.service, name, kind, status, is_root: header.parent_id == 0 };
@@ -151,30 +151,33 @@ impl CountsWriter {
             return Ok(());
         }
         let (names, series, counts) = decode_parts(stored, wanted)?;
-        let numbers = series.into_iter().map(|mut own| {
-            for name in
-                [&mut own.service, &mut own.name].into_iter().filter(|own| **own != NO_VALUE)
+        let numbers = series.into_iter().map(|mut series| {
+            for name in [&mut series.service, &mut series.name]
+                .into_iter()
+                .filter(|name| **name != NO_VALUE)
             {
                 *name = self.names.intern(names.kind(*name), names.bytes(*name));
             }
-            self.number(own)
+            self.number(series)
         });
         let numbers = numbers.collect_vec();
         for (series, nanos, cells) in counts.runs() {
-            let hour = |own: &(u32, u32)| last_of(60, counts.minutes.start() + i64::from(own.0));
+            let hour =
+                |count: &(u32, u32)| last_of(60, counts.minutes.start() + i64::from(count.0));
             for cells in cells.chunk_by(|a, b| hour(a) == hour(b)) {
                 *self.open.entry(cell(numbers[series], nanos, hour(&cells[0]))).or_default() +=
-                    cells.iter().map(|own| own.1).sum::<u32>();
+                    cells.iter().map(|count| count.1).sum::<u32>();
             }
         }
-        let renumbered = |own: &Listed| Listed { series: numbers[own.series as usize], ..*own };
+        let renumbered =
+            |listed: &Listed| Listed { series: numbers[listed.series as usize], ..*listed };
         self.listed.extend(counts.listed.iter().map(renumbered));
         // Only the least id of a cell can be shown.
         let mut seen = HashSet::default();
-        self.listed.sort_by_key(|own| (own.span_id, own.trace_id, own.start));
-        self.listed.retain(|own| {
-            let cell = || cell(own.series, own.nanos, last_of(60, own.start.minute()));
-            let stays = own.nanos > MAX_COUNTED_NANOS || seen.insert(cell());
+        self.listed.sort_by_key(|listed| (listed.span_id, listed.trace_id, listed.start));
+        self.listed.retain(|listed| {
+            let cell = || cell(listed.series, listed.nanos, last_of(60, listed.start.minute()));
+            let stays = listed.nanos > MAX_COUNTED_NANOS || seen.insert(cell());
             if !stays {
                 *self.open.entry(cell()).or_default() += 1;
             }
@@ -190,16 +193,21 @@ impl CountsWriter {
         }
         let mut head = wire::encode(&self.listed).to_vec();
         self.names.values.encode(encoder, &mut head);
-        let series = self.series.into_iter().sorted_unstable_by_key(|own| own.1).collect_vec();
+        let series =
+            self.series.into_iter().sorted_unstable_by_key(|numbered| numbered.1).collect_vec();
         let fields: [fn(&Series) -> i64; 5] = [
-            |own| own.service as i32 as i64,
-            |own| own.name as i32 as i64,
-            |own| own.kind,
-            |own| own.status,
-            |own| own.is_root.into(),
+            |series| series.service as i32 as i64,
+            |series| series.name as i32 as i64,
+            |series| series.kind,
+            |series| series.status,
+            |series| series.is_root.into(),
         ];
         for field in fields {
-            put_integers(encoder, &series.iter().map(|own| field(&own.0)).collect_vec(), &mut head);
+            put_integers(
+                encoder,
+                &series.iter().map(|numbered| field(&numbered.0)).collect_vec(),
+                &mut head,
+            );
         }
         self.cells.extend(self.open);
         let by_duration = encode_cells(&mut self.cells, encoder);
@@ -220,8 +228,8 @@ fn encode_cells(cells: &mut [(u64, u32)], encoder: &mut Encoder) -> Vec<u8> {
         groups.push((cells[0].0 >> 32) as i64);
         firsts.push(minute);
         for cells in cells.chunk_by(|a, b| a.0 == b.0) {
-            let own = i64::from(cells[0].0 as i32);
-            steps.push(own - std::mem::replace(&mut minute, own));
+            let cell_minute = i64::from(cells[0].0 as i32);
+            steps.push(cell_minute - std::mem::replace(&mut minute, cell_minute));
             counts.push(cells.iter().map(|cell| i64::from(cell.1)).sum());
         }
         lengths.push((steps.len() - start) as i64);
@@ -260,8 +268,8 @@ impl SpanCounts {
 
     /// Each series and longest duration of a class, with its counts after their places in [`Self::times`].
     pub fn runs(&self) -> impl Iterator<Item = (usize, u64, &[(u32, u32)])> {
-        self.runs.iter().map(|(group, own)| {
-            let cells = &self.cells[own.start as usize..own.end as usize];
+        self.runs.iter().map(|(group, run)| {
+            let cells = &self.cells[run.start as usize..run.end as usize];
             ((group >> 7) as usize, class_end(group & 127), cells)
         })
     }
@@ -276,7 +284,7 @@ fn decode_parts(
     wanted: &Minutes,
 ) -> Result<(Values, Vec<Series>, SpanCounts)> {
     let (mut listed, mut head) = wire::take::<Vec<Listed>>(head)?;
-    listed.retain(|own| wanted.contains(own.start.minute()));
+    listed.retain(|listed| wanted.contains(listed.start.minute()));
     let names = Values::decode(&mut head)?;
     let mut column = || take_integers(&mut head);
     let series = izip!(column()?, column()?, column()?, column()?, column()?);
@@ -307,15 +315,16 @@ fn decode_parts(
             }
         }
         runs.extend(
-            Some((group as u32, start..cells.len() as u32)).filter(|own| !own.1.is_empty()),
+            Some((group as u32, start..cells.len() as u32)).filter(|run| !run.1.is_empty()),
         );
     }
-    let mut used = runs.iter().map(|own| own.0 >> 7).chain(listed.iter().map(|own| own.series));
-    if used.any(|own| own as usize >= series.len())
+    let mut used =
+        runs.iter().map(|run| run.0 >> 7).chain(listed.iter().map(|listed| listed.series));
+    if used.any(|number| number as usize >= series.len())
         || series
             .iter()
-            .flat_map(|own| [own.service, own.name])
-            .any(|own| own != NO_VALUE && own as usize >= names.len())
+            .flat_map(|series| [series.service, series.name])
+            .any(|code| code != NO_VALUE && code as usize >= names.len())
     {
         return Err(damaged("the counts of spans"));
     }
@@ -332,17 +341,17 @@ pub(crate) fn decode(
     let (names, series, counts) = decode_parts(stored, wanted)?;
     let mut spans = Spans::default();
     spans.traces.extend((!series.is_empty()).then(|| (TraceId::default(), 0..series.len())));
-    spans.span_ids = series.iter().map(|own| least_counted_id(own.status)).collect();
-    spans.parent_ids = series.iter().map(|own| u64::from(!own.is_root)).collect();
+    spans.span_ids = series.iter().map(|series| least_counted_id(series.status)).collect();
+    spans.parent_ids = series.iter().map(|series| u64::from(!series.is_root)).collect();
     spans.starts = vec![last; series.len()];
     spans.durations_nanos = vec![0; series.len()];
     spans.counts = Some(SpanCounts { last, ..counts }.into());
     for field in fields {
         let (codes, values) = match field.place {
-            Place::Kind => numbers(series.iter().map(|own| own.kind)),
-            Place::StatusCode => numbers(series.iter().map(|own| own.status)),
-            Place::Name => (series.iter().map(|own| own.name).collect(), names.clone()),
-            _ => (series.iter().map(|own| own.service).collect(), names.clone()),
+            Place::Kind => numbers(series.iter().map(|series| series.kind)),
+            Place::StatusCode => numbers(series.iter().map(|series| series.status)),
+            Place::Name => (series.iter().map(|series| series.name).collect(), names.clone()),
+            _ => (series.iter().map(|series| series.service).collect(), names.clone()),
         };
         spans.columns.push(Column { codes, values, ..Column::default() });
     }

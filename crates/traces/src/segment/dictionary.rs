@@ -74,7 +74,7 @@ pub(crate) struct Shape {
     /// The origins of its service.
     pub resources: Range<u32>,
     pub relatives: [Context; TREE_CONTEXTS as usize],
-    /// That of its first slot.
+    /// The context of the first slot.
     pub first_context: u32,
     pub time_classes: [u8; Quantity::COUNT],
 }
@@ -223,7 +223,7 @@ impl Dictionary {
     }
 
     pub fn column_of(&self, field: &Field) -> Option<usize> {
-        self.fields.iter().position(|own| own == field)
+        self.fields.iter().position(|known| known == field)
     }
 
     /// For each origin (if the column is of origins) or shape, its one steady value in the column.

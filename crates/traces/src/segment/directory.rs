@@ -172,7 +172,8 @@ impl Directory {
 
     fn checked(self) -> Result<Self> {
         let is_sound = |Section { services, blocks, .. }: &Section| {
-            services.is_sorted() && services.iter().all(|own| (own.block as usize) < blocks.len())
+            services.is_sorted()
+                && services.iter().all(|entry| (entry.block as usize) < blocks.len())
         };
         if self.sections.iter().all(is_sound) { Ok(self) } else { Err(damaged("a directory")) }
     }

@@ -113,8 +113,9 @@ impl Postings {
         let mut wanted: Vec<_> = hashes.iter().map(|&hash| slot(hash, slots)).collect();
         wanted.sort_unstable();
         let by_page: Vec<_> = wanted.chunk_by(|a, b| a / page_slots == b / page_slots).collect();
-        let extents =
-            by_page.iter().filter_map(|own| self.pages.get((own[0] / page_slots) as usize));
+        let extents = by_page.iter().filter_map(|page_slots_wanted| {
+            self.pages.get((page_slots_wanted[0] / page_slots) as usize)
+        });
         let extents = Vec::from_iter(extents);
         let mut found = Vec::new();
         for (page, wanted) in files.blocks(file, &extents).await?.iter().zip(by_page) {

@@ -246,7 +246,7 @@ impl Stored {
                 None => !field.place.in_origin(),
                 Some(values) => literals(values)
                     .map_err(|error| failure = Err(error))
-                    .is_ok_and(|own| test.passes_any(&own)),
+                    .is_ok_and(|literals| test.passes_any(&literals)),
             }
         });
         failure.map(|()| verdict)

@@ -165,7 +165,7 @@ struct Known {
     id: TraceId,
     start: i64,
     end: i64,
-    /// Its stretch of the span ids. Until they are sorted, the end counts them.
+    /// The trace's stretch of the span ids. Until they are sorted, the end counts them.
     spans: Range<u32>,
 }
 
@@ -209,7 +209,9 @@ impl Census {
         let Self { mut numbers, mut traces, runs, ids: unsorted } = self;
         let mut end = 0;
         for Known { spans, .. } in &mut traces {
-            (*spans, end) = (end..end, end + spans.end);
+            let count = spans.end;
+            *spans = end..end;
+            end += count;
         }
         let mut ids = vec![0; unsorted.len()];
         let mut rest = &unsorted[..];
@@ -227,13 +229,13 @@ impl Census {
         let mut twins = HashSet::default();
         for traces in traces.chunks_mut(TRACES_PER_YIELD) {
             for Known { spans, .. } in traces {
-                let own = &mut ids[spans.start as usize..spans.end as usize];
-                own.sort_unstable();
-                twins.extend(own.array_windows().filter(|[a, b]| a == b).map(|pair| pair[0]));
+                let span_ids = &mut ids[spans.start as usize..spans.end as usize];
+                span_ids.sort_unstable();
+                twins.extend(span_ids.array_windows().filter(|[a, b]| a == b).map(|pair| pair[0]));
                 let mut kept = 0;
-                for at in 0..own.len() {
-                    own[kept] = own[at];
-                    kept += usize::from(kept == 0 || own[kept - 1] != own[kept]);
+                for at in 0..span_ids.len() {
+                    span_ids[kept] = span_ids[at];
+                    kept += usize::from(kept == 0 || span_ids[kept - 1] != span_ids[kept]);
                 }
                 spans.end = spans.start + kept as u32;
             }
@@ -274,7 +276,9 @@ impl SpanIds {
 
     pub fn lifetimes(&self, tenant_seed: u64) -> impl Iterator<Item = (Key, Lifetime)> {
         let each = self.traces.iter();
-        each.map(move |own| (Key::trace(tenant_seed, &own.id), Lifetime::new(own.start, own.end)))
+        each.map(move |trace| {
+            (Key::trace(tenant_seed, &trace.id), Lifetime::new(trace.start, trace.end))
+        })
     }
 
     pub fn span_count(&self) -> usize {

@@ -29,7 +29,7 @@ const SMALL_TRACE_SPANS: usize = 48;
 const ROOT: i64 = 0;
 const NEW_PARENT: i64 = 1;
 const LAST_PARENT: i64 = 2;
-/// This plus the rank of its parent, which is in another block.
+/// A span whose parent is in another block has this plus the parent's rank.
 const RANKED_PARENT: i64 = 3;
 
 /// The offsets that a shape has.

@@ -45,7 +45,7 @@ fn is_indexed(place: Place) -> bool {
 pub(crate) struct ValueIndex {
     zones: Vec<Range<u32>>,
     /// In the order of their fields' hashes.
-    own: Vec<(u64, Postings)>,
+    separate: Vec<(u64, Postings)>,
     shared: Postings,
 }
 
@@ -88,11 +88,11 @@ impl ValueIndex {
         count: usize,
     ) -> Result<Vec<bool>> {
         let tokens @ Tokens(seed) = Tokens::of(field.place, field.key.as_bytes());
-        let is_blind =
-            *may_want_stand_in && self.own.first().is_none_or(|own| own.0 != HAS_STAND_INS);
+        let is_blind = *may_want_stand_in
+            && self.separate.first().is_none_or(|first| first.0 != HAS_STAND_INS);
         let hashes = if is_blind { &[tokens.present()][..] } else { hashes };
-        let own = self.own.binary_search_by_key(&seed, |&(seed, _)| seed);
-        let postings = own.map_or(&self.shared, |position| &self.own[position].1);
+        let position = self.separate.binary_search_by_key(&seed, |&(seed, _)| seed);
+        let postings = position.map_or(&self.shared, |position| &self.separate[position].1);
         let mut blocks = vec![false; count];
         for zone in postings.look_up(files, file, hashes).await? {
             let Range { start, end } = self.zones.get(zone as usize).cloned().unwrap_or_default();
@@ -102,12 +102,16 @@ impl ValueIndex {
     }
 
     pub fn extents(&self) -> impl Iterator<Item = Extent> {
-        self.own.iter().map(|(_, own)| own).chain([&self.shared]).flat_map(Postings::extents)
+        self.separate
+            .iter()
+            .map(|(_, postings)| postings)
+            .chain([&self.shared])
+            .flat_map(Postings::extents)
     }
 
     pub fn memory_bytes(&self) -> usize {
-        let own = self.own.iter().map(|(_, postings)| postings.memory_bytes());
-        size_of_val(&self.zones[..]) + self.shared.memory_bytes() + own.sum::<usize>()
+        let separate = self.separate.iter().map(|(_, postings)| postings.memory_bytes());
+        size_of_val(&self.zones[..]) + self.shared.memory_bytes() + separate.sum::<usize>()
     }
 }
 
@@ -117,7 +121,7 @@ struct FieldEntries {
     zone: u32,
     measurements: u32,
     entries: Vec<u64>,
-    /// Its distinct values, until they are too many.
+    /// The field's distinct values, until they are too many.
     listed: Option<Box<(Field, Interner)>>,
     /// Whether a new value may have no new token.
     has_shared_tokens: bool,
@@ -216,8 +220,8 @@ impl ValueIndexWriter {
     pub fn take_lists(&mut self, spans: usize) -> BTreeMap<Field, Values> {
         let lists = self.fields.iter_mut().filter_map(|field| field.listed.take());
         let lists =
-            lists.filter(|own| own.1.values.len() <= FEW_VALUES.max(spans / SPANS_PER_VALUE));
-        lists.map(|own| (own.0, own.1.values)).collect()
+            lists.filter(|list| list.1.values.len() <= FEW_VALUES.max(spans / SPANS_PER_VALUE));
+        lists.map(|list| (list.0, list.1.values)).collect()
     }
 
     /// Says which blocks have the values that were added since the last call.
@@ -233,18 +237,18 @@ impl ValueIndexWriter {
     pub async fn finish(self, sparsity: usize, file: &mut FileBuilder) -> ValueIndex {
         let count = self.zones.len();
         let mut shared = Vec::new();
-        let mut own = vec![(HAS_STAND_INS, Postings::default())];
+        let mut separate = vec![(HAS_STAND_INS, Postings::default())];
         for FieldEntries { tokens, entries, .. } in self.fields {
             if entries.len() < OWN_ENTRIES {
                 shared.extend(entries);
             } else {
-                own.push((tokens.0, Postings::write(entries, count, sparsity, file)));
+                separate.push((tokens.0, Postings::write(entries, count, sparsity, file)));
                 tokio::task::yield_now().await;
             }
         }
-        own.sort_unstable_by_key(|&(seed, _)| seed);
+        separate.sort_unstable_by_key(|&(seed, _)| seed);
         // These entries are few, and most searches of them are for what is absent.
         let shared = Postings::write(shared, count, 16 * sparsity, file);
-        ValueIndex { zones: self.zones, own, shared }
+        ValueIndex { zones: self.zones, separate, shared }
     }
 }

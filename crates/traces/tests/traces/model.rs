@@ -236,12 +236,12 @@ async fn check_needed(reader: &Reader, spans: &[&Single]) {
         };
         let mut found = 0;
         for unit in split_units(reader, search).await {
-            let own = unit.read().await.unwrap();
+            let spans = unit.read().await.unwrap();
             let passes = |&row: &usize| match filter {
-                Filter::Root => own.parent_ids[row] == 0,
-                _ => !own.columns[0].codes(row).is_empty(),
+                Filter::Root => spans.parent_ids[row] == 0,
+                _ => !spans.columns[0].codes(row).is_empty(),
             };
-            found += (0..own.starts.len()).filter(passes).count();
+            found += (0..spans.starts.len()).filter(passes).count();
         }
         assert_eq!(found, expected, "{filter:?}");
     }

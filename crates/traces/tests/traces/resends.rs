@@ -23,7 +23,7 @@ async fn resent_spans_are_counted_in_less_memory_than_their_content_takes() {
         }
         local.flush().await.unwrap();
         // These share their ids and times with the first copies, and are spans of their own.
-        spans.iter_mut().step_by(1000).for_each(|own| own.span_mut().name = "other".into());
+        spans.iter_mut().step_by(1000).for_each(|sent| sent.span_mut().name = "other".into());
     }
     for whole_traces in [false, true] {
         let limits = QueryLimits { memory_bytes: 20 << 20, ..QueryLimits::default() };
