@@ -3,6 +3,8 @@
 //!
 //! A step is used again only if fresh [`Changes`](treering_core::Changes) show no write within the time
 //! that it read. So a late record shows at once, and a flush or a compaction voids nothing.
+//!
+//! A run that was cut off is tried again in slices, each of which is kept, so retries add up to an answer.
 
 mod costs;
 mod known;
@@ -12,6 +14,7 @@ mod tests;
 mod whole;
 
 use std::{
+    any::{Any, TypeId},
     collections::HashMap,
     ops::Range,
     sync::{
@@ -29,9 +32,10 @@ use xxhash_rust::xxh3::xxh3_128;
 
 use crate::{Scope, Shard};
 pub use costs::Costs;
-use known::Known;
+pub use known::Known;
 pub use spread::Helpers;
 use treering_core::{Charge, Joint, Result, Signal, TimeRange, WeakJoint, wire};
+use treering_files::Weigh;
 pub use whole::Whole;
 
 const TYPICAL_ENTRY_BYTES: u64 = 4 << 10;
@@ -39,6 +43,10 @@ const TYPICAL_ENTRY_BYTES: u64 = 4 << 10;
 const SPLICE_BYTES_PER_REPLY_BYTE: usize = 4;
 /// The run under way when a task arrives may miss a write that it must see. The next cannot.
 const MAX_RUNS_WAITED_FOR: usize = 2;
+/// After a run was cut off, the first slice has this many times fewer steps. Each later one has twice
+/// as many as the last, since every slice pays for finding its series again.
+const SLICES_OF_A_LOST_RUN: i64 = 8;
+const REMEMBERED_LOST_RUNS: usize = 1 << 12;
 
 /// A task whose reply has a part for each of some evenly spaced steps, which depends only on the
 /// records in that step's time. Steps are numbered from a fixed origin.
@@ -112,18 +120,43 @@ struct Entry {
     ticket: u64,
 }
 
+impl Weigh for Entry {
+    fn weight_bytes(&self) -> usize {
+        2 * size_of::<Self>() + self.reply.len() + self.known.heap_bytes()
+    }
+}
+
+/// A cached value of any type, with its weight when it was last kept.
+#[derive(Clone)]
+struct Kept {
+    value: Arc<dyn Any + Send + Sync>,
+    bytes: usize,
+}
+
+impl Kept {
+    fn new<T: Weigh>(value: Arc<T>) -> Self {
+        Self { bytes: value.weight_bytes(), value }
+    }
+
+    fn value<T: Weigh>(self) -> Arc<T> {
+        self.value.downcast().expect("a key names its value's type")
+    }
+}
+
 #[derive(Clone)]
 struct ByBytes;
 
-impl Weighter<Question, Arc<Entry>> for ByBytes {
-    fn weight(&self, _: &Question, entry: &Arc<Entry>) -> u64 {
-        (2 * size_of::<Entry>() + entry.reply.len() + entry.known.heap_bytes()) as u64
+impl Weighter<(u128, TypeId), Kept> for ByBytes {
+    fn weight(&self, _: &(u128, TypeId), kept: &Kept) -> u64 {
+        kept.bytes.max(1) as u64
     }
 }
 
 /// One node's cached replies, and the runs under way.
 pub struct Results {
-    cache: Cache<Question, Arc<Entry>, ByBytes>,
+    cache: Cache<(u128, TypeId), Kept, ByBytes>,
+    /// How many steps to begin with, for the questions whose last run did not end.
+    first_slices: Cache<Question, i64>,
     running: Mutex<HashMap<Question, WeakJoint<Result<Arc<Entry>>>>>,
     tickets: AtomicU64,
     pub costs: Costs,
@@ -138,9 +171,30 @@ impl Results {
             .weight_capacity(capacity_bytes)
             .build()
             .expect("both capacities are set");
-        let (hasher, lifecycle) = Default::default();
-        let cache = Cache::with_options(options, ByBytes, hasher, lifecycle);
-        Self { cache, running: Mutex::default(), tickets: AtomicU64::new(0), costs: Costs::new() }
+        Self {
+            cache: Cache::with_options(options, ByBytes, Default::default(), Default::default()),
+            first_slices: Cache::new(REMEMBERED_LOST_RUNS),
+            running: Mutex::default(),
+            tickets: AtomicU64::new(0),
+            costs: Costs::new(),
+        }
+    }
+
+    /// The value of this type under `key`, unless it has been evicted.
+    pub fn kept<T: Weigh>(&self, key: u128) -> Option<Arc<T>> {
+        self.cache.get(&(key, TypeId::of::<T>())).map(Kept::value)
+    }
+
+    /// The value of this type under `key`, which is made once if there is none.
+    pub fn kept_or<T: Weigh>(&self, key: u128, make: impl FnOnce() -> T) -> Arc<T> {
+        let make = || Ok::<_, std::convert::Infallible>(Kept::new(Arc::new(make())));
+        let Ok(kept) = self.cache.get_or_insert_with(&(key, TypeId::of::<T>()), make);
+        kept.value()
+    }
+
+    /// Keeps a value, or weighs it again after it has grown.
+    pub fn keep<T: Weigh>(&self, key: u128, value: Arc<T>) {
+        self.cache.insert((key, TypeId::of::<T>()), Kept::new(value));
     }
 
     pub fn clear(&self) {
@@ -193,15 +247,36 @@ impl Results {
     }
 
     /// Brings the question's entry up to date for the task's steps.
+    ///
+    /// A first run is whole: slices would each wait for the store, and most runs end in time.
     async fn refresh<T: Stepped>(
         self: Arc<Self>,
         question: Question,
         shard: Shard,
         task: Arc<T>,
     ) -> Result<Arc<Entry>> {
+        let mut most_steps = self.first_slices.get(&question).unwrap_or(i64::MAX);
+        loop {
+            let entry = self.extend(question, &shard, &*task, most_steps).await?;
+            if entry.known.has(&task.steps()) {
+                self.first_slices.remove(&question);
+                return Ok(entry);
+            }
+            most_steps = most_steps.saturating_mul(2);
+        }
+    }
+
+    /// Computes the newest `most_steps` of the task's steps that the question's entry lacks, and keeps them.
+    async fn extend<T: Stepped>(
+        &self,
+        question: Question,
+        shard: &Shard,
+        task: &T,
+        most_steps: i64,
+    ) -> Result<Arc<Entry>> {
         let ticket = self.ticket();
         let wanted = task.steps();
-        let old = self.cache.get(&question);
+        let old = self.kept::<Entry>(question);
         let mut is_whole = old.as_ref().is_some_and(|old| old.is_whole);
         let old = old.filter(|old| !is_whole || old.known.steps() == wanted);
         let mut known = old
@@ -214,18 +289,28 @@ impl Results {
         let first_time = task.at(steps.start..steps.start + 1).time();
         known.update(survey.as_ref(), first_time, task.step_nanos());
 
-        let gaps = known.forget_gaps(&wanted);
+        let mut gaps = known.forget_gaps(&wanted);
+        if survey.is_some() {
+            gaps = newest(gaps, most_steps);
+        }
+        let gap_steps: i64 = gaps.iter().map(|gap| gap.end - gap.start).sum();
+        let window_steps = window_steps(task);
+        if gap_steps > window_steps {
+            self.first_slices.insert(question, window_steps.max(gap_steps / SLICES_OF_A_LOST_RUN));
+        }
         let reply = match &old {
             Some(old) if gaps.is_empty() && old.known.steps() == steps => Some(old.reply.clone()),
-            Some(old) if !is_whole && known.runs().next().is_some() => {
-                let fresh = gaps.iter().map(|gap| shard.compute(&*task, gap.clone()));
+            _ if !is_whole && (known.runs().next().is_some() || gaps != [wanted.clone()]) => {
+                let fresh = gaps.iter().map(|gap| shard.compute(task, gap.clone()));
                 let fresh = gaps.iter().zip(try_join_all(fresh).await?);
                 let fresh =
                     fresh.map(|(gap, reply)| Piece::of(&reply, gap, gap.clone(), steps.start));
-                let has = old.known.steps();
-                let kept = known.runs().map(|run| Piece::of(&old.reply, &has, run, steps.start));
-                let spliced =
-                    splice(&shard, &task.at(steps.clone()), &Vec::from_iter(kept.chain(fresh)))?;
+                let kept = old.iter().flat_map(|old| {
+                    let has = old.known.steps();
+                    known.runs().map(move |run| Piece::of(&old.reply, &has, run, steps.start))
+                });
+                let pieces = Vec::from_iter(kept.chain(fresh));
+                let spliced = splice(shard, &task.at(steps.clone()), &pieces)?;
                 is_whole = spliced.is_none();
                 spliced
             }
@@ -233,22 +318,43 @@ impl Results {
         };
         let reply = match reply {
             Some(reply) => {
-                count_hit();
+                known.runs().next().inspect(|_| count_hit());
                 reply
             }
             None => {
                 known.narrow_to(wanted.clone());
+                gaps = vec![wanted.clone()];
                 // A copy, because an encoder's buffer can be twice its contents.
-                Bytes::copy_from_slice(&shard.compute(&*task, wanted.clone()).await?)
+                Bytes::copy_from_slice(&shard.compute(task, wanted).await?)
             }
         };
-        known.learn(wanted, &shard.query.stats());
+        let stats = shard.query.stats();
+        gaps.into_iter().for_each(|gap| known.learn(gap, &stats));
         let entry = Arc::new(Entry { reply, known, is_whole, ticket });
         if survey.is_some() {
-            self.cache.insert(question, entry.clone());
+            self.keep(question, entry.clone());
         }
         Ok(entry)
     }
+}
+
+/// The last `most_steps` steps of some rising gaps.
+fn newest(gaps: Vec<Range<i64>>, mut most_steps: i64) -> Vec<Range<i64>> {
+    let cut = gaps.into_iter().rev().map(|gap| {
+        let steps = most_steps.min(gap.end - gap.start);
+        most_steps -= steps;
+        gap.end - steps..gap.end
+    });
+    let mut kept = Vec::from_iter(cut.filter(|gap| !gap.is_empty()));
+    kept.reverse();
+    kept
+}
+
+/// How many steps one step's window spans. A piece with fewer would mostly read what its neighbours do.
+fn window_steps<T: Stepped>(task: &T) -> i64 {
+    let first = task.steps().start;
+    let window = task.at(first..first + 1).time();
+    (window.end.0.saturating_sub(window.start.0) / task.step_nanos().max(1)).max(1)
 }
 
 impl Entry {
@@ -289,7 +395,8 @@ fn question<T: Stepped>(shard: &Shard, task: &T) -> Question {
     xxh3_128(&wire::encode(&named))
 }
 
-fn count_hit() {
+/// Counts a task that was answered, at least in part, from kept results.
+pub fn count_hit() {
     metrics::counter!("treering_result_cache_hits_total").increment(1);
 }
 

@@ -7,8 +7,9 @@ use treering_core::{Cutoffs, DatabaseId, Revision, Stats, Survey, TimeRange, Tim
 /// Each gap that is computed apart pays for finding its series again.
 const MAX_GAPS: usize = 3;
 
+/// A run of steps, of which some hold what computing them now would give.
 #[derive(Clone, Debug)]
-pub(super) struct Known {
+pub struct Known {
     first_step: i64,
     is_true: Vec<bool>,
     /// The true steps have every write up to these.
@@ -47,7 +48,7 @@ impl Known {
         steps.clone().all(|step| self.get(step))
     }
 
-    fn get(&self, step: i64) -> bool {
+    pub fn get(&self, step: i64) -> bool {
         self.steps().contains(&step) && self.is_true[(step - self.first_step) as usize]
     }
 
@@ -60,6 +61,7 @@ impl Known {
 
     /// Slides as little as it must to cover `wanted`, so that a short window and a long one that
     /// both end at the present share an entry.
+    #[must_use]
     pub fn moved_to(&self, wanted: &Range<i64>) -> Self {
         let length = (self.is_true.len() as i64).max(wanted.end - wanted.start);
         let first_step = self.first_step.clamp(wanted.end - length, wanted.start);

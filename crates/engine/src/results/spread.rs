@@ -9,7 +9,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::{TryStreamExt, future::try_join_all, stream::FuturesOrdered};
 
-use super::{Piece, Stepped, splice};
+use super::{Piece, Stepped, splice, window_steps};
 use crate::{Shard, Worker};
 use treering_core::{Charge, Error, Query, Result, TimeRange, Timestamp};
 
@@ -29,11 +29,8 @@ impl Shard {
     pub(super) async fn compute<T: Stepped>(&self, task: &T, steps: Range<i64>) -> Result<Bytes> {
         let whole = || task.at(steps.clone());
         let Some(helpers) = self.databases.helpers() else { return whole().compute(self).await };
-        // Each piece also reads one step's window, which must not be most of its work.
-        let window = task.at(steps.start..steps.start + 1).time();
-        let window_steps = window.end.0.saturating_sub(window.start.0) / task.step_nanos().max(1);
         let length = steps.end - steps.start;
-        let count = (length / window_steps.max(1)).min(helpers.count() as i64 + 1);
+        let count = (length / window_steps(task)).min(helpers.count() as i64 + 1);
         if count < 2 || whole().encoded().is_none() {
             return whole().compute(self).await;
         }

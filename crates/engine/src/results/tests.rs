@@ -1,3 +1,5 @@
+use std::time::Duration;
+
 use async_trait::async_trait;
 use rand::{Rng, SeedableRng, rngs::StdRng};
 
@@ -24,6 +26,7 @@ struct World {
     /// Whether each helper is up.
     helpers: Vec<bool>,
     is_heavy: bool,
+    step_cost: Duration,
 }
 
 #[derive(Clone)]
@@ -169,7 +172,8 @@ impl Stepped for Count {
         let counts = self.counts();
         self.world.lock().floor = lasting;
         self.world.lock().computed.push(self.steps());
-        tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+        let cost = self.world.lock().step_cost * self.steps().count() as u32;
+        tokio::time::sleep(Duration::from_secs(1) + cost).await;
         Ok(wire::encode(&counts))
     }
 
@@ -245,7 +249,7 @@ async fn any_windows_among_any_writes_get_the_uncached_answer() {
 async fn a_crowd_shares_one_run_and_none_misses_a_write_from_before_it_came() {
     let node = Node::new();
     let crowd = async {
-        tokio::time::sleep(std::time::Duration::from_millis(500)).await;
+        tokio::time::sleep(Duration::from_millis(500)).await;
         node.write(100);
         futures::future::join_all((0..50).map(|_| node.ask(10..12))).await
     };
@@ -278,4 +282,25 @@ async fn only_a_heavy_task_is_shared_and_its_newest_steps_and_a_busy_helpers_sta
         node.0.lock().is_heavy = is_heavy;
         assert_eq!(node.cost(0..100).await, expected);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn retries_of_a_run_that_is_always_cut_off_add_up_to_its_answer() {
+    let node = Node::new();
+    (0..9000).step_by(7).for_each(|time| node.write(time));
+    node.0.lock().step_cost = Duration::from_millis(50);
+    let mut tries = 1;
+    let answer = loop {
+        // The whole takes 41 s, and each try voids the newest step.
+        node.write(8990);
+        match tokio::time::timeout(Duration::from_secs(10), node.ask(100..900)).await {
+            Ok(answer) => break answer,
+            Err(_) => tries += 1,
+        }
+        assert!(tries < 12);
+    };
+    assert_eq!(answer, node.task(100..900).counts());
+    assert_eq!(node.cost(100..900).await, []);
+    node.0.lock().floor = 8000;
+    assert_eq!(node.cost(100..900).await, [(100, 803)], "a run that ended leaves no slices");
 }
