@@ -246,6 +246,26 @@ fn a_flush_that_a_paused_owner_stores_during_a_purge_does_not_outlive_it() {
     });
 }
 
+/// The purge lists its database just as the files that it has replaced are due to be deleted.
+#[test]
+fn a_purge_does_not_wait_again_for_files_that_are_deleted_during_its_listing() {
+    for seed in 0..8 {
+        simulate(async {
+            let cluster = Cluster::start(seed, 1, Config::new("")).await;
+            let world = &cluster.world;
+            cluster.send_now(Signal::Traces, 4).await;
+            sleep(seconds(450 + seed)).await;
+            let began = world.elapsed();
+            delete_through(&cluster.node(0)).await.unwrap();
+            sleep(seconds(40)).await;
+            world.store.faults.lock().list_transfer = seconds(3);
+            await_purged(&cluster).await;
+            let taken = world.elapsed() - began;
+            assert!(taken < world.config.delete_after + seconds(30), "seed {seed}: {taken:?}");
+        });
+    }
+}
+
 pub async fn keep_for(node: &Node, period: Duration) {
     let signal = Signal::Traces;
     let subject = Arc::default();

@@ -46,6 +46,8 @@ pub struct Faults {
     pub cannot_list: BTreeSet<usize>,
     /// The milliseconds that each listing takes beyond the usual.
     pub list_millis: Option<Range<u64>>,
+    /// How long the answer to a listing takes to arrive, once the store has made it.
+    pub list_transfer: Duration,
     /// Machines whose PUTs of slots never end.
     pub hung_logs: BTreeSet<usize>,
     /// Reads of paths that hold the text fail.
@@ -519,7 +521,12 @@ impl ObjectStore for Client {
             if let Some(millis) = millis {
                 sleep(client.world.millis(millis)).await;
             }
-            client.request(None, answer).await
+            let listed = client.request(None, answer).await;
+            let transfer = client.world.store.faults.lock().list_transfer;
+            if !transfer.is_zero() {
+                sleep(transfer).await;
+            }
+            listed
         };
         list.into_stream().map_ok(|objects| stream::iter(objects).map(Ok)).try_flatten().boxed()
     }

@@ -118,7 +118,11 @@ impl Database {
     /// Notes the files that nothing lists, and deletes the logs of format 1 once they are flushed.
     /// Returns those files that were not known to be dead.
     pub(crate) async fn find_litter(&self) -> Result<Vec<String>> {
-        self.state.update(|state| state.is_littered = false);
+        // These may be deleted before the listing's answer arrives, and must not then wait a second time.
+        let already_dead = self.state.update(|state| {
+            state.is_littered = false;
+            BTreeSet::from_iter(state.dead.keys().cloned())
+        });
         let id = self.target.database;
         let objects = self.cx.data.list(&layout::database(id)).await?;
         let (manifest, stems) =
@@ -133,6 +137,7 @@ impl Database {
             .filter(|path| layout::leading_number(path).is_some_and(|n| n <= self.target.token.0));
         let is_dead = |name: &&str| {
             !listed.contains(name)
+                && !already_dead.contains(*name)
                 && name.rsplit_once('-').is_some_and(|(stem, _)| !stems.contains(stem))
         };
         let dead = Vec::from_iter(unlisted.filter_map(|path| path.filename()).filter(is_dead));
