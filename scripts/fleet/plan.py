@@ -1,0 +1,96 @@
+"""The times of the full incident, which every machine and the report share."""
+
+import dataclasses
+import random
+
+# A fault also delays the requests that were under way, so its phase begins this much before it.
+PHASE_LEAD_S = 2
+
+
+@dataclasses.dataclass(frozen=True)
+class Schedule:
+    """Seconds after the load begins."""
+
+    cold_until: int
+    scale_at: int
+    surge_at: int
+    join_at: int
+    peak_at: int
+    slow_at: int
+    slow_until: int
+    kill_at: int
+    pause_at: int
+    pause_until: int
+    calm_at: int
+    leave_at: int
+    end_at: int
+
+    def phases(self) -> dict[str, range]:
+        starts = {
+            "cold": 0,
+            "steady": self.cold_until,
+            "surge": self.surge_at - PHASE_LEAD_S,
+            "join": self.join_at,
+            "ramp": (2 * self.join_at + self.peak_at) // 3,
+            "peak": self.peak_at,
+            "slow": self.slow_at - PHASE_LEAD_S,
+            "kill": self.kill_at - PHASE_LEAD_S,
+            "pause": self.pause_at - PHASE_LEAD_S,
+            "calming": self.calm_at,
+            "leaving": self.leave_at - PHASE_LEAD_S,
+        }
+        ends = [*list(starts.values())[1:], self.end_at]
+        return {name: range(start, end) for (name, start), end in zip(starts.items(), ends)}
+
+
+SCHEDULES = {
+    "full": Schedule(
+        cold_until=30,
+        scale_at=100,
+        surge_at=150,
+        join_at=160,
+        peak_at=270,
+        slow_at=330,
+        slow_until=375,
+        kill_at=420,
+        pause_at=480,
+        pause_until=520,
+        calm_at=530,
+        leave_at=560,
+        end_at=600,
+    ),
+    "rehearsal": Schedule(
+        cold_until=8,
+        scale_at=9,
+        surge_at=20,
+        join_at=24,
+        peak_at=42,
+        slow_at=50,
+        slow_until=58,
+        kill_at=62,
+        pause_at=70,
+        pause_until=78,
+        calm_at=80,
+        leave_at=90,
+        end_at=100,
+    ),
+}
+
+
+@dataclasses.dataclass(frozen=True)
+class Cast:
+    """Which writers, by their place in the list, play which part."""
+
+    founders: range
+    slow: int
+    killed: int
+    paused: int
+    leavers: list[int]
+
+    @classmethod
+    def draw(cls, writers: int, seed: int) -> "Cast":
+        founders = range(writers // 4)
+        slow, killed, paused = random.Random(seed).sample(range(writers), 3)
+        # As many stay as there were at first, so an added writer replaces a founder that was killed.
+        survivors = [writer for writer in range(writers) if writer != killed]
+        return cls(founders, slow, killed, paused, leavers=survivors[len(founders) :])

@@ -1,0 +1,269 @@
+#!/usr/bin/env python3
+"""Plays one machine's whole part in the full incident: a store, a writer or a generator.
+
+Give every machine the same arguments but for --me. Each then acts by its clock alone.
+"""
+
+import argparse
+import contextlib
+import datetime
+import gzip
+import json
+import os
+import pathlib
+import shlex
+import signal
+import subprocess
+import sys
+import threading
+import time
+
+import gauges
+from plan import SCHEDULES, Cast
+
+STORES_START_AT = -16
+FOUNDERS_START_AT = -13
+GENERATORS_START_AT = -7
+METRICS_EVERY_S = 5
+STATUS_EVERY_S = 15
+SLOW_STORE = "300ms"
+
+
+def parse_arguments() -> argparse.Namespace:
+    def addresses(text: str) -> list[str]:
+        return text.split(",")
+
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("treering", help="the binary")
+    parser.add_argument(
+        "folder", type=pathlib.Path, help="gets this machine's logs and measurements"
+    )
+    parser.add_argument(
+        "--me", required=True, help="this machine's HOST:PORT, from one of the three lists"
+    )
+    parser.add_argument(
+        "--writers", type=addresses, required=True, help="at the peak. A quarter found the cluster"
+    )
+    parser.add_argument("--stores", type=addresses, required=True)
+    parser.add_argument("--generators", type=addresses, required=True)
+    parser.add_argument(
+        "--start", type=int, required=True, help="when the load begins: Unix seconds, 20 s ahead"
+    )
+    parser.add_argument("--schedule", choices=SCHEDULES, default="full")
+    parser.add_argument("--scale", default="1")
+    parser.add_argument(
+        "--seed", type=int, default=1, help="of the data, and of which writers fail"
+    )
+    parser.add_argument(
+        "--ranges", type=int, help="ask for an epoch of this many ranges, which begins in the ramp"
+    )
+    parser.add_argument(
+        "--bind", default="0.0.0.0", help="the address on which stores and writers listen"
+    )
+    parser.add_argument("--bench", help="another binary for the stores and generators")
+    parser.add_argument("--serve-flags", type=shlex.split, default="--memory 12GiB")
+    parser.add_argument("--bench-flags", type=shlex.split, default="")
+    parser.add_argument(
+        "--linger", type=int, default=420, help="seconds for which the cluster waits for the audit"
+    )
+    return parser.parse_args()
+
+
+class Machine:
+    def __init__(self, arguments: argparse.Namespace):
+        self.arguments = arguments
+        self.schedule = SCHEDULES[arguments.schedule]
+        self.listen = f"{arguments.bind}:{arguments.me.rpartition(':')[2]}"
+        self.store_urls = [f"http://{store}" for store in arguments.stores]
+        self.child: subprocess.Popen[bytes] | None = None
+
+    def now(self) -> float:
+        return time.time() - self.arguments.start
+
+    def wait_until(self, second: float) -> None:
+        time.sleep(max(0, second - self.now()))
+
+    def say(self, event: str) -> None:
+        with (self.arguments.folder / "events.log").open("a") as events:
+            print(f"{self.now():.1f} s: {self.arguments.me} {event}", file=events)
+
+    def start(
+        self, command: list[str], variables: dict[str, str] | None = None
+    ) -> "subprocess.Popen[bytes]":
+        with (self.arguments.folder / "process.log").open("w") as log:
+            self.child = subprocess.Popen(
+                command, stdout=log, stderr=log, env=os.environ | (variables or {})
+            )
+        return self.child
+
+    def observe(self, is_writer: bool) -> None:
+        """Keeps the machine's totals every second, and a writer's /metrics less often."""
+        with gzip.open(self.arguments.folder / "totals.jsonl.gz", "wt") as file:
+            for second in range(self.schedule.end_at + 1):
+                self.wait_until(second)
+                totals = gauges.machine() | (gauges.process(self.child.pid) if self.child else {})
+                reading = {
+                    "second": second,
+                    "totals": {name: round(value, 3) for name, value in totals.items()},
+                }
+                if is_writer and second % METRICS_EVERY_S == 0:
+                    reading["metrics"] = gauges.node(self.arguments.me)
+                print(json.dumps(reading), file=file, flush=True)
+
+    def keep_statuses(self) -> None:
+        with gzip.open(self.arguments.folder / "status.jsonl.gz", "wt") as file:
+            for second in range(0, self.schedule.end_at + 1, STATUS_EVERY_S):
+                self.wait_until(second)
+                for writer in self.arguments.writers:
+                    with contextlib.suppress(OSError):
+                        status = json.loads(gauges.call(f"http://{writer}/admin/status"))
+                        print(
+                            json.dumps({"second": second, "status": status}), file=file, flush=True
+                        )
+                        break
+
+    def play_store(self) -> None:
+        self.wait_until(STORES_START_AT)
+        binary = self.arguments.bench or self.arguments.treering
+        self.start(
+            [binary, "store", "--memory", "--latency", "20ms..200ms", "--listen", self.listen]
+        )
+        self.wait_until(self.schedule.end_at + self.arguments.linger)
+
+    def play_writer(self) -> None:
+        arguments = self.arguments
+        schedule = self.schedule
+        index = arguments.writers.index(arguments.me)
+        cast = Cast.draw(len(arguments.writers), arguments.seed)
+        variables = {
+            "AWS_ENDPOINT": ",".join(self.store_urls),
+            "AWS_ALLOW_HTTP": "true",
+            "AWS_REGION": "us-east-1",
+            "AWS_ACCESS_KEY_ID": f"node-{index}",
+            "AWS_SECRET_ACCESS_KEY": "treering-dev-secret",
+        }
+        self.wait_until(FOUNDERS_START_AT if index in cast.founders else schedule.join_at)
+        command = [
+            arguments.treering,
+            "serve",
+            "--store",
+            "s3://treering/incident",
+            "--listen",
+            self.listen,
+        ]
+        node = self.start(
+            [*command, "--advertise", arguments.me, *arguments.serve_flags], variables
+        )
+        if index == 0 and arguments.ranges:
+            self.wait_until(schedule.scale_at)
+            command = [
+                arguments.treering,
+                "scale",
+                str(arguments.ranges),
+                "--url",
+                f"http://{arguments.me}",
+            ]
+            self.say(
+                f"asks for {arguments.ranges} ranges: exit {subprocess.run(command, check=False).returncode}"
+            )
+        if index == cast.slow:
+            self.wait_until(schedule.slow_at)
+            self.be_slow(node, variables["AWS_ACCESS_KEY_ID"])
+        if index == cast.killed:
+            self.wait_until(schedule.kill_at)
+            node.kill()
+            self.say("is killed")
+        if index == cast.paused:
+            self.wait_until(schedule.pause_at)
+            node.send_signal(signal.SIGSTOP)
+            self.say("is paused")
+            self.wait_until(schedule.pause_until)
+            node.send_signal(signal.SIGCONT)
+            self.say("wakes")
+        if index in cast.leavers:
+            self.wait_until(schedule.leave_at)
+            node.terminate()
+        with contextlib.suppress(subprocess.TimeoutExpired):
+            self.say(f"ends: exit {node.wait(schedule.end_at + arguments.linger - self.now())}")
+
+    def be_slow(self, node: "subprocess.Popen[bytes]", key_id: str) -> None:
+        """Like a guest whose host is crowded, the node gets a third of its time, and a slow store."""
+        self.say("turns slow")
+        faults = json.dumps({"rules": [{"fault": {"latency": SLOW_STORE}, "key_id": key_id}]})
+        for store in self.store_urls:
+            gauges.call(f"{store}/_faults", "PUT", faults)
+        while self.now() < self.schedule.slow_until:
+            node.send_signal(signal.SIGSTOP)
+            time.sleep(0.06)
+            node.send_signal(signal.SIGCONT)
+            time.sleep(0.03)
+        for store in self.store_urls:
+            gauges.call(f"{store}/_faults", "DELETE")
+        self.say("recovers")
+
+    def play_generator(self) -> None:
+        arguments = self.arguments
+        schedule = self.schedule
+        flags = {
+            "--url": ",".join(f"http://{writer}" for writer in arguments.writers),
+            "--store-url": ",".join(self.store_urls),
+            "--scale": arguments.scale,
+            "--seed": str(arguments.seed),
+            "--steps": "send,audit",
+            "--start": datetime.datetime.fromtimestamp(arguments.start, datetime.UTC).isoformat(),
+            "--duration": f"{schedule.end_at}s",
+            "--incident": f"{schedule.surge_at}s",
+            "--ramp": f"{schedule.peak_at - schedule.surge_at}s",
+            "--calm-at": f"{schedule.calm_at}s",
+            "--part": f"{arguments.generators.index(arguments.me) + 1}/{len(arguments.generators)}",
+            "--meet": arguments.generators[0],
+            "--record": str(arguments.folder / "record.jsonl"),
+        }
+        self.wait_until(GENERATORS_START_AT)
+        command = [arguments.bench or arguments.treering, "bench"]
+        bench = self.start(
+            [
+                *command,
+                *(f"{flag}={value}" for flag, value in flags.items()),
+                *arguments.bench_flags,
+            ]
+        )
+        self.say(f"ends: exit {bench.wait()}")
+
+
+def main() -> None:
+    arguments = parse_arguments()
+    machine = Machine(arguments)
+    roles = {
+        "writer": arguments.writers,
+        "store": arguments.stores,
+        "generator": arguments.generators,
+    }
+    role = next((role for role, members in roles.items() if arguments.me in members), None)
+    if role is None:
+        sys.exit(f"{arguments.me} is in none of --writers, --stores and --generators")
+    if machine.now() > STORES_START_AT:
+        sys.exit(f"--start must be at least {-STORES_START_AT} s ahead")
+    arguments.folder.mkdir(parents=True)
+    part = {"role": role, "cores": len(os.sched_getaffinity(0))} | vars(arguments)
+    (arguments.folder / "part.json").write_text(json.dumps(part, default=str))
+
+    observer = threading.Thread(target=machine.observe, args=[role == "writer"], daemon=True)
+    observer.start()
+    if arguments.me == arguments.stores[0]:
+        threading.Thread(target=machine.keep_statuses, daemon=True).start()
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
+    try:
+        {
+            "writer": machine.play_writer,
+            "store": machine.play_store,
+            "generator": machine.play_generator,
+        }[role]()
+        observer.join()
+    finally:
+        if machine.child:
+            machine.child.kill()
+
+
+if __name__ == "__main__":
+    main()
