@@ -27,6 +27,7 @@ pub async fn demo(urls: Vec<String>) -> anyhow::Result<()> {
             pool: pool.clone(),
             request_records: 2000,
             small_senders: 0.0,
+            resend: 0.0,
             pace: Pace::OnSchedule,
             part: Part::WHOLE,
             end_ns: i64::MAX,

@@ -17,7 +17,7 @@ fn seconds(range: Range<i64>) -> Range<i64> {
 }
 
 fn world() -> World {
-    let surge = Some(Surge { ramp_ns: seconds(60..120), factor: 3, fall_ns: None });
+    let surge = Some(Surge { ramp_ns: seconds(60..120), factor: 3, bursts: None, fall_ns: None });
     World::new(Spec { pod_lifetime_ns: 900 * SECOND_NS, surge, ..Spec::larkspur(0.001, START_NS) })
 }
 
@@ -44,6 +44,18 @@ fn rates_match_the_spec_and_triple_in_a_surge() {
             assert!((0.9..1.1).contains(&ratio), "{encoding:?} at {factor}: {ratio}");
         }
     }
+}
+
+#[test]
+fn a_surge_in_bursts_adds_its_pods_in_equal_steps() {
+    let mut spec = world().spec;
+    spec.surge.as_mut().unwrap().bursts = Some(4);
+    let world = World::new(spec);
+    let running = |second| {
+        let time_ns = START_NS + second * SECOND_NS;
+        (0..world.slot_count()).filter(|&slot| world.is_running(slot, time_ns)).count()
+    };
+    assert_eq!([59, 60, 74, 75, 120].map(running), [90, 135, 135, 180, 270]);
 }
 
 #[test]

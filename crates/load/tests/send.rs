@@ -26,6 +26,15 @@ async fn parts_together_send_exactly_what_one_generator_sends() {
 }
 
 #[tokio::test]
+async fn a_resend_has_the_same_bytes_and_is_counted_once() {
+    let (url, arrivals) = receiver(Duration::ZERO, accept).await;
+    let (figures, error) = bench(&format!("--steps send --flat-out --resend 1 --url {url}")).await;
+    assert_eq!(error, "");
+    assert!(arrivals.lock().values().all(|&count| count == 2));
+    assert_eq!(figures["samples"]["acknowledged"], 18_000);
+}
+
+#[tokio::test]
 async fn a_transient_failure_is_retried_with_the_same_bytes_and_counts_as_latency() {
     let answer = |count| {
         if count < 3 { StatusCode::SERVICE_UNAVAILABLE } else { StatusCode::NO_CONTENT }

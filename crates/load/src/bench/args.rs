@@ -103,6 +103,9 @@ pub struct Args {
     /// The time that the incident takes to reach its peak
     #[arg(long, default_value = "2m", value_parser = humantime::parse_duration, help_heading = "Data")]
     pub ramp: Duration,
+    /// Add the incident's pods in this many bursts, as an autoscaler does [default: one by one]
+    #[arg(long, value_parser = clap::value_parser!(u16).range(1..), help_heading = "Data")]
+    pub bursts: Option<u16>,
     /// End the incident this long after the start. The load falls back to the usual over 20 s
     #[arg(long, value_name = "AFTER", requires = "incident", value_parser = humantime::parse_duration, help_heading = "Data")]
     pub calm_at: Option<Duration>,
@@ -148,6 +151,9 @@ pub struct Args {
     /// The share of pods that send small requests of their own [default: 0; with --shape wide, 0.1]
     #[arg(long, value_name = "SHARE", help_heading = "Sending")]
     pub small_senders: Option<f64>,
+    /// The share of requests that are sent again, as if their acknowledgment had been lost
+    #[arg(long, value_name = "SHARE", default_value_t = 0.0, help_heading = "Sending")]
+    pub resend: f64,
     /// Drop a request that has been failing for this long
     #[arg(long, default_value = "5m", value_parser = humantime::parse_duration, help_heading = "Sending")]
     pub give_up: Duration,
@@ -158,6 +164,9 @@ pub struct Args {
     /// This generator's further rules a second [default: 0; with --shape wide, its share of 500 times --scale]
     #[arg(long, value_name = "RATE", help_heading = "Queries")]
     pub rules: Option<f64>,
+    /// This generator's further reads a second of one pod's newest samples or lines
+    #[arg(long, value_name = "RATE", help_heading = "Queries")]
+    pub read_backs: Option<f64>,
     /// This generator's look-ups of labels a second [default: 0; with --shape wide, its share of 20 times --scale, and at least 1]
     #[arg(long, value_name = "RATE", help_heading = "Queries")]
     pub look_ups: Option<f64>,
@@ -254,10 +263,13 @@ impl Args {
         ensure!((1.0..=100.0).contains(&self.query_surge), "--query-surge must be from 1 to 100");
         ensure!(self.duration.as_secs() >= 1, "--duration must be at least 1s");
         ensure!((0.0..=1.0).contains(&self.small_senders()), "--small-senders must be from 0 to 1");
-        let mut rates = [self.rules, self.look_ups, self.whole_dashboards].into_iter().flatten();
+        ensure!((0.0..=1.0).contains(&self.resend), "--resend must be from 0 to 1");
+        let mut rates = [self.rules, self.read_backs, self.look_ups, self.whole_dashboards]
+            .into_iter()
+            .flatten();
         ensure!(
             rates.all(|rate| rate == 0.0 || (0.01..=10_000.0).contains(&rate)),
-            "--rules, --look-ups and --whole-dashboards must be 0, or from 0.01 to 10,000"
+            "--rules, --read-backs, --look-ups and --whole-dashboards must be 0, or from 0.01 to 10,000"
         );
         ensure!(
             self.deploy_at.is_none() || self.shape == Shape::Wide,
@@ -371,10 +383,10 @@ impl Args {
     }
 
     fn spec(&self) -> Spec {
-        let own_start_ns =
+        let default_start_ns =
             if self.flat_out { now_ns() - self.duration_ns() } else { now_ns() + 2 * SECOND_NS };
         let start_ns =
-            self.start.map_or(own_start_ns / SECOND_NS, jiff::Timestamp::as_second) * SECOND_NS;
+            self.start.map_or(default_start_ns / SECOND_NS, jiff::Timestamp::as_second) * SECOND_NS;
         let deploy_ns = self.deploy_at.map(|after| start_ns + after.as_nanos() as i64);
         let mut spec = Spec { seed: self.seed, deploy_ns, ..self.shape.spec(self.scale, start_ns) };
         if let [samples, lines, spans] = self.backfill[..] {
@@ -392,7 +404,8 @@ impl Args {
             let surge_ns = start_ns + after.as_nanos() as i64;
             let calm_ns = self.calm_at.map(|after| start_ns + after.as_nanos() as i64);
             let fall_ns = calm_ns.map(|calm_ns| calm_ns..calm_ns + FALL_NS);
-            Surge { ramp_ns: surge_ns..surge_ns + self.ramp.as_nanos() as i64, factor: 3, fall_ns }
+            let ramp_ns = surge_ns..surge_ns + self.ramp.as_nanos() as i64;
+            Surge { ramp_ns, factor: 3, bursts: self.bursts.map(usize::from), fall_ns }
         });
         spec
     }
@@ -450,6 +463,7 @@ impl Args {
         Rates {
             queries: self.dashboards.map_or(queries, f64::from),
             rules: self.rules.unwrap_or(rules),
+            read_backs: self.read_backs.unwrap_or(0.0),
             look_ups: self.look_ups.unwrap_or(look_ups),
             dashboards: self.whole_dashboards.unwrap_or(dashboards),
             surge: self.query_surge,

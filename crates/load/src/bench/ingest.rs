@@ -45,6 +45,7 @@ impl Bench {
             pool,
             request_records,
             small_senders,
+            resend: args.resend,
             pace,
             part,
             end_ns,

@@ -274,13 +274,15 @@ struct StoreEffort {
 
 pub struct StoreMeter {
     client: reqwest::Client,
+    /// A listing goes to every store, where one bucket would see it once. So each counts its share.
+    stores: usize,
     /// Each store's totals.
     last: BTreeMap<String, StoreUse>,
 }
 
 impl StoreMeter {
     pub async fn start(urls: &[String], client: reqwest::Client) -> anyhow::Result<Self> {
-        let mut meter = Self { client, last: BTreeMap::new() };
+        let mut meter = Self { client, stores: urls.len(), last: BTreeMap::new() };
         for url in urls {
             meter.last.insert(url.clone(), meter.totals(url, STATS_TIMEOUT).await?);
         }
@@ -292,13 +294,18 @@ impl StoreMeter {
         let effort: StoreEffort = serde_json::from_value(stats.clone())?;
         let StoreEffort { cpu_ms, memory_bytes, .. } = effort;
         let kinds = effort.kinds.into_iter();
+        let list_share = 1.0 / self.stores as f64;
+        let counts: StoreCounts = serde_json::from_value(stats)?;
         Ok(StoreUse {
             kinds: kinds
                 .map(|(kind, requests)| {
-                    (kind, [requests.put + requests.list, requests.get + requests.head])
+                    (
+                        kind,
+                        [requests.put + requests.list * list_share, requests.get + requests.head],
+                    )
                 })
                 .collect(),
-            counts: serde_json::from_value(stats)?,
+            counts: StoreCounts { list: counts.list * list_share, ..counts },
             process: ProcessUse { cpu_ms, memory_bytes, ..ProcessUse::default() },
             cores_available: effort.cores,
             latency_ms: effort.latency_ms,

@@ -44,11 +44,13 @@ pub struct Spec {
     pub failing_services: usize,
 }
 
-/// New pods and lanes join at an even pace, until there are `factor` times as many.
+/// New pods and lanes join until there are `factor` times as many.
 #[derive(Clone, Debug)]
 pub struct Surge {
     pub ramp_ns: Range<i64>,
     pub factor: usize,
+    /// They join in this many equal bursts, or else at an even pace.
+    pub bursts: Option<usize>,
     /// When they leave again, at an even pace and the newest first.
     pub fall_ns: Option<Range<i64>>,
 }
@@ -85,16 +87,18 @@ impl Spec {
 
     /// When each of the `usual` pods or lanes runs, and then each that the surge adds.
     fn lives_ns(&self, usual: usize) -> impl Iterator<Item = Range<i64>> {
-        let surge = self.surge.iter().flat_map(move |Surge { ramp_ns, factor, fall_ns }| {
-            let added = usual * factor.saturating_sub(1);
-            let along = move |times_ns: &Range<i64>, index: usize| {
-                times_ns.start + (times_ns.end - times_ns.start) / added as i64 * index as i64
-            };
-            (0..added).map(move |index| {
-                let end_ns = fall_ns.as_ref().map(|fall_ns| along(fall_ns, added - index));
-                along(ramp_ns, index)..end_ns.unwrap_or(i64::MAX)
-            })
-        });
+        let surge =
+            self.surge.iter().flat_map(move |Surge { ramp_ns, factor, bursts, fall_ns }| {
+                let added = usual * factor.saturating_sub(1);
+                let along = move |times_ns: &Range<i64>, index: usize| {
+                    times_ns.start + (times_ns.end - times_ns.start) / added as i64 * index as i64
+                };
+                (0..added).map(move |index| {
+                    let end_ns = fall_ns.as_ref().map(|fall_ns| along(fall_ns, added - index));
+                    let burst_size = bursts.map_or(1, |bursts| added.div_ceil(bursts));
+                    along(ramp_ns, index - index % burst_size)..end_ns.unwrap_or(i64::MAX)
+                })
+            });
         std::iter::repeat_n(self.start_ns..i64::MAX, usual).chain(surge)
     }
 }

@@ -9,6 +9,7 @@ use opentelemetry_proto::tonic::collector::trace::v1::ExportTraceServiceResponse
 use prost::Message;
 
 use super::{Protocol, Sender};
+use crate::data::Random;
 use crate::target::for_tenant;
 
 /// Prometheus's backoff.
@@ -31,6 +32,15 @@ enum Outcome {
     Retry(String),
 }
 
+/// A request's final answer.
+struct Delivery {
+    /// The records that were refused or given up on.
+    lost: u64,
+    problem: Option<String>,
+    /// No node that it went to was down or silent.
+    is_healthy: bool,
+}
+
 impl Sender {
     /// Latency runs from `due_ns`, so it includes every retry and any wait behind earlier requests.
     /// Returns whether every record was acknowledged.
@@ -41,9 +51,38 @@ impl Sender {
         records: u64,
         due_ns: i64,
     ) -> bool {
+        let began_ns = self.clock.now_ns();
+        let mut delivery = self.until_answered(tenant, &body, records, due_ns).await;
+        self.count(due_ns, |flow| {
+            flow.latencies.record(self.clock.since(due_ns));
+            if delivery.is_healthy {
+                flow.healthy_max_ms =
+                    flow.healthy_max_ms.max(self.clock.since(began_ns).as_millis() as u64);
+            }
+        });
+        let mut random = Random::new(due_ns as u64).at(body.len() as u64);
+        if delivery.lost == 0 && random.chance(self.plan.resend) {
+            delivery = self.until_answered(tenant, &body, records, due_ns).await;
+        }
+        self.count(self.clock.now_ns(), |flow| {
+            flow.acknowledged += records - delivery.lost;
+            flow.dropped += delivery.lost;
+        });
+        if let Some(problem) = delivery.problem {
+            self.tally.lock().first_drop.get_or_insert(problem);
+        }
+        delivery.lost == 0
+    }
+
+    async fn until_answered(
+        &self,
+        tenant: Option<&str>,
+        body: &Bytes,
+        records: u64,
+        due_ns: i64,
+    ) -> Delivery {
         let mut backoff = FIRST_BACKOFF;
         let pool = &self.plan.pool;
-        let began_ns = self.clock.now_ns();
         let mut is_healthy = true;
         let (lost, problem) = loop {
             let member = pool.next();
@@ -75,21 +114,7 @@ impl Sender {
                 backoff = LONGEST_BACKOFF.min(backoff * 2);
             }
         };
-        self.count(due_ns, |flow| {
-            flow.latencies.record(self.clock.since(due_ns));
-            if is_healthy {
-                flow.healthy_max_ms =
-                    flow.healthy_max_ms.max(self.clock.since(began_ns).as_millis() as u64);
-            }
-        });
-        self.count(self.clock.now_ns(), |flow| {
-            flow.acknowledged += records - lost;
-            flow.dropped += lost;
-        });
-        if let Some(problem) = problem {
-            self.tally.lock().first_drop.get_or_insert(problem);
-        }
-        lost == 0
+        Delivery { lost, problem, is_healthy }
     }
 
     async fn attempt(

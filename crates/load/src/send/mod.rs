@@ -46,6 +46,8 @@ pub struct Plan {
     pub request_records: usize,
     /// The share of pods that send requests of their own, and not through an agent.
     pub small_senders: f64,
+    /// The share of acknowledged requests that are sent again.
+    pub resend: f64,
     pub pace: Pace,
     pub part: Part,
     pub end_ns: i64,

@@ -169,7 +169,8 @@ mod tests {
     #[test]
     fn the_lines_of_a_pod_include_those_of_another_with_its_name() {
         let second = |number: i64| (1_800_000_000 + number) * SECOND_NS;
-        let surge = Some(Surge { ramp_ns: second(30)..second(70), factor: 3, fall_ns: None });
+        let surge =
+            Some(Surge { ramp_ns: second(30)..second(70), factor: 3, bursts: None, fall_ns: None });
         let world = Arc::new(World::new(Spec { surge, ..Spec::larkspur(0.125, second(0)) }));
         let now_ns = second(69);
         let mut pod = Pod::default();

@@ -76,6 +76,12 @@ const OVERVIEWS: [Kind; 2] = [
     kind("services with errors", Metrics, 1, Nothing, metrics::services_with_errors),
 ];
 
+/// What a sender's owner asks, to see that its records arrived.
+const READ_BACKS: [Kind; 2] = [
+    kind("read-back of samples", Metrics, 1, PodLabels, metrics::pod_samples),
+    kind("read-back of lines", Logs, 1, PodLabels, logs::of_pod),
+];
+
 const LOOK_UPS: [Kind; 4] = [
     kind("look-up of instances", Metrics, 5, Nothing, lookups::instances),
     kind("look-up of jobs", Metrics, 2, Nothing, lookups::all_jobs),
@@ -101,6 +107,8 @@ pub struct Rates {
     pub queries: f64,
     /// Further rules. An incident adds none.
     pub rules: f64,
+    /// Further reads of one pod. An incident adds none.
+    pub read_backs: f64,
     pub look_ups: f64,
     pub dashboards: f64,
     /// By how much an incident multiplies the others.
@@ -114,6 +122,7 @@ pub struct Mix {
     queries: Vec<Kind>,
     incident_queries: Vec<Kind>,
     rules: Vec<Kind>,
+    read_backs: Vec<Kind>,
     look_ups: Vec<Kind>,
     dashboard: Vec<Kind>,
 }
@@ -153,19 +162,21 @@ impl Mix {
             queries: list(&[&RULES, &PANELS]),
             incident_queries: list(&[&RULES, &PANELS, &OVERVIEWS]),
             rules: list(&[&RULES]),
+            read_backs: list(&[&READ_BACKS]),
             look_ups: list(&[&LOOK_UPS]),
             dashboard,
         }
     }
 
     /// Each list with its visits a second. The dashboard is last.
-    fn lists(&self, is_incident: bool) -> [(&[Kind], f64); 4] {
-        let Rates { queries, rules, look_ups, dashboards, surge } = self.rates;
+    fn lists(&self, is_incident: bool) -> [(&[Kind], f64); 5] {
+        let Rates { queries, rules, read_backs, look_ups, dashboards, surge } = self.rates;
         let (single, surge) =
             if is_incident { (&self.incident_queries, surge) } else { (&self.queries, 1.0) };
         let all = [
             (single, queries * surge),
             (&self.rules, rules),
+            (&self.read_backs, read_backs),
             (&self.look_ups, look_ups * surge),
             (&self.dashboard, dashboards * surge),
         ];
