@@ -26,6 +26,7 @@ FOUNDERS_START_AT = -13
 GENERATORS_START_AT = -7
 METRICS_EVERY_S = 5
 STATUS_EVERY_S = 15
+READ_BACKS_A_SECOND = 60
 SLOW_STORE = "300ms"
 
 
@@ -47,7 +48,10 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--stores", type=addresses, required=True)
     parser.add_argument("--generators", type=addresses, required=True)
     parser.add_argument(
-        "--start", type=int, required=True, help="when the load begins: Unix seconds, 20 s ahead"
+        "--start",
+        type=int,
+        required=True,
+        help="when the load begins: Unix seconds, 20 s and --backfill ahead",
     )
     parser.add_argument("--schedule", choices=SCHEDULES, default="full")
     parser.add_argument("--scale", default="1")
@@ -59,6 +63,13 @@ def parse_arguments() -> argparse.Namespace:
     )
     parser.add_argument(
         "--bind", default="0.0.0.0", help="the address on which stores and writers listen"
+    )
+    parser.add_argument("--gentle", action="store_true", help="no bursts, resends or read-backs")
+    parser.add_argument(
+        "--history", type=int, default=0, help="seconds of earlier records, at the usual density"
+    )
+    parser.add_argument(
+        "--backfill", type=int, default=0, help="seconds before --start in which to send those"
     )
     parser.add_argument("--bench", help="another binary for the stores and generators")
     parser.add_argument("--serve-flags", type=shlex.split, default="--memory 12GiB")
@@ -123,7 +134,7 @@ class Machine:
                         break
 
     def play_store(self) -> None:
-        self.wait_until(STORES_START_AT)
+        self.wait_until(STORES_START_AT - self.arguments.backfill)
         binary = self.arguments.bench or self.arguments.treering
         self.start(
             [binary, "store", "--memory", "--latency", "20ms..200ms", "--listen", self.listen]
@@ -142,7 +153,9 @@ class Machine:
             "AWS_ACCESS_KEY_ID": f"node-{index}",
             "AWS_SECRET_ACCESS_KEY": "treering-dev-secret",
         }
-        self.wait_until(FOUNDERS_START_AT if index in cast.founders else schedule.join_at)
+        self.wait_until(
+            FOUNDERS_START_AT - arguments.backfill if index in cast.founders else schedule.join_at
+        )
         command = [
             arguments.treering,
             "serve",
@@ -204,22 +217,31 @@ class Machine:
     def play_generator(self) -> None:
         arguments = self.arguments
         schedule = self.schedule
+        # Senders that start late catch up as fast as the cluster lets them.
+        history = arguments.history
         flags = {
             "--url": ",".join(f"http://{writer}" for writer in arguments.writers),
             "--store-url": ",".join(self.store_urls),
             "--scale": arguments.scale,
             "--seed": str(arguments.seed),
             "--steps": "send,audit",
-            "--start": datetime.datetime.fromtimestamp(arguments.start, datetime.UTC).isoformat(),
-            "--duration": f"{schedule.end_at}s",
-            "--incident": f"{schedule.surge_at}s",
+            "--start": datetime.datetime.fromtimestamp(
+                arguments.start - history, datetime.UTC
+            ).isoformat(),
+            "--duration": f"{history + schedule.end_at}s",
+            "--incident": f"{history + schedule.surge_at}s",
             "--ramp": f"{schedule.peak_at - schedule.surge_at}s",
-            "--calm-at": f"{schedule.calm_at}s",
+            "--calm-at": f"{history + schedule.calm_at}s",
             "--part": f"{arguments.generators.index(arguments.me) + 1}/{len(arguments.generators)}",
             "--meet": arguments.generators[0],
             "--record": str(arguments.folder / "record.jsonl"),
         }
-        self.wait_until(GENERATORS_START_AT)
+        if not arguments.gentle:
+            read_backs = max(
+                0.01, READ_BACKS_A_SECOND * float(arguments.scale) / len(arguments.generators)
+            )
+            flags |= {"--bursts": "10", "--resend": "0.01", "--read-backs": str(read_backs)}
+        self.wait_until(GENERATORS_START_AT - arguments.backfill)
         command = [arguments.bench or arguments.treering, "bench"]
         bench = self.start(
             [
@@ -242,8 +264,8 @@ def main() -> None:
     role = next((role for role, members in roles.items() if arguments.me in members), None)
     if role is None:
         sys.exit(f"{arguments.me} is in none of --writers, --stores and --generators")
-    if machine.now() > STORES_START_AT:
-        sys.exit(f"--start must be at least {-STORES_START_AT} s ahead")
+    if machine.now() > STORES_START_AT - arguments.backfill:
+        sys.exit(f"--start must be at least {arguments.backfill - STORES_START_AT} s ahead")
     arguments.folder.mkdir(parents=True)
     part = {"role": role, "cores": len(os.sched_getaffinity(0))} | vars(arguments)
     (arguments.folder / "part.json").write_text(json.dumps(part, default=str))

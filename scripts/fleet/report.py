@@ -32,10 +32,11 @@ def print_numbers(title: str, rows: dict[str, Totals], digits: int, least: float
     print_table(title, cells)
 
 
-def bench_figures(treering: str, folder: pathlib.Path, phases: Phases) -> dict:
+def bench_figures(treering: str, folder: pathlib.Path, phases: Phases, history: int) -> dict:
     figures = folder / "figures.json"
     named = ",".join(
-        f"{name}={seconds.start}s..{seconds.stop}s" for name, seconds in phases.items()
+        f"{name}={history + seconds.start}s..{history + seconds.stop}s"
+        for name, seconds in phases.items()
     )
     command: list[str | pathlib.Path] = [
         treering,
@@ -61,7 +62,8 @@ def print_requests(figures: dict, phases: Phases) -> None:
         return "; ".join(f"{summary[key]:,.0f}" for key in ("p50", "p99", "max")) if summary else ""
 
     rows = {}
-    for name, prefix in [*((name, f"{name}: ") for name in phases), ("all", "")]:
+    for name in phases:
+        prefix = f"{name}: "
         queries = figures.get(f"{prefix}dashboards", {})
         limits = [
             kind
@@ -258,7 +260,14 @@ def main() -> None:
     for event in sorted(events, key=lambda line: float(line.split()[0])):
         if not event.endswith("ends: exit 0"):
             print(f"- {event}")
-    print_requests(bench_figures(arguments.treering, arguments.folder, phases), phases)
+    with_whole = phases | {
+        "all": range(schedule.end_at),
+        "warm": range(schedule.cold_until, schedule.end_at),
+    }
+    history = machines[0].part.get("history", 0)
+    print_requests(
+        bench_figures(arguments.treering, arguments.folder, with_whole, history), with_whole
+    )
     print_tails(writers, schedule)
     print_machines(writers, phases)
     print_counters(writers, phases)
