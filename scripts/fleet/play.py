@@ -2,6 +2,7 @@
 """Plays one machine's whole part in the full incident: a store, a writer or a generator.
 
 Give every machine the same arguments but for --me. Each then acts by its clock alone.
+The stores and writers let anyone in, so use a private network.
 """
 
 import argparse
@@ -165,7 +166,8 @@ class Machine:
             self.listen,
         ]
         node = self.start(
-            [*command, "--advertise", arguments.me, *arguments.serve_flags], variables
+            [*command, "--advertise", arguments.me, "--allow-anonymous", *arguments.serve_flags],
+            variables,
         )
         if index == 0 and arguments.ranges:
             self.wait_until(schedule.scale_at)
