@@ -13,7 +13,7 @@ use std::{
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 
-use crate::{Budget, Class};
+use crate::{Budget, Class, Topic, room::Kind};
 
 /// A query is heavy once it has used this much. A dashboard's panel uses less, even with cold caches.
 const CHEAP_TIME: Duration = Duration::from_millis(250);
@@ -38,19 +38,14 @@ pub struct Rank {
     /// The time since it arrived at its first node.
     pub age: Duration,
     pub used: Duration,
-    /// Drawn at random. Of cheap queries that have used as much, the lowest goes first. So in an overload
-    /// all nodes drop the same queries, where by arrival each would drop a part of nearly every one.
-    #[serde(default)]
-    pub lot: u8,
+    pub topic: Topic,
 }
 
 /// Why a query was stopped.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Refusal {
-    #[error("overloaded: this node's cores are busy with cheaper or earlier queries")]
+    #[error("overloaded: this node's cores or its link to the store are busy with earlier queries")]
     Cores,
-    #[error("overloaded: this node's link to the store is busy with cheaper or earlier queries")]
-    Link,
     #[error("overloaded: other queries hold this node's memory for queries")]
     Memory,
     #[error("overloaded: this node is near its --memory, and keeps the rest for writes")]
@@ -79,7 +74,7 @@ pub(crate) struct Usage {
     pub tenant: u64,
     pub is_rule: bool,
     pub born: Instant,
-    lot: u8,
+    topic: OnceLock<Topic>,
     used_nanos: AtomicU64,
     /// What the same work used when it last ran.
     expected_nanos: AtomicU64,
@@ -98,7 +93,6 @@ pub(crate) struct Place {
     pub class: Class,
     /// For a query, how many times its use has doubled.
     pub level: u32,
-    pub lot: u8,
     pub born: Option<Instant>,
 }
 
@@ -110,7 +104,10 @@ impl Usage {
             id: LAST_ID.fetch_add(1, Relaxed),
             tenant: rank.tenant,
             is_rule: rank.is_rule,
-            lot: rank.lot,
+            topic: match rank.topic == Topic::default() {
+                true => OnceLock::new(),
+                false => rank.topic.into(),
+            },
             born: now.checked_sub(rank.age).unwrap_or(now),
             used_nanos: AtomicU64::new(rank.used.as_nanos() as u64),
             expected_nanos: AtomicU64::new(0),
@@ -150,8 +147,18 @@ impl Usage {
         } else {
             (Class::Cheap, level)
         };
-        let lot = if class == Class::Cheap { self.lot } else { 0 };
-        Place { class, level, lot, born: Some(self.born) }
+        Place { class, level, born: Some(self.born) }
+    }
+
+    /// A query that has no text, such as a group of rules, is like no other.
+    fn topic(&self) -> Topic {
+        let unique = Topic { shape: self.id as u32, text: u32::MAX };
+        self.topic.get().copied().unwrap_or(unique)
+    }
+
+    pub fn kind(&self) -> Kind {
+        let Self { tenant, is_rule, .. } = *self;
+        Kind::of(&Rank { tenant, is_rule, topic: self.topic(), ..Rank::default() })
     }
 
     pub fn refusal(&self) -> Option<Refusal> {
@@ -220,7 +227,7 @@ impl Account {
 
     pub(crate) fn place(&self) -> Place {
         match self.owner() {
-            &Owner::Background(class) => Place { class, level: 0, lot: 0, born: None },
+            &Owner::Background(class) => Place { class, level: 0, born: None },
             Owner::Query(usage) => usage.place(),
         }
     }
@@ -234,14 +241,18 @@ impl Account {
         self.usage().map(|usage| Rank {
             tenant: usage.tenant,
             is_rule: usage.is_rule,
-            lot: usage.lot,
+            topic: usage.topic(),
             age: usage.born.elapsed(),
             used: Duration::from_nanos(usage.used_nanos.load(Relaxed)),
         })
     }
 
-    /// Gives a query now the place that it will have once it has used so much. If it is going to be
-    /// refused, that is then before it has used anything.
+    /// Says what a query asks, before any of its tasks is started.
+    pub fn set_topic(&self, topic: Topic) {
+        self.usage().inspect(|usage| _ = usage.topic.set(topic));
+    }
+
+    /// Gives a query now the place that it will have once it has used so much, so that it delays no cheaper one.
     pub fn expect(&self, total: Duration) {
         if let Some(usage) = self.usage() {
             usage.expected_nanos.fetch_max(total.as_nanos() as u64, Relaxed);
@@ -266,6 +277,7 @@ impl Account {
         }
         let Some(usage) = self.usage() else { return Ok(self.spawn(query).await) };
         let mut task = self.spawn(query);
+        self.budget().with_queue(|queue| queue.room.redeem(usage.kind()));
         let cancel = CancelOnDrop(self);
         let outcome = tokio::select! {
             biased;
@@ -276,7 +288,7 @@ impl Account {
         outcome
     }
 
-    /// Whether a query has been cancelled or shed.
+    /// Whether a query has been cancelled or stopped.
     pub fn is_refused(&self) -> bool {
         self.usage().is_some_and(|usage| usage.refusal().is_some())
     }

@@ -13,16 +13,21 @@ use std::{
     time::{Duration, Instant},
 };
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use rustix::time::{ClockId, clock_gettime};
 
-use crate::{Budget, Class, Refusal, WriteThreads, account::Place, queue::Queue, task::Runnable};
+use crate::{
+    Budget, Class, Credit, Rank, Refusal, WriteThreads,
+    queue::Queue,
+    room::{Kind, Room},
+    task::Runnable,
+};
 
 /// By class: whatever else runs, it may have one thread for one part in this many of the time.
 const FLOORS: [u32; 5] = [1, 3, 1, 4, 4];
-/// The same once writes have used up their share of stops.
+/// The floors once writes have used up their share of stops.
 const LEAST_FLOORS: [u32; 5] = [1, 1, 4, 8, 8];
-/// So much of a floor can be saved up, since it is looked at only at ticks.
+/// How much of a floor can be saved up, since floors are looked at only at ticks.
 const FLOOR_CREDIT: Duration = Duration::from_millis(20);
 /// A burst of writes that needs every core stops all other work, floors too, for this long at most.
 const LONGEST_STOP: Duration = Duration::from_millis(200);
@@ -35,10 +40,6 @@ const BUSY_TICK: Duration = Duration::from_millis(10);
 const WIDEN_AFTER: Duration = Duration::from_millis(2);
 /// A cheap query's poll that takes longer has failed to yield, and counts as a heavy one's.
 const LONG_POLL: Duration = Duration::from_millis(20);
-/// Queries that have waited for cores without a break for less than this are a burst, and no backlog.
-const BACKLOG_AFTER: Duration = Duration::from_millis(500);
-/// A queue's recent length is its mean over about this long.
-const BACKLOG_MEMORY: Duration = Duration::from_secs(1);
 /// How often queues and memory are looked at for queries to refuse.
 const REVIEW_EVERY: Duration = Duration::from_millis(50);
 
@@ -59,11 +60,6 @@ struct State {
     floors: [u32; 5],
     /// Since when cheap queries have had a thread without a break.
     cheap_since: Option<Instant>,
-    /// Since when some query has been waiting for one.
-    queued_since: Option<Instant>,
-    recent_backlog: f32,
-    /// What writes leave, as of the last tick.
-    cores_left: f64,
     /// For how many more seconds writes may stop all other work, as of `stop_checked_at`.
     stop_credit: f64,
     stop_checked_at: Instant,
@@ -81,8 +77,7 @@ struct State {
 struct Poll {
     worker: ThreadId,
     class: Class,
-    /// As it began.
-    place: Place,
+    query: Option<u64>,
     started: Instant,
     is_of_oldest: bool,
 }
@@ -112,9 +107,6 @@ impl Cores {
             carried: 0.0,
             floors: FLOORS,
             cheap_since: None,
-            queued_since: None,
-            recent_backlog: 0.0,
-            cores_left: count as f64,
             stop_credit: LONGEST_STOP.as_secs_f64(),
             stop_checked_at: Instant::now(),
             stop_gain: 0.0,
@@ -127,12 +119,6 @@ impl Cores {
     /// so one that left them nothing would fail them all.
     fn kept_for_queries(&self) -> usize {
         self.count / 4
-    }
-
-    fn waiting_for_each(&self, state: &State) -> f32 {
-        let floor = 1.0 / f64::from(LEAST_FLOORS[Class::Cheap as usize]);
-        let floor = floor.max(self.kept_for_queries() as f64);
-        (state.queue.waiting_queries() as f64 / state.cores_left.max(floor)) as f32
     }
 
     /// Takeovers have as many, since writes wait for them.
@@ -168,20 +154,34 @@ impl Budget {
         self.0.cores.state.lock().used
     }
 
-    /// How many queries wait for each core that writes leave. It is zero if one more would soon get a core.
-    pub fn backlog(&self) -> f32 {
-        let state = self.0.cores.state.lock();
-        if state.queued_since.is_none_or(|since| since.elapsed() < BACKLOG_AFTER) {
-            return 0.0;
-        }
-        self.0.cores.waiting_for_each(&state)
+    /// What queriers may send here without asking.
+    pub fn credit(&self) -> Credit {
+        self.0.cores.state.lock().queue.room.credit()
     }
 
-    /// The same, unless more have been waiting of late. A busy node's queue empties whenever its
-    /// queries all wait for another node, and that is no room for more work.
-    pub fn recent_backlog(&self) -> f32 {
-        let now = self.backlog();
-        now.max(self.0.cores.state.lock().recent_backlog.floor())
+    /// Waits until this node has room for a query.
+    pub async fn room(&self, rank: Rank) {
+        if let Some(grant) = self.with_room(|room, now| room.ask(&rank, now)) {
+            _ = grant.await;
+        }
+    }
+
+    /// Says that a query no longer needs room to be kept for it. [`crate::Account::run`] does so itself.
+    pub fn redeem_room(&self, rank: Rank) {
+        self.with_room(|room, _| room.redeem(Kind::of(&rank)));
+    }
+
+    /// Whether this node has room now for a task that is usually another's.
+    pub fn spare_room(&self, rank: Rank) -> bool {
+        self.with_room(|room, now| room.spare(&rank, now))
+    }
+
+    fn with_room<T>(&self, action: impl FnOnce(&mut Room, Instant) -> T) -> T {
+        let now = Instant::now();
+        let mut state = self.0.cores.state.lock();
+        let outcome = action(&mut state.queue.room, now);
+        unlock(state);
+        outcome
     }
 
     /// Has the threads that are idle now do a chore of their own, such as freeing their pages.
@@ -246,7 +246,7 @@ impl Budget {
             state.polls.push(Poll {
                 worker,
                 class,
-                place: runnable.metadata().place(),
+                query: runnable.metadata().usage().map(|usage| usage.id),
                 started: now,
                 is_of_oldest,
             });
@@ -263,9 +263,8 @@ impl Budget {
             *worker.next.lock() = Some(next);
             worker.thread.unpark();
         }
-        let has_queue = state.queue.has_waiting_query();
-        state.queued_since = has_queue.then(|| state.queued_since.unwrap_or_else(Instant::now));
-        self.0.cores.has_waiting.store(!state.queue.is_empty(), SeqCst);
+        let has_waiting = !state.queue.is_empty() || !state.queue.room.is_at_rest();
+        self.0.cores.has_waiting.store(has_waiting, SeqCst);
     }
 
     fn work(&self) {
@@ -286,7 +285,7 @@ impl Budget {
                 state.idle.push(worker.clone());
             }
             self.dispatch(&mut state);
-            drop(state);
+            unlock(state);
             let runnable = loop {
                 match next.take().or_else(|| worker.next.lock().take()) {
                     Some(next) => break next,
@@ -315,10 +314,9 @@ impl Budget {
             thread::sleep(if is_busy { BUSY_TICK } else { REVIEW_EVERY });
             let is_due = reviewed.elapsed() >= REVIEW_EVERY;
             let for_link = is_due.then(|| self.0.downloads.waiting_queries());
-            let state = &mut *self.0.cores.state.lock();
+            let mut state = self.0.cores.state.lock();
             let Cores { count, write_threads, .. } = &self.0.cores;
             let left = *count as f64 - write_threads.cores_needed();
-            state.cores_left = left;
             let free = left.max(0.0) + state.carried;
             // The average alone counts their waits too, and so is high whenever the cores are full.
             let are_short = left <= 0.0 && state.stop_credit < LONGEST_STOP.as_secs_f64() / 4.0;
@@ -327,24 +325,26 @@ impl Budget {
             state.carried = free.fract();
             state.demote_long_polls(*count);
             if let Some(for_link) = for_link {
-                // A pause of the whole process is no query's fault.
-                state.queue.shed(
-                    &Vec::from_iter(state.polls.iter().map(|poll| poll.place)),
-                    &for_link,
-                    &self.0.memory,
-                    reviewed.elapsed().min(2 * REVIEW_EVERY),
-                );
+                state.queue.note_link(for_link);
+                state.queue.limit_heavy();
                 state.queue.limit_pauses(&self.0.memory, REVIEW_EVERY);
                 if self.0.memory.is_exhausted() {
                     state.queue.refuse_heavy(Refusal::Headroom);
                 }
-                let gap = self.0.cores.waiting_for_each(state) - state.recent_backlog;
-                state.recent_backlog += gap * REVIEW_EVERY.div_duration_f32(BACKLOG_MEMORY);
                 reviewed = Instant::now();
             }
-            self.dispatch(state);
+            state.queue.room.review(Instant::now());
+            self.dispatch(&mut state);
+            unlock(state);
         }
     }
+}
+
+/// Tells those that have got room.
+fn unlock(mut state: MutexGuard<'_, State>) {
+    let grants = state.queue.room.grants(Instant::now());
+    drop(state);
+    grants.send();
 }
 
 impl State {
@@ -361,7 +361,7 @@ impl State {
 
     fn end_poll(&mut self, worker: ThreadId, used: Duration) {
         let Some(at) = self.polls.iter().position(|poll| poll.worker == worker) else { return };
-        let Poll { class, started, is_of_oldest, .. } = self.polls.swap_remove(at);
+        let Poll { class, query, started, is_of_oldest, .. } = self.polls.swap_remove(at);
         let index = class as usize;
         self.running[index] -= 1;
         let earliest = started.checked_sub(FLOOR_CREDIT).unwrap_or(started);
@@ -372,6 +372,7 @@ impl State {
             self.used[index].unyielding += used;
         }
         self.queue.end_turn(class, is_of_oldest, used);
+        query.inspect(|&id| self.queue.end_poll(id));
     }
 
     /// Lets other cheap queries start beside them, until that would take too many threads.

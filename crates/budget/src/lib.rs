@@ -12,6 +12,7 @@ mod headroom;
 mod link;
 mod memory;
 mod queue;
+pub mod room;
 mod task;
 #[cfg(test)]
 mod tests;
@@ -28,6 +29,7 @@ pub use self::{
     headroom::Headroom,
     link::{download, upload},
     memory::HeldReply,
+    room::{Credit, Topic},
     task::{Task, give_way, spawn},
     turns::{Turn, Turns, Work},
     writes::WriteThreads,

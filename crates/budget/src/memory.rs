@@ -128,6 +128,10 @@ impl Account {
 }
 
 impl Budget {
+    pub fn is_short_of_memory(&self) -> bool {
+        self.0.memory.is_short()
+    }
+
     /// What queries and their unsent replies hold.
     pub fn query_bytes(&self) -> u64 {
         self.0.memory.held_bytes.load(Relaxed)

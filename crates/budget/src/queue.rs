@@ -1,4 +1,4 @@
-//! Which task of a class runs next, and which queries have waited too long.
+//! Which task of a class runs next, and which queries take up [`Room`].
 //!
 //! Tenants take turns. Of a tenant's queries the least used goes first, so that one which needs
 //! little never waits for one which needs more. Some turns go to the oldest instead, or a flood of
@@ -14,15 +14,12 @@ use crate::{
     Class, Refusal,
     account::{Owner, Place, Usage},
     memory::Memory,
+    room::{Occupant, Room},
     task::Runnable,
 };
 
-/// A burst is worked off. Once queries have been waiting without a break for this long, it is not one.
-const BURST: Duration = Duration::from_secs(8);
-/// A cheap and a heavy query that have then waited this long are refused. In a standing queue, those
-/// that are answered have waited nearly as long.
-const PATIENCE: [Duration; 2] = [Duration::from_millis(800), Duration::from_secs(1)];
-
+/// A tenant's heavy queries may be this many times the room. They get in only by being unlike each other.
+const MOST_HEAVY_ROOMS: usize = 2;
 /// A query that has paused this long for memory is refused, even at the front. The one that it waits
 /// for may be waiting for it, through work that they share or on another node.
 const MAX_PAUSE: Duration = Duration::from_secs(5);
@@ -32,8 +29,7 @@ const SHARE_OF_OLDEST: [f64; 2] = [0.3, 0.5];
 type Id = u64;
 
 pub(crate) struct Queue {
-    /// So many queries at the front of a queue are never refused for waiting.
-    seats: usize,
+    pub room: Room,
     /// By class, for the classes other than the queries'.
     background: [VecDeque<Runnable>; 5],
     queries: HashMap<Id, Entry>,
@@ -44,14 +40,14 @@ pub(crate) struct Queue {
     heavy: BTreeSet<(Instant, Id)>,
     /// By class, how far the oldest queries are ahead of their share, in seconds.
     lead_of_oldest: [f64; 5],
-    /// Of the cheap queries and of the heavy ones.
-    backlog_age: [Duration; 2],
+    /// The queries that waited for the link at the last review.
+    for_link: Vec<Id>,
 }
 
 #[derive(Default)]
 struct Ready {
     by_use: BTreeSet<(Place, Id)>,
-    /// Rules first, so that they have the seats and the turns of the oldest too.
+    /// Rules first, so that they have the turns of the oldest too.
     by_age: BTreeSet<((bool, Instant), Id)>,
 }
 
@@ -60,51 +56,51 @@ struct Entry {
     tasks: VecDeque<Runnable>,
     /// Where it is in `ready`.
     place: Option<Place>,
-    /// Since the last review.
-    was_polled: bool,
-    waited: Duration,
+    /// How it is counted in the room.
+    occupant: Option<Occupant>,
+    /// How many of its tasks are being polled.
+    polls: usize,
+    awaits_link: bool,
     paused: Duration,
 }
 
 impl Queue {
     pub fn new(cores: usize) -> Self {
         Self {
-            seats: 2 * cores + 2,
+            room: Room::new(cores),
             background: Default::default(),
             queries: HashMap::new(),
             ready: BTreeMap::new(),
             last_tenant: [0; 5],
             heavy: BTreeSet::new(),
             lead_of_oldest: [0.0; 5],
-            backlog_age: [Duration::ZERO; 2],
+            for_link: Vec::new(),
         }
     }
 
     pub fn open(&mut self, usage: Arc<Usage>) {
-        let (tasks, waited, paused) = Default::default();
-        self.queries.insert(
-            usage.id,
-            Entry { usage, tasks, place: None, was_polled: false, waited, paused },
-        );
+        let entry = Entry {
+            usage,
+            tasks: VecDeque::new(),
+            place: None,
+            occupant: None,
+            polls: 0,
+            awaits_link: false,
+            paused: Duration::ZERO,
+        };
+        self.queries.insert(entry.usage.id, entry);
     }
 
     /// Each task keeps its account open, so none is left.
     pub fn close(&mut self, id: Id) {
         if let Some(entry) = self.queries.remove(&id) {
             self.heavy.remove(&(entry.usage.born, id));
+            entry.occupant.inspect(|&occupant| self.room.leave(occupant));
         }
     }
 
     pub fn is_empty(&self) -> bool {
         self.ready.is_empty() && self.background.iter().all(VecDeque::is_empty)
-    }
-
-    pub fn has_waiting_query(&self) -> bool {
-        !self.ready.is_empty()
-    }
-
-    pub fn waiting_queries(&self) -> usize {
-        self.ready.values().map(|ready| ready.by_age.len()).sum()
     }
 
     pub fn push(&mut self, runnable: Runnable) {
@@ -130,7 +126,7 @@ impl Queue {
                 self.update(id);
                 continue;
             }
-            entry.was_polled = true;
+            entry.polls += 1;
             let task = entry.tasks.pop_front();
             let tenant = entry.usage.tenant;
             self.last_tenant[class as usize] = tenant;
@@ -165,6 +161,14 @@ impl Queue {
         *lead += time.as_secs_f64() * (f64::from(was_of_oldest) - share);
     }
 
+    /// Notes the end of a poll that [`Self::pop`] began.
+    pub fn end_poll(&mut self, id: Id) {
+        if let Some(entry) = self.queries.get_mut(&id) {
+            entry.polls -= 1;
+            self.update(id);
+        }
+    }
+
     fn entry(&mut self, id: Id) -> &mut Entry {
         self.queries.get_mut(&id).expect("an open account is listed")
     }
@@ -176,6 +180,13 @@ impl Queue {
         let tenant = entry.usage.tenant;
         if place.class == Class::Heavy {
             self.heavy.insert((entry.usage.born, id));
+        }
+        let is_here = !entry.tasks.is_empty() || entry.polls > 0 || entry.awaits_link;
+        let is_heavy = place.class == Class::Heavy;
+        if entry.occupant.map(|occupant| occupant.is_heavy) != is_here.then_some(is_heavy) {
+            entry.occupant.inspect(|&occupant| self.room.leave(occupant));
+            entry.occupant = is_here.then(|| Occupant { kind: entry.usage.kind(), is_heavy });
+            entry.occupant.inspect(|&occupant| self.room.enter(occupant));
         }
         let new = Some(place).filter(|_| !entry.tasks.is_empty());
         let old = std::mem::replace(&mut entry.place, new);
@@ -226,42 +237,30 @@ impl Queue {
         }
     }
 
-    /// Counts `time` against the queries that have no seat at the cores or the link, and refuses
-    /// those whose patience is spent. `for_link` is in order, and `running` has the places of the polls under way.
-    pub fn shed(&mut self, running: &[Place], for_link: &[Id], memory: &Memory, time: Duration) {
-        // Those that wait must leave newcomers their memory.
-        let burst = if memory.is_short() { Duration::ZERO } else { BURST };
-        let seats = self.seats;
-        let for_cores = self.ready.iter().flat_map(|(&(class, _), ready)| {
-            // A task that yields is queued again before its thread has ended the poll.
-            let is_queued =
-                |poll: &Place| ready.by_age.iter().any(|((_, born), _)| poll.born == Some(*born));
-            let running = Vec::from_iter(
-                running.iter().filter(|poll| poll.class == class && !is_queued(poll)),
-            );
-            let older_polls =
-                move |born| running.iter().filter(|poll| poll.born < Some(born)).count();
-            let waiting = ready
-                .by_age
-                .iter()
-                .enumerate()
-                .skip_while(move |(at, ((_, born), _))| at + older_polls(*born) < seats);
-            waiting.map(|(_, &(_, id))| id)
-        });
-        let mut waiting: HashMap<_, _> = for_cores.map(|id| (id, Refusal::Cores)).collect();
-        waiting.extend(for_link.iter().skip(self.seats).map(|&id| (id, Refusal::Link)));
-        let ages = std::mem::take(&mut self.backlog_age);
-        for (id, refusal) in waiting {
-            let Some(entry) = self.queries.get_mut(&id) else { continue };
-            let class = usize::from(entry.usage.place().class == Class::Heavy);
-            self.backlog_age[class] = ages[class] + time;
-            if std::mem::take(&mut entry.was_polled) && refusal == Refusal::Cores {
-                continue;
+    /// Counts in the room those queries that now wait for the link.
+    pub fn note_link(&mut self, waiting: Vec<Id>) {
+        let before = std::mem::replace(&mut self.for_link, waiting.clone());
+        for (ids, awaits_link) in [(before, false), (waiting, true)] {
+            for id in ids {
+                if let Some(entry) = self.queries.get_mut(&id) {
+                    entry.awaits_link = awaits_link;
+                    self.update(id);
+                }
             }
-            entry.waited += time;
-            if ages[class] >= burst && entry.waited >= PATIENCE[class] {
-                self.refuse(id, refusal);
-            }
+        }
+    }
+
+    /// Stops the youngest of a tenant's heavy queries once they are so many that all would time out.
+    pub fn limit_heavy(&mut self) {
+        let most = MOST_HEAVY_ROOMS * self.room.size();
+        let mut counts = HashMap::<u64, usize>::new();
+        let is_surplus = |usage: &&Usage| {
+            let count = counts.entry(usage.tenant).or_default();
+            *count += usize::from(self.queries[&usage.id].occupant.is_some());
+            *count > most && !usage.is_rule
+        };
+        for id in Vec::from_iter(self.heavy().filter(is_surplus).map(|usage| usage.id)) {
+            self.refuse(id, Refusal::Cores);
         }
     }
 }

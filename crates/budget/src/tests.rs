@@ -170,89 +170,56 @@ async fn a_burst_of_writes_stops_even_a_flush_but_not_for_long() {
     assert!(at_first <= 3 && has_gone_on, "{at_first} polls in the burst's first 30 ms");
 }
 
+fn alike(used_millis: u64) -> Rank {
+    let topic = Topic { shape: 1, text: 1 };
+    Rank { used: Duration::from_millis(used_millis), topic, ..Rank::default() }
+}
+
 #[tokio::test]
-async fn a_standing_queue_is_shed_from_its_end_while_cheap_queries_go_on() {
+async fn a_flood_waits_for_room_and_what_got_room_is_never_stopped() {
     let budget = budget(Config::default());
-    let heavy: Vec<_> = (0..10).map(|_| query(&budget, 100_000)).collect();
+    let mut flood = Vec::new();
+    for _ in 0..4 {
+        budget.room(alike(0)).await;
+        let account = budget.query(alike(100_000));
+        flood.push(tokio::spawn(async move { account.run(compute(u64::MAX)).await }));
+        yield_now().await;
+    }
+    let mut next = Box::pin(budget.room(alike(0)));
+    assert_eq!((&mut next).now_or_never(), None);
+    budget.room(Rank::default()).await;
+    assert_eq!(query(&budget, 0).run(compute(5)).await, Ok(()));
+    assert_eq!((&mut next).now_or_never(), None);
+    assert!(flood.iter().all(|run| !run.is_finished()));
+
+    flood[0].abort();
+    next.await;
+    flood.iter().for_each(|run| run.abort());
+    eventually(|| budget.credit() == Credit { tasks: 16, waiting: 0 }).await;
+}
+
+#[tokio::test]
+async fn a_query_takes_room_while_it_waits_for_the_link_and_none_while_it_waits_for_others() {
+    let budget = budget(Config { link_bytes: MIB, ..Config::default() });
+    let waits = Vec::from_iter((0..100).map(|_| query(&budget, 0).spawn(pending::<()>())));
+    query(&budget, 100).spawn(async {}).await;
+    eventually(|| budget.credit().tasks == 16).await;
+    let fetch = |_| query(&budget, 0).spawn(download(MIB, pending::<()>()));
+    let fetches = Vec::from_iter((0..3).map(fetch));
+    sleep(Duration::from_millis(200)).await;
+    eventually(|| budget.credit().tasks == 8).await;
+    drop((waits, fetches));
+    eventually(|| budget.credit().tasks == 16).await;
+}
+
+#[tokio::test]
+async fn of_too_many_unlike_heavy_queries_the_youngest_are_stopped() {
+    let budget = budget(Config::default());
+    let heavy: Vec<_> = (0..40).map(|_| query(&budget, 100_000)).collect();
     let mut runs: Vec<_> = heavy.iter().map(|q| Box::pin(q.run(compute(u64::MAX)))).collect();
     runs.iter_mut().for_each(|run| assert!(run.now_or_never().is_none()));
-    for used_millis in [0, 150] {
-        assert_eq!(query(&budget, used_millis).run(compute(5)).await, Ok(()));
-    }
-    assert!(runs.iter_mut().all(|run| run.now_or_never().is_none()), "a burst was refused");
-    assert_eq!(join_all(runs.split_off(4)).await, [Err(Refusal::Cores); 6]);
-    assert!(runs.iter_mut().all(|run| run.now_or_never().is_none()), "a seated query was refused");
-}
-
-#[tokio::test]
-async fn a_query_that_is_queued_again_before_its_poll_has_ended_takes_one_seat() {
-    let budget = budget(Config::default());
-    let heavy: Vec<_> = (0..4).map(|_| query(&budget, 100_000)).collect();
-    let mut runs: Vec<_> = heavy.iter().map(|q| Box::pin(q.run(compute(100)))).collect();
-    runs.iter_mut().for_each(|run| assert!(run.now_or_never().is_none()));
-    let polls = Vec::from_iter(heavy.iter().map(|account| account.usage().unwrap().place()));
-    budget.with_queue(|queue| {
-        (0..10).for_each(|_| queue.shed(&polls, &[], &budget.0.memory, Duration::from_secs(1)));
-    });
-    assert_eq!(join_all(runs).await, [Ok(()); 4]);
-}
-
-#[tokio::test]
-async fn a_queue_that_clears_within_seconds_is_not_shed_but_shows_as_a_backlog() {
-    let budget = budget(Config::default());
-    let until = Instant::now() + Duration::from_secs(5);
-    let naps = |budget: Budget| async move {
-        let mut backlog = 0.0;
-        while Instant::now() < until {
-            std::thread::sleep(Duration::from_millis(5));
-            backlog = budget.backlog().max(backlog);
-            yield_now().await;
-        }
-        backlog
-    };
-    let ends =
-        join_all((0..20).map(async |_| query(&budget, 0).run(naps(budget.clone())).await)).await;
-    assert!(
-        ends.iter().all(Result::is_ok) && ends.iter().flatten().any(|&backlog| backlog > 12.0),
-        "{ends:?}"
-    );
-    // A lull is no room for other nodes' tasks, until it has lasted.
-    assert!(budget.backlog() == 0.0 && budget.recent_backlog() > 0.0);
-    eventually(|| budget.recent_backlog() == 0.0).await;
-}
-
-#[tokio::test]
-async fn a_queue_that_holds_half_of_the_memory_is_shed_however_young() {
-    let budget = budget(Config { query_bytes: 320 * MIB, ..Config::default() });
-    let until = Instant::now() + Duration::from_secs(3);
-    let run = async |_| {
-        let account = query(&budget, 0);
-        account.hold(9 * MIB).unwrap();
-        let naps = async move {
-            while Instant::now() < until {
-                std::thread::sleep(Duration::from_millis(5));
-                yield_now().await;
-            }
-        };
-        account.run(naps).await
-    };
-    assert!(join_all((0..20).map(run)).await.contains(&Err(Refusal::Cores)));
-}
-
-#[tokio::test]
-async fn like_queries_go_by_their_lots_in_whatever_order_they_came() {
-    let budget = budget(Config::default());
-    let order = Arc::new(Mutex::new(Vec::new()));
-    let _no_spare_thread = block(&query(&budget, 1000)).await;
-    let release = block(&query(&budget, 0)).await;
-    budget.with_queue(|queue| queue.end_turn(Class::Cheap, true, Duration::from_secs(1)));
-    let tasks = [200, 7, 90].map(|lot| {
-        let order = order.clone();
-        budget.query(Rank { lot, ..Rank::default() }).spawn(async move { order.lock().push(lot) })
-    });
-    drop(release);
-    join_all(tasks).await;
-    assert_eq!(*order.lock(), [7, 90, 200]);
+    assert_eq!(join_all(runs.split_off(32)).await, [Err(Refusal::Cores); 8]);
+    assert!(runs.iter_mut().all(|run| run.now_or_never().is_none()));
 }
 
 #[tokio::test]

@@ -12,7 +12,7 @@ use std::{
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use treering_budget::{Account, Rank, Task};
+use treering_budget::{Account, Rank, Task, Topic};
 
 use crate::{DatabaseId, Error, Labels, Matcher, Result, TENANT_LABEL, Tenant, Timestamp};
 
@@ -120,6 +120,16 @@ struct Whole {
     held_bytes: AtomicU64,
     stats: Mutex<Stats>,
     confirmed_generation: OnceLock<u64>,
+    admission: Admission,
+}
+
+/// Where a query has been given room. It keeps that for its later rounds.
+#[derive(Debug, Default)]
+pub struct Admission {
+    /// The members' ids.
+    pub workers: Mutex<BTreeSet<u64>>,
+    /// Each part of the query that is asking for room holds this shared, so that they start together.
+    pub asking: tokio::sync::RwLock<()>,
 }
 
 impl Drop for Usage {
@@ -281,6 +291,15 @@ impl Query {
     /// Set once its querier knows which map holds all that was acknowledged before it came.
     pub fn confirmed_generation(&self) -> &OnceLock<u64> {
         &self.usage.whole.confirmed_generation
+    }
+
+    pub fn admission(&self) -> &Admission {
+        &self.usage.whole.admission
+    }
+
+    /// See [`Account::set_topic`].
+    pub fn set_topic(&self, topic: Topic) {
+        self.account().inspect(|account| account.set_topic(topic));
     }
 
     pub fn tenant(&self) -> &Tenant {

@@ -1,7 +1,7 @@
 //! What surrounds every query: its account, its deadline and its figures.
 
 use std::{
-    hash::{BuildHasher, RandomState},
+    sync::Arc,
     time::{Duration, Instant},
 };
 
@@ -17,11 +17,11 @@ use metrics::histogram;
 use scopeguard::{ScopeGuard, guard};
 use treering_core::{
     Charge, Error, Overrides, Query, QueryLimits, Result, Tenant,
-    budget::{Budget, Rank},
+    budget::{Budget, Rank, Refusal},
 };
 use treering_eval::{Confinement, http::Params};
 
-use crate::Registry;
+use crate::{Patience, Registry, topic::topic};
 
 /// The parameters that hold a query in any language.
 const TEXT_PARAMETERS: [&str; 5] = ["query", "q", "match[]", "match", "tags"];
@@ -42,6 +42,7 @@ pub struct Frontend {
     pub overrides: Overrides,
     pub budget: Budget,
     pub registry: Registry,
+    pub patience: Arc<Patience>,
 }
 
 impl Frontend {
@@ -52,8 +53,7 @@ impl Frontend {
 
     pub fn query(&self, tenant: Tenant, is_rule: bool) -> Query {
         let seed = tenant.members().next().unwrap_or_default().seed();
-        let lot = RandomState::new().hash_one(()) as u8;
-        let account = self.budget.query(Rank { tenant: seed, is_rule, lot, ..Rank::default() });
+        let account = self.budget.query(Rank { tenant: seed, is_rule, ..Rank::default() });
         let limits = tenant
             .members()
             .fold(self.limits, |limits, member| self.overrides.query_limits(&member, limits));
@@ -78,7 +78,9 @@ impl Frontend {
         self.overrides.check_blocked(query.tenant(), |blocked| {
             texts.iter().any(|text| blocked.matches(text))
         })?;
-        let running = self.registry.begin(query, &head, &texts.join(" "));
+        let text = texts.join(" ");
+        query.set_topic(topic(head.uri.path(), &text));
+        let running = self.registry.begin(query, &head, &text);
         let mut status = guard(CLIENT_LEFT, |status| self.registry.end(&running, status));
         let outcome = tokio::select! {
             outcome = self.run(query, Request::from_parts(head, body.into()), next) => outcome,
@@ -92,6 +94,11 @@ impl Frontend {
     async fn run(&self, query: &Query, mut request: Request, next: Next) -> Result<Response> {
         request.extensions_mut().insert(query.clone());
         request.extensions_mut().insert(self.overrides.clone());
+        // Parsing, merging and printing take this node's cores, whatever workers the query needs.
+        let rank = query.rank();
+        let is_short = || self.budget.is_short_of_memory();
+        let room = self.patience.wait(rank.is_rule, is_short, self.budget.room(rank));
+        query.until_deadline(room).await?.ok_or(Refusal::Cores)?;
         let response = query.until_deadline(query.run(next.run(request))).await??;
         // Its other tasks free their memory only when next scheduled, which can be after the client's next query.
         if response.status() >= StatusCode::BAD_REQUEST {
@@ -183,6 +190,7 @@ mod tests {
             limits: QueryLimits { memory_bytes: SHARE, ..QueryLimits::default() },
             overrides: Overrides::default(),
             registry: Registry::new("", Duration::MAX),
+            patience: Arc::default(),
         };
         let fail = async |Extension(query): Extension<Query>| {
             let task = query.for_task();

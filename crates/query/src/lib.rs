@@ -1,8 +1,8 @@
 //! The distributed query engine. The [`Frontend`] gives each request an account and a deadline.
-//! Its language hands tasks to [`Scatter`], which sends them where `placement` says, and a
-//! [`Worker`] runs each beside the data.
+//! Its language hands tasks to [`Scatter`], which sends them where `placement` says once
+//! `admission` has found room there, and a [`Worker`] runs each beside the data.
 
-mod choice;
+mod admission;
 mod frontend;
 mod gathering;
 mod placement;
@@ -11,9 +11,11 @@ mod reuse;
 mod scatter;
 mod task;
 mod texts;
+mod topic;
 mod worker;
 
 pub use self::{
+    admission::Patience,
     frontend::{Frontend, STATS_HEADER},
     registry::{Listed, Registry},
     reuse::reusing_results,

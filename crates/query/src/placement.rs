@@ -7,14 +7,11 @@ use std::{
 
 use treering_core::{KeyRange, KeySet, Signal};
 use treering_engine::Scope;
-use treering_map::{Holding, MemberId, Placement};
+use treering_map::{Holding, Lease, Map, MemberId, Placement};
 use treering_node::Node;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::{
-    choice::{Choice, Tried},
-    gathering::{Gathered, gathered},
-};
+use super::gathering::{Gathered, gathered};
 
 /// A query is about history when it meets this many dormant databases for each of its shards.
 const HISTORY_DATABASES_PER_SHARD: usize = 2;
@@ -27,82 +24,92 @@ const UNFLUSHED_NANOS: i64 = 6 * 60 * 1_000_000_000;
 type Worker<'a> = (&'a str, MemberId);
 
 /// One worker's part in a query.
+#[derive(Clone)]
 pub struct Share {
     pub keys: KeySet,
-    pub choice: Choice,
+    pub worker: MemberId,
     pub helpers: Vec<MemberId>,
     pub is_gathered: bool,
+    /// Whether its worker stands in for the usual one, which had no room.
+    pub is_moved: bool,
+    pub tried: Tried,
+}
+
+/// What has become of some keys' task so far.
+#[derive(Clone, Default)]
+pub struct Tried {
+    /// The workers that could not be reached, or fell silent.
+    pub failed: Vec<MemberId>,
+    /// Whether it is not to be [gathered](super::gathering) again.
+    pub is_spread: bool,
 }
 
 impl Share {
-    pub fn new(keys: KeySet, choice: Choice) -> Self {
-        Self { keys, choice, helpers: Vec::new(), is_gathered: false }
+    pub fn new(keys: KeySet, worker: MemberId, tried: &Tried) -> Self {
+        let tried = tried.clone();
+        Self { keys, worker, helpers: Vec::new(), is_gathered: false, is_moved: false, tried }
     }
 }
 
-/// One for each worker that should be tried next. They follow the scope's newest epoch, unless they are [gathered](super::gathering).
-pub fn shares(node: &Node, scope: &Scope, tried: &mut Tried) -> Vec<Share> {
+/// The ranges of a scope's newest epoch, and the nodes that could read them.
+struct Layout<'a> {
+    newest: usize,
+    ranges: Vec<Placement>,
+    owners: BTreeSet<MemberId>,
+    /// In order.
+    workers: Vec<Worker<'a>>,
+}
+
+impl<'a> Layout<'a> {
+    fn new(node: &Node, map: &'a Map, scope: &Scope, tried: &Tried) -> Self {
+        // The map's time lags, and until it reached a cutover the old owners would have every new sample copied.
+        let last_time = scope.time.end.min(map.present().end).plus_nanos(-1);
+        let newest = map.epoch_at(last_time).unwrap_or(0);
+        let mut ranges: Vec<_> = map.databases_of(newest).collect();
+        for range in ranges.iter_mut().filter(|range| scope.keys.overlaps(range.bounds.keys)) {
+            // A standby serves some seconds before the map says so.
+            let serves = |&standby: &Lease| node.owner(range.id) == Some(standby);
+            if let Some(lease) = range.holding.standby().filter(serves) {
+                range.holding = Holding::owned(lease);
+            }
+        }
+        // A leaving owner keeps its shards, or their standbys would fetch its files and unflushed
+        // records just when they need their links to take over.
+        let owners = BTreeSet::from_iter(ranges.iter().filter_map(|range| range.holding.owner()));
+        let mut workers: Vec<_> = (map.members.iter())
+            .filter(|(id, member)| member.roles.querier && (!member.leaving || owners.contains(id)))
+            .filter(|(id, _)| !tried.failed.contains(id))
+            .map(|(&id, member)| (member.address.as_str(), id))
+            .collect();
+        workers.sort_unstable();
+        Self { newest, ranges, owners, workers }
+    }
+}
+
+/// One for each usual worker. They follow the scope's newest epoch, unless they are [gathered](super::gathering).
+pub fn shares(node: &Node, scope: &Scope, tried: &Tried) -> Vec<Share> {
     let map = node.map();
     if map.epochs.is_empty() {
         return Vec::new();
     }
-    // The map's time lags, and until it reached a cutover the old owners would have every new sample copied.
-    let newest = map.epoch_at(scope.time.end.min(map.present().end).plus_nanos(-1)).unwrap_or(0);
-    let mut ranges: Vec<_> = map.databases_of(newest).collect();
-    for range in ranges.iter_mut().filter(|range| scope.keys.overlaps(range.bounds.keys)) {
-        // A standby serves some seconds before the map says so.
-        if let Some(lease) =
-            range.holding.standby().filter(|&standby| node.owner(range.id) == Some(standby))
-        {
-            range.holding = Holding::owned(lease);
-        }
-    }
-    // A leaving owner keeps its shards, or their standbys would fetch its files and unflushed
-    // records just when they need their links to take over.
-    let owners = BTreeSet::from_iter(ranges.iter().filter_map(|range| range.holding.owner()));
-    let owns = |id| owners.contains(&id);
-    let mut workers: Vec<_> = (map.members.iter())
-        .filter(|&(&id, member)| member.roles.querier && (!member.leaving || owns(id)))
-        .filter(|(id, _)| !tried.failed.contains(id))
-        .map(|(&id, member)| (member.address.as_str(), id))
-        .collect();
-    workers.sort_unstable();
+    let Layout { newest, ranges, workers, .. } = Layout::new(node, &map, scope, tried);
     let dormant = map.overlapping(&scope.keys, scope.time).filter(|d| d.holding.owner().is_none());
-    let is_in_files = scope.time.end < map.time.plus_nanos(-UNFLUSHED_NANOS);
-    let mut by_worker = BTreeMap::<_, Vec<KeyRange>>::new();
     let reader = |range: &Placement| usual_worker(&workers, range).map(|worker| worker.1);
     let gathered = match tried.is_spread {
         true => Vec::new(),
         false => gathered(&map, scope, (newest, &ranges), reader),
     };
     let rest = scope.keys.without(&gathered.iter().map(|gathered| gathered.keys).collect());
+    let mut by_worker = BTreeMap::<_, Vec<KeyRange>>::new();
     for (range, usual) in place(&rest, &ranges, &workers, dormant) {
-        let mut followers = Vec::from_iter(map.followers(range.id));
-        // A follower may first have to unpack lines and spans, for seconds in which its own queries would spill.
-        let standby = range.holding.standby().filter(|_| scope.signal != Signal::Metrics);
-        followers.retain(|&id| standby.is_none_or(|lease| lease.member != id) || !owns(id));
-        // Copying unflushed records for another node costs their holder more than the task would.
-        let others = workers.iter().filter(|worker| is_in_files || followers.contains(&worker.1));
-        let mut others = Vec::from_iter(others.filter(|worker| Some(worker.1) != usual));
-        others.sort_by_cached_key(|(address, _)| Reverse(score(address, range.bounds.keys)));
-        let others = Vec::from_iter(others.into_iter().map(|worker| worker.1));
-        let mut choice = usual.map(|usual| tried.choose(usual, &others));
-        if let Some(moved) = choice
-            .as_mut()
-            .filter(|chosen| chosen.worker != usual && scope.signal != Signal::Metrics)
-        {
-            moved.most_backlog = Some(0);
-        }
         let keys = rest.clip(range.bounds.keys);
-        by_worker.entry(choice.unwrap_or(Choice::QUERIER)).or_default().extend(keys.ranges());
+        by_worker.entry(usual.unwrap_or(node.id())).or_default().extend(keys.ranges());
     }
-    let share = |(worker, keys)| Share::new(KeySet::from_iter(keys), worker);
+    let share = |(worker, keys)| Share::new(KeySet::from_iter(keys), worker, tried);
     let mut shares: Vec<_> = by_worker.into_iter().map(share).collect();
-    let rankings = Vec::from_iter(gathered.iter().map(|gathered| ranked(gathered, &workers)));
-    let choices = choose_gathering(&rankings, |id| !map.members[id].leaving, tried);
-    shares.extend(gathered.iter().zip(choices).map(|(gathered, choice)| Share {
-        is_gathered: true,
-        ..Share::new(KeySet::from_iter([gathered.keys]), choice)
+    shares.extend(gathered.iter().map(|gathered| {
+        let worker = fittest(gathered, &workers).unwrap_or(node.id());
+        Share { is_gathered: true, ..Share::new(KeySet::from_iter([gathered.keys]), worker, tried) }
     }));
     if scope.time.start < map.time.plus_nanos(-RECENT_NANOS) {
         deal_helpers(&mut shares, &workers);
@@ -110,37 +117,57 @@ pub fn shares(node: &Node, scope: &Scope, tried: &mut Tried) -> Vec<Share> {
     shares
 }
 
-/// All workers, with the fittest first.
-fn ranked(gathered: &Gathered<'_>, workers: &[Worker<'_>]) -> Vec<MemberId> {
-    let mut ranked = workers.to_vec();
-    ranked.sort_by_cached_key(|&(address, id)| {
-        Reverse((gathered.fitness(id), score(address, gathered.keys)))
-    });
-    ranked.into_iter().map(|worker| worker.1).collect()
+/// Part of a share, and the workers to ask in turn if its usual one has no room.
+pub struct Movable {
+    pub keys: KeySet,
+    pub stand_ins: Vec<MemberId>,
 }
 
-/// All workers need copies for a gathered task, so any that `stays` may take it from a busy one.
-/// But not one with as many of the query's tasks: that has the same load, and the two would only swap tasks.
-fn choose_gathering(
-    rankings: &[Vec<MemberId>],
-    stays: impl Fn(&MemberId) -> bool,
-    tried: &mut Tried,
-) -> Vec<Choice> {
-    if tried.gathering.is_empty() {
-        tried.gathering.extend(rankings.iter().filter_map(|ranking| ranking.first()));
-    }
-    let tasks_of = |id| tried.gathering.iter().filter(|&&gatherer| gatherer == id).count();
-    let choose = |ranked: &Vec<MemberId>| {
-        let Some((&usual, others)) = ranked.split_first() else { return Choice::QUERIER };
-        let is_freer = |id: &MemberId| stays(id) && tasks_of(*id) < tasks_of(usual).max(1);
-        tried.choose(usual, &Vec::from_iter(others.iter().copied().filter(is_freer)))
+/// Cuts a share by range. The `seed` spreads tasks over equal workers.
+pub fn movable(node: &Node, scope: &Scope, share: &Share, seed: u64) -> Vec<Movable> {
+    let map = node.map();
+    let Layout { ranges, owners, workers, .. } = Layout::new(node, &map, scope, &share.tried);
+    let part = |keys: KeySet, ranked_by: KeyRange, may_stand_in: &dyn Fn(MemberId) -> bool| {
+        let mut others = workers.clone();
+        others.retain(|&(_, id)| id != share.worker && may_stand_in(id));
+        others.sort_by_cached_key(|(address, _)| Reverse(score(address, ranked_by)));
+        Movable { keys, stand_ins: one_of_each_tier(&others, seed).map(|other| other.1).collect() }
     };
-    rankings.iter().map(choose).collect()
+    if share.is_gathered {
+        // Every worker needs copies for a gathered task, so any that stays may take it.
+        let stays = |id| !map.members[&id].leaving;
+        return vec![part(share.keys.clone(), share.keys.ranges()[0], &stays)];
+    }
+    let is_in_files = scope.time.end < map.time.plus_nanos(-UNFLUSHED_NANOS);
+    let of_range = |range: &Placement| {
+        let followers = Vec::from_iter(map.followers(range.id));
+        // A standby may first have to unpack lines and spans, for seconds in which its own queries would wait.
+        let packed = range.holding.standby().filter(|_| scope.signal != Signal::Metrics);
+        let is_cold = |id| packed.is_some_and(|lease| lease.member == id) && owners.contains(&id);
+        // Copying unflushed records for another node costs their holder more than the task would.
+        let may_stand_in = |id| is_in_files || followers.contains(&id) && !is_cold(id);
+        part(share.keys.clip(range.bounds.keys), range.bounds.keys, &may_stand_in)
+    };
+    ranges.iter().filter(|range| share.keys.overlaps(range.bounds.keys)).map(of_range).collect()
+}
+
+/// The first, one of the next two, one of the next four, and so on. So few caches fill while few are
+/// needed, any may get a share, and a cluster that is all busy is asked little.
+fn one_of_each_tier<T>(ranked: &[T], seed: u64) -> impl Iterator<Item = &T> {
+    let tiers = (0..).map(|tier| (1 << tier) - 1..ranked.len().min((2 << tier) - 1));
+    let tiers = tiers.take_while(|tier| !tier.is_empty());
+    tiers.map(move |tier| &ranked[tier.start + seed as usize % tier.len()])
+}
+
+fn fittest(gathered: &Gathered<'_>, workers: &[Worker<'_>]) -> Option<MemberId> {
+    let fitness =
+        |&&(address, id): &&Worker<'_>| (gathered.fitness(id), score(address, gathered.keys));
+    workers.iter().max_by_key(fitness).map(|worker| worker.1)
 }
 
 /// Deals out the workers that have no share, the same way each time, so that their caches serve again.
 fn deal_helpers(shares: &mut [Share], workers: &[Worker<'_>]) {
-    let is_idle = |&id: &MemberId| shares.iter().all(|share| share.choice.worker != Some(id));
+    let is_idle = |&id: &MemberId| shares.iter().all(|share| share.worker != id);
     let idle: Vec<_> = workers.iter().map(|&(_, id)| id).filter(is_idle).collect();
     for (helper, at) in idle.into_iter().zip((0..shares.len()).cycle()) {
         shares[at].helpers.push(helper);
@@ -175,9 +202,12 @@ fn place<'a>(
 /// takes no queries, its standby's cache is the one worth filling. Any other database goes by rendezvous
 /// hashing, so that it meets the same cache each time.
 fn usual_worker<'a>(workers: &'a [Worker<'a>], database: &Placement) -> Option<&'a Worker<'a>> {
-    workers.iter().max_by_key(|&&(address, id)| {
-        let holds = database.holding.leases().any(|lease| lease.member == id);
-        (database.holding.owner() == Some(id), holds, score(address, database.bounds.keys))
+    let owner = database.holding.owner();
+    workers.iter().find(|worker| Some(worker.1) == owner).or_else(|| {
+        workers.iter().max_by_key(|&&(address, id)| {
+            let holds = database.holding.leases().any(|lease| lease.member == id);
+            (holds, score(address, database.bounds.keys))
+        })
     })
 }
 
@@ -189,7 +219,7 @@ fn score(address: &str, keys: KeyRange) -> u64 {
 mod tests {
     use treering_core::{DatabaseId, Key, Tenant};
     use treering_engine::Bounds;
-    use treering_map::{Lease, Token};
+    use treering_map::Token;
 
     use super::*;
 
@@ -220,19 +250,12 @@ mod tests {
     }
 
     #[test]
-    fn a_gathered_task_moves_only_to_a_worker_that_stays_and_has_fewer() {
-        let rankings = [[0, 1, 2, 3], [1, 0, 2, 3]].map(|ranking| ranking.map(MemberId).to_vec());
-        let bound = choose_gathering(&rankings, |id| id.0 < 2, &mut Tried::default());
-        assert!(bound.iter().all(|choice| choice.most_backlog.is_none()), "{bound:?}");
-
-        let stays = |id: &MemberId| id.0 != 2;
-        let mut tried = Tried::default();
-        assert!(choose_gathering(&rankings, stays, &mut tried)[0].most_backlog.is_some());
-        tried.busy.push((MemberId(0), 9.0));
-        assert_eq!(
-            choose_gathering(&rankings[..1], stays, &mut tried)[0].worker,
-            Some(MemberId(3))
-        );
+    fn few_stand_ins_are_asked_with_the_same_one_first_and_any_one_last() {
+        let ranked = Vec::from_iter(0..47);
+        let asked = |seed| Vec::from_iter(one_of_each_tier(&ranked, seed).copied());
+        assert!((0..256).all(|seed| asked(seed).len() == 6 && asked(seed)[0] == 0));
+        let last = BTreeSet::from_iter((0..256).map(|seed| asked(seed)[5]));
+        assert_eq!(last, (31..47).collect());
     }
 
     #[test]

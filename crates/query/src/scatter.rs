@@ -1,28 +1,32 @@
 //! Spreads a query's task over the queriers: one call to each that has some of its keys.
+//! None is sent until all of them have room, and from then on none is refused for want of a core.
 //!
 //! The map here only chooses boundaries and workers. Each worker takes its snapshots on a map of
 //! its own, no older than the query's basis, so a stale choice costs time and never an answer.
 
-use std::pin::pin;
+use std::{pin::pin, time::Duration};
 
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::{FutureExt, future, future::BoxFuture};
-use treering_core::{Charge, Error, KeySet, Query, Result};
+use treering_core::{Charge, Error, KeySet, Query, Result, budget::Refusal};
 use treering_engine::{Backend, Scope};
 use treering_map::MemberId;
 use treering_node::Basis;
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::{
-    choice::{Choice, Tried},
-    placement::{self, Share},
+    placement::{self, Movable, Share, Tried},
     reuse::may_reuse_results,
-    task::{Answer, Assignment},
+    task::{Answer, Assignment, Request},
     worker::Worker,
 };
 
 /// A task that so many workers have failed is run by its querier.
 const MAX_WORKERS_TRIED: usize = 2;
+/// A share waits this long for its usual worker, and then as often asks others. It costs more
+/// away from that worker's caches, so a mere burst should not move it.
+const MOVE_AFTER: Duration = Duration::from_millis(200);
 
 /// Holds this node's own worker.
 pub struct Scatter(pub Worker);
@@ -34,59 +38,151 @@ type Replies = Vec<(Bytes, Charge)>;
 struct Job<'a> {
     here: &'a Worker,
     query: &'a Query,
+    scope: Scope,
     basis: Basis,
     task: Bytes,
     may_reuse_results: bool,
 }
 
 impl Job<'_> {
-    /// Runs the task for all of `scope`, given what became of it at the workers that were `tried`.
-    fn spread(&self, scope: Scope, mut tried: Tried) -> BoxFuture<'_, Result<Replies>> {
-        let shares = match tried.failed.len() {
-            MAX_WORKERS_TRIED => vec![Share::new(scope.keys.clone(), Choice::QUERIER)],
-            _ => placement::shares(&self.here.node, &scope, &mut tried),
-        };
+    /// Runs the task for some `keys`, given what became of it at the workers that were `tried`.
+    fn spread(&self, keys: KeySet, tried: Tried) -> BoxFuture<'_, Result<Replies>> {
         async move {
-            if shares.is_empty() && !scope.keys.is_empty() {
-                return Err(Error::Unavailable("the cluster has no epoch yet".into()));
-            }
-            let runs = shares.into_iter().map(|share| self.run(share, &scope, &tried));
+            let shares = self.admit_with_siblings(keys, tried).await?;
+            let runs = shares.into_iter().map(|share| self.run(share));
             Ok(future::try_join_all(runs).await?.into_iter().flatten().collect())
         }
         .boxed()
     }
 
-    async fn run(&self, share: Share, scope: &Scope, tried: &Tried) -> Result<Replies> {
-        let Worker { node, peers, .. } = self.here;
-        let query = self.query;
-        let Choice { worker, most_backlog } = share.choice;
-        // Only an idle core may take a task that was shed, or overload would feed itself.
-        if let Some(refusal) = tried.refusal.as_ref().filter(|_| most_backlog.is_none()) {
-            return Err(refusal.clone());
+    /// The operands of a join are scattered side by side, and none starts unless all have room.
+    async fn admit_with_siblings(&self, keys: KeySet, tried: Tried) -> Result<Vec<Share>> {
+        let admission = self.query.admission();
+        if !admission.workers.lock().is_empty() {
+            return self.admit(keys, tried).await;
         }
-        let scope = Scope { keys: share.keys, ..scope.clone() };
-        let mut tried = tried.clone();
+        let asking = admission.asking.read().await;
+        tokio::task::yield_now().await;
+        let shares = self.admit(keys, tried).await?;
+        drop(asking);
+        drop(admission.asking.write().await);
+        Ok(shares)
+    }
+
+    /// Deals out the keys, and ends once each share's worker has given the query room.
+    fn admit(&self, keys: KeySet, tried: Tried) -> BoxFuture<'_, Result<Vec<Share>>> {
+        let Worker { node, credits, budget, .. } = self.here;
+        let scope = Scope { keys, ..self.scope };
+        let mut shares = match tried.failed.len() {
+            MAX_WORKERS_TRIED => vec![Share::new(scope.keys.clone(), node.id(), &tried)],
+            _ => placement::shares(node, &scope, &tried),
+        };
+        async move {
+            if shares.is_empty() && !scope.keys.is_empty() {
+                return Err(Error::Unavailable("the cluster has no epoch yet".into()));
+            }
+            for share in &mut shares {
+                if share.worker != node.id() && node.direct_address(share.worker).is_none() {
+                    share.worker = node.id();
+                }
+            }
+            let workers = &self.query.admission().workers;
+            let is_new = |share: &mut Share| !workers.lock().contains(&share.worker.0);
+            let new = Vec::from_iter(shares.extract_if(.., is_new));
+            credits.note(node.id(), budget.credit());
+            shares.extend(
+                credits.take_room(new, |share| share.worker, |share| self.ask(share)).await?,
+            );
+            workers.lock().extend(shares.iter().map(|share| share.worker.0));
+            Ok(shares)
+        }
+        .boxed()
+    }
+
+    /// Waits for room at a share's worker. Gives the share, or those that have replaced it.
+    async fn ask(&self, share: Share) -> Result<Vec<Share>> {
+        let Worker { node, budget, patience, .. } = self.here;
+        let worker = share.worker;
+        let rank = self.query.rank();
+        let is_granted = async {
+            if worker == node.id() {
+                budget.room(rank).await;
+                return true;
+            }
+            tokio::select! {
+                biased;
+                answer = self.here.call(worker, &share.keys, &Request::Room, self.query) => answer.is_ok(),
+                () = node.until_silent(worker) => false,
+            }
+        };
+        let is_granted = tokio::select! {
+            biased;
+            waited = patience.wait(rank.is_rule, || budget.is_short_of_memory(), is_granted) => waited,
+            moved = self.until_moved(&share) => return Ok(moved),
+        };
+        match is_granted {
+            Some(true) => Ok(vec![share]),
+            Some(false) => self.admit(share.keys, after_failure(share.tried, worker)).await,
+            None => {
+                let map = node.map();
+                let address = map.address(worker).unwrap_or_default();
+                Err(Error::Overloaded(format!("{} (a task on {address})", Refusal::Cores)))
+            }
+        }
+    }
+
+    /// Ends once each range of a share has a stand-in with room to spare.
+    async fn until_moved(&self, share: &Share) -> Vec<Share> {
+        let stand_in = async |Movable { keys, stand_ins }| {
+            for worker in stand_ins {
+                if self.here.stands_in(worker, &keys, self.query).await {
+                    let is_gathered = share.is_gathered;
+                    let moved = Share::new(keys, worker, &share.tried);
+                    return Ok(Share { is_moved: true, is_gathered, ..moved });
+                }
+            }
+            Err(())
+        };
+        loop {
+            tokio::time::sleep(MOVE_AFTER).await;
+            let seed = xxh3_64(&self.task);
+            let parts = placement::movable(&self.here.node, &self.scope, share, seed);
+            if parts.iter().all(|part| !part.stand_ins.is_empty())
+                && let Ok(moved) = future::try_join_all(parts.into_iter().map(stand_in)).await
+                && !moved.is_empty()
+            {
+                metrics::counter!("treering_query_tasks_declined_total").increment(1);
+                return moved;
+            }
+        }
+    }
+
+    async fn run(&self, share: Share) -> Result<Replies> {
+        let Share { keys, worker, helpers, is_gathered, is_moved, mut tried } = share;
+        let node = &self.here.node;
+        let query = self.query;
         let assignment = Assignment {
             tenant: query.tenant().clone(),
             is_member: query.is_member(),
             limits: *query.limits(),
-            signal: scope.signal,
-            keys: scope.keys.clone(),
+            signal: self.scope.signal,
+            keys: keys.clone(),
             task: self.task.clone(),
             may_reuse_results: self.may_reuse_results,
-            helpers: share.helpers,
+            helpers,
             basis: self.basis,
-            most_backlog,
-            was_declined: !tried.busy.is_empty(),
-            unless_hot: (share.is_gathered && self.may_reuse_results)
+            is_moved,
+            unless_hot: (is_gathered && self.may_reuse_results)
                 .then(|| (self.here.hot_selector)(&self.task))
                 .flatten(),
-            addressee: None,
         };
-        let worker = worker.unwrap_or(node.id());
-        let is_remote = worker != node.id() && node.direct_address(worker).is_some();
+        let is_remote = worker != node.id();
+        if !is_remote {
+            self.here.budget.redeem_room(query.rank());
+        }
         let answer = if is_remote {
-            let mut sent = pin!(assignment.send(node, peers, worker, query));
+            let request = Request::Task(assignment.into());
+            let mut sent = pin!(self.here.call(worker, &keys, &request, query));
             tokio::select! {
                 biased;
                 answer = &mut sent => answer,
@@ -94,11 +190,11 @@ impl Job<'_> {
                 () = node.until_silent(worker) => tokio::select! {
                     biased;
                     answer @ Ok(Answer::Done(_)) = sent => answer,
-                    hedge = self.retry(scope.clone(), tried.clone(), worker) => return hedge,
+                    hedge = self.spread(keys.clone(), after_failure(tried.clone(), worker)) => return hedge,
                 },
             }
-        } else if let Some(declined) = self.here.decline_at_once(&assignment) {
-            Ok(declined)
+        } else if self.here.hands_back(&assignment) {
+            Ok(Answer::Hot)
         } else {
             // In a task of its own, so that the calls to other workers leave first.
             query.spawn(self.here.clone().run(query.clone(), assignment)).await
@@ -109,29 +205,23 @@ impl Job<'_> {
                 charge.add(reply.len())?;
                 return Ok(vec![(reply, charge)]);
             }
-            Ok(Answer::Declined(backlog)) => tried.busy.push((worker, backlog)),
             Ok(Answer::Hot) => tried.is_spread = true,
             // The copies of other nodes' samples count against its memory, as they would not at their owners.
-            Err(error) if share.is_gathered && Query::is_over_memory(&error) => {
-                tried.is_spread = true
+            Err(error) if is_gathered && Query::is_over_memory(&error) => tried.is_spread = true,
+            Ok(Answer::HasRoom(_)) | Err(Error::Unavailable(_) | Error::Stale(_)) if is_remote => {
+                tried = after_failure(tried, worker);
             }
-            Err(refusal @ Error::Overloaded(_)) if is_remote && tried.refusal.is_none() => {
-                tried.busy = vec![(worker, 0.0)];
-                tried.refusal = Some(refusal);
-            }
-            Err(Error::Unavailable(_) | Error::Stale(_)) if is_remote => {
-                return self.retry(scope, tried, worker).await;
-            }
+            Ok(Answer::HasRoom(_)) => unreachable!("only a call asks for room"),
             Err(error) => return Err(error),
         }
-        self.spread(scope, tried).await
+        self.spread(keys, tried).await
     }
+}
 
-    async fn retry(&self, scope: Scope, mut tried: Tried, failed: MemberId) -> Result<Replies> {
-        metrics::counter!("treering_query_task_retries_total").increment(1);
-        tried.failed.push(failed);
-        self.spread(scope, tried).await
-    }
+fn after_failure(mut tried: Tried, worker: MemberId) -> Tried {
+    metrics::counter!("treering_query_task_retries_total").increment(1);
+    tried.failed.push(worker);
+    tried
 }
 
 #[async_trait]
@@ -152,9 +242,9 @@ impl Backend for Scatter {
         let here = &self.0;
         let may_reuse_results = may_reuse_results();
         let spread = |basis| {
-            let job = Job { here, query, basis, task: task.clone(), may_reuse_results };
             let scope = scope.clone();
-            async move { job.spread(scope, Tried::by(&job.task)).await }
+            let job = Job { here, query, scope, basis, task: task.clone(), may_reuse_results };
+            async move { job.spread(job.scope.keys.clone(), Tried::default()).await }
         };
         let replies = here.node.read(query, spread).await?;
         Ok(replies.into_iter().map(|(reply, _)| reply).collect())

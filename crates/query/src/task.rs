@@ -1,13 +1,17 @@
-//! A task and its reply as they travel between nodes.
+//! What a querier and a worker send each other.
 
-use std::{sync::Arc, time::Duration};
+use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use treering_core::{Error, KeySet, Query, QueryLimits, Result, Signal, Stats, Tenant, wire};
+use treering_core::{
+    Error, KeySet, Query, QueryLimits, Result, Signal, Stats, Tenant, budget::Credit, wire,
+};
 use treering_map::{MemberId, Placement};
 use treering_node::{Basis, Node};
-use treering_rpc::{Channel, Client};
+use treering_rpc::Channel;
+
+use super::worker::Worker;
 
 /// How often a caller looks whether its worker can still be reached, and is well.
 const MEMBERSHIP_CHECK: Duration = Duration::from_millis(100);
@@ -25,29 +29,41 @@ pub struct Assignment {
     /// Nodes with which the worker may share the task, if it proves heavy.
     pub helpers: Vec<MemberId>,
     pub basis: Basis,
-    /// The worker declines if more queries than this wait for each of its cores.
-    pub most_backlog: Option<u32>,
-    /// Its usual worker has passed it on.
-    pub was_declined: bool,
+    /// Whether its worker stands in for the usual one, which had no room.
+    pub is_moved: bool,
     /// The selector of a task that [is gathered](super::gathering). The worker hands it back if that is hot.
     pub unless_hot: Option<u64>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Request {
+    /// Asks for room, and waits in the worker's line.
+    Room,
+    /// Asks whether the worker could at once stand in for another on these keys.
+    SpareRoom(KeySet),
+    Task(Box<Assignment>),
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Addressed<R> {
     /// The node at its address may by now be another, even one on a copy of the bucket.
-    pub addressee: Option<MemberId>,
+    pub addressee: MemberId,
+    pub request: R,
 }
 
 #[derive(Serialize, Deserialize)]
 pub enum Answer {
     Done(Bytes),
-    /// With the queries that wait for each of the worker's cores.
-    Declined(f32),
     /// See [`Assignment::unless_hot`].
     Hot,
+    HasRoom(bool),
 }
 
 #[derive(Serialize, Deserialize)]
 pub struct Reply {
     pub result: Result<Answer>,
     pub stats: Stats,
+    pub credit: Credit,
 }
 
 /// Whether a worker is cordoned and has lost the current databases with these keys. It may be unable to
@@ -63,33 +79,57 @@ fn is_put_aside(node: &Node, worker: MemberId, keys: &KeySet) -> bool {
             .all(|range| node.owner(range.id).is_none_or(|lease| lease.member != worker))
 }
 
-impl Assignment {
-    pub async fn send(
+impl Worker {
+    /// Sends a request about some `keys` to another node's worker, and notes its credit.
+    pub(super) async fn call(
         &self,
-        node: &Node,
-        peers: &Arc<Client>,
         worker: MemberId,
+        keys: &KeySet,
+        request: &Request,
         query: &Query,
     ) -> Result<Answer> {
+        let Self { node, peers, credits, .. } = self;
         let lost = || Error::Unavailable("a query's worker is out of reach".into());
         let address = node.direct_address(worker).ok_or_else(lost)?;
         let is_lost = async {
             loop {
                 tokio::time::sleep(MEMBERSHIP_CHECK).await;
-                if node.direct_address(worker).is_none() || is_put_aside(node, worker, &self.keys) {
+                if node.direct_address(worker).is_none() || is_put_aside(node, worker, keys) {
                     return Err(lost());
                 }
             }
         };
-        let request = wire::encode_tagged(&Self { addressee: Some(worker), ..self.clone() });
-        let call = peers.call(&address, Channel::Tasks, "Task", vec![request], query);
+        let kind = match request {
+            Request::Room => "Room",
+            Request::SpareRoom(_) => "SpareRoom",
+            Request::Task(_) => "Task",
+        };
+        let request = wire::encode(&Addressed { addressee: worker, request });
+        let call = peers.call(&address, Channel::Tasks, kind, vec![request], query);
         let reply = tokio::select! { biased; reply = call => reply, lost = is_lost => lost };
         let located = |error| match error {
             Error::Overloaded(cause) => Error::Overloaded(format!("{cause} (a task on {address})")),
             other => other,
         };
-        let Reply { result, stats } = wire::decode_tagged(&reply.map_err(located)?)?;
+        let Reply { result, stats, credit } = wire::decode(&reply.map_err(located)?)?;
+        credits.note(worker, credit);
         query.record(|total| total.merge(stats));
         result.map_err(located)
+    }
+
+    /// Whether a worker, which may be this one, has granted room for keys that are usually another's.
+    pub(super) async fn stands_in(&self, worker: MemberId, keys: &KeySet, query: &Query) -> bool {
+        if worker == self.node.id() {
+            return self.has_spare_room(keys, query.rank());
+        }
+        if self.credits.is_known_full(worker) {
+            return false;
+        }
+        let request = Request::SpareRoom(keys.clone());
+        tokio::select! {
+            biased;
+            answer = self.call(worker, keys, &request, query) => matches!(answer, Ok(Answer::HasRoom(true))),
+            () = self.node.until_silent(worker) => false,
+        }
     }
 }

@@ -1,13 +1,13 @@
 //! Runs a query's task on this node, for its own querier or another's.
 
-use std::{future::poll_fn, ops::Range, pin::pin, sync::Arc, task::Poll, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 use async_trait::async_trait;
 use bytes::Bytes;
 use scopeguard::{ScopeGuard, defer, guard};
 use treering_core::{
-    Error, Extent, Query, Result, Selection, Signal, Stats, Survey,
-    budget::{Account, Budget},
+    Error, Extent, KeySet, Query, Result, Selection, Signal, Stats, Survey,
+    budget::{Account, Budget, Rank},
     wire,
 };
 use treering_engine::{
@@ -20,18 +20,13 @@ use treering_rpc::Client;
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::{
-    choice::USUAL_BACKLOG,
+    admission::{Credits, Patience},
     registry::{count_cpu, cpu_seconds},
-    task::{Answer, Assignment, Reply},
+    task::{Addressed, Answer, Assignment, Reply, Request},
 };
 
 /// How often a task starts over after meeting a deleted file or an outdated map.
 const MAX_RESTARTS: usize = 3;
-/// A task that costs less passes the queue anyway, and its owner would spend about as much on the
-/// calls that move it. One that has already used more is finished where it is.
-const WORTH_MOVING: Range<Duration> = Duration::from_millis(4)..Duration::from_millis(25);
-/// Behind more queries for each core it moves even so, since those that it passes would never end.
-const JAMMED_BACKLOG: u32 = 12;
 /// A task is shared with helpers once its query has used this much here, in CPU or its worth of
 /// fetches. That work is lost, and the helpers' caches are cold.
 const USE_BEFORE_HELP: Duration = Duration::from_secs(1);
@@ -42,6 +37,9 @@ pub struct Worker {
     pub node: Node,
     pub peers: Arc<Client>,
     pub budget: Budget,
+    /// What the other nodes' workers have granted this one's queries.
+    pub credits: Arc<Credits>,
+    pub patience: Arc<Patience>,
     pub results: Arc<Results>,
     /// Gives the code that runs a signal's tasks.
     pub language: fn(Signal) -> treering_engine::Worker,
@@ -56,29 +54,15 @@ struct Surroundings {
     assignment: Assignment,
 }
 
-fn decline(backlog: f32, most: u32) -> Option<Answer> {
-    let declined = (backlog > most as f32).then_some(Answer::Declined(backlog));
-    declined.inspect(|_| metrics::counter!("treering_query_tasks_declined_total").increment(1))
-}
-
 impl Worker {
-    /// The reply to another node's task that is declined before it waits for a core.
-    pub fn reply_at_once(&self, request: &Bytes) -> Option<Bytes> {
-        let declined = self.decline_at_once(&wire::decode_tagged(request).ok()?)?;
-        Some(wire::encode_tagged(&Reply { result: Ok(declined), stats: Stats::default() }))
+    /// Whether this node takes a task that is usually another's. A follower that is not warm takes none.
+    pub(super) fn has_spare_room(&self, keys: &KeySet, rank: Rank) -> bool {
+        !self.node.is_catching_up(keys) && self.budget.spare_room(rank)
     }
 
-    pub(super) fn decline_at_once(&self, assignment: &Assignment) -> Option<Answer> {
-        if assignment.unless_hot.is_some_and(|selector| self.is_hot(selector, assignment)) {
-            return Some(Answer::Hot);
-        }
-        let most = assignment.most_backlog?;
-        let Assignment { was_declined, keys, .. } = assignment;
-        match was_declined {
-            false => decline(self.budget.backlog(), JAMMED_BACKLOG),
-            true if self.node.is_catching_up(keys) => decline(f32::MAX, most),
-            true => decline(self.budget.recent_backlog(), most),
-        }
+    /// See [`Assignment::unless_hot`].
+    pub(super) fn hands_back(&self, assignment: &Assignment) -> bool {
+        assignment.unless_hot.is_some_and(|selector| self.is_hot(selector, assignment))
     }
 
     /// Counts an ask. No querier could, since each sees only its own share of them.
@@ -93,67 +77,69 @@ impl Worker {
         asks.is_hot()
     }
 
-    /// Runs a task that another node sent, on the current account.
-    pub async fn handle(self, request: Bytes) -> Bytes {
-        let assignment = wire::decode_tagged::<Assignment>(&request).and_then(|assignment| {
-            self.node.check_addressee(assignment.addressee).map(|()| assignment)
-        });
-        let reply = match assignment {
-            Ok(assignment) => {
-                let tenant = assignment.tenant.clone();
-                let limits = assignment.limits;
-                let query = Query::new(tenant.clone(), limits)
-                    .reading(tenant, assignment.is_member)
-                    .on(Account::current());
-                let used_before = query.rank().used;
-                // A task that is cancelled has no reply to tell its querier what it used.
-                let cancelled = guard((), |()| {
-                    count_cpu("cancelled_task", cpu_seconds(&query) - used_before.as_secs_f64());
-                });
-                // Its querier cancels it, unless that is cut off or paused.
-                let result = query.until_deadline(self.run(query.clone(), assignment)).await;
-                // It may notice that and fail before it is dropped, and nobody waits for that reply.
-                if !Account::current().is_some_and(|account| account.is_refused()) {
-                    ScopeGuard::into_inner(cancelled);
-                }
-                let used = query.rank().used.saturating_sub(used_before);
-                query.record(|stats| stats.used_elsewhere += used);
-                Reply { result: result.flatten(), stats: query.stats() }
+    /// Answers another node's querier. Only a task waits for a core.
+    pub async fn handle(self, rank: Rank, request: Bytes) -> Result<Bytes> {
+        let Addressed { addressee, request } = wire::decode(&request)?;
+        self.node.check_addressee(Some(addressee))?;
+        let answer = match request {
+            Request::Room => {
+                self.budget.room(rank).await;
+                Answer::HasRoom(true)
             }
-            Err(error) => Reply { result: Err(error), stats: Stats::default() },
+            Request::SpareRoom(keys) => Answer::HasRoom(self.has_spare_room(&keys, rank)),
+            Request::Task(assignment) if self.hands_back(&assignment) => {
+                self.budget.redeem_room(rank);
+                Answer::Hot
+            }
+            Request::Task(assignment) => {
+                let budget = self.budget.clone();
+                let reply = budget.query(rank).run(self.serve(*assignment)).await?;
+                return Ok(budget.hold_until_sent(reply));
+            }
         };
-        wire::encode_tagged(&reply)
+        let credit = self.budget.credit();
+        Ok(wire::encode(&Reply { result: Ok(answer), stats: Stats::default(), credit }))
+    }
+
+    /// Runs a task that another node sent, on the current account.
+    async fn serve(self, assignment: Assignment) -> Bytes {
+        let budget = self.budget.clone();
+        let tenant = assignment.tenant.clone();
+        let query = Query::new(tenant.clone(), assignment.limits)
+            .reading(tenant, assignment.is_member)
+            .on(Account::current());
+        let used_before = query.rank().used;
+        // A task that is cancelled has no reply to tell its querier what it used.
+        let cancelled = guard((), |()| {
+            count_cpu("cancelled_task", cpu_seconds(&query) - used_before.as_secs_f64());
+        });
+        // Its querier cancels it, unless that is cut off or paused.
+        let result = query.until_deadline(self.run(query.clone(), assignment)).await;
+        // It may notice that and fail before it is dropped, and nobody waits for that reply.
+        if !Account::current().is_some_and(|account| account.is_refused()) {
+            ScopeGuard::into_inner(cancelled);
+        }
+        let used = query.rank().used.saturating_sub(used_before);
+        query.record(|stats| stats.used_elsewhere += used);
+        let credit = budget.credit();
+        wire::encode(&Reply { result: result.flatten(), stats: query.stats(), credit })
     }
 
     pub(super) async fn run(self, query: Query, assignment: Assignment) -> Result<Answer> {
         let node = self.node.clone();
         let keys = assignment.keys.clone();
         let before = query.rank().used;
-        let budget = self.budget.clone();
-        let mut most_backlog = assignment.most_backlog.filter(|_| !assignment.was_declined);
-        // A task that is shed or cancelled was demand too.
+        // A task that is cancelled was demand too.
         let used = || query.rank().used - before;
-        let has_queued = budget.backlog() > USUAL_BACKLOG;
+        let has_queued = self.budget.credit().waiting > 0;
         defer!(node.note_query_cost(&query.stats().databases, &keys, used(), has_queued));
-        let mut reply = pin!(self.compute(&query, assignment));
-        // The usual worker begins each task, and decides once that has proved to be worth moving.
-        let answer = poll_fn(|context| {
-            if query.cost() >= before + WORTH_MOVING.start
-                && used() < WORTH_MOVING.end
-                && let Some(declined) =
-                    most_backlog.take().and_then(|most| decline(budget.backlog(), most))
-            {
-                return Poll::Ready(Ok(declined));
-            }
-            reply.as_mut().poll(context).map_ok(Answer::Done)
-        });
-        answer.await
+        self.compute(&query, assignment).await.map(Answer::Done)
     }
 
     async fn compute(self, query: &Query, assignment: Assignment) -> Result<Bytes> {
         // Before the task can join another's run, which then has that map too.
         let mut reading = self.node.reading(assignment.basis).await?;
-        reading.spares_owners = assignment.was_declined;
+        reading.spares_owners = assignment.is_moved;
         let surroundings = Arc::new(Surroundings { worker: self, reading, assignment });
         let Surroundings { worker, assignment, .. } = &*surroundings;
         let mut restarts = 0;
@@ -208,30 +194,31 @@ impl Helpers for Surroundings {
     }
 
     async fn run(&self, helper: usize, query: &Query, task: Bytes) -> Result<Bytes> {
+        let Self { worker, reading, assignment } = self;
+        let helper = assignment.helpers[helper];
+        let keys = &assignment.keys;
+        let unavailable = || Error::Unavailable("a helper is busy or silent".into());
+        if !worker.stands_in(helper, keys, query).await {
+            return Err(unavailable());
+        }
         metrics::counter!("treering_query_tasks_shared_total").increment(1);
-        let Self { worker: Worker { node, peers, .. }, reading, assignment } = self;
         // The whole reply is kept here.
-        let piece = Assignment {
+        let piece = Request::Task(Box::new(Assignment {
             task,
             may_reuse_results: false,
             helpers: Vec::new(),
             basis: reading.basis(),
-            most_backlog: Some(0),
-            was_declined: true,
+            is_moved: true,
             unless_hot: None,
             ..assignment.clone()
-        };
-        let helper = assignment.helpers[helper];
-        let answer = tokio::select! {
+        }));
+        tokio::select! {
             biased;
-            answer = piece.send(node, peers, helper, query) => answer?,
-            () = node.until_silent(helper) => Answer::Declined(f32::MAX),
-        };
-        match answer {
-            Answer::Done(reply) => Ok(reply),
-            Answer::Declined(_) | Answer::Hot => {
-                Err(Error::Unavailable("a helper is busy or silent".into()))
-            }
+            answer = worker.call(helper, keys, &piece, query) => match answer? {
+                Answer::Done(reply) => Ok(reply),
+                Answer::Hot | Answer::HasRoom(_) => Err(unavailable()),
+            },
+            () = worker.node.until_silent(helper) => Err(unavailable()),
         }
     }
 }

@@ -44,7 +44,7 @@ impl Channel {
         format!("{PATH}/{}", self.name())
     }
 
-    /// Whether its requests start with their query's [`Rank`], and are answered on its account.
+    /// Whether its requests start with their query's [`Rank`].
     fn is_for_queries(self) -> bool {
         matches!(self, Self::Reads | Self::Tasks)
     }
@@ -69,13 +69,13 @@ impl Runtimes {
 }
 
 fn put_rank(rank: Rank) -> Bytes {
-    let rank = wire::encode_tagged(&rank);
+    let rank = wire::encode(&rank);
     [&(rank.len() as u16).to_be_bytes(), &rank[..]].concat().into()
 }
 
 fn take_rank(request: &mut Bytes) -> Result<Rank> {
     match request.try_get_u16().map(usize::from) {
-        Ok(length) if length <= request.len() => wire::decode_tagged(&request.split_to(length)),
+        Ok(length) if length <= request.len() => wire::decode(&request.split_to(length)),
         _ => Err(Error::Unavailable("a request from another node is cut short".into())),
     }
 }

@@ -14,10 +14,7 @@ use axum::{
 };
 use bytes::Bytes;
 use hyper_util::rt::TokioIo;
-use treering_core::{
-    Result,
-    budget::{Budget, Rank},
-};
+use treering_core::{Result, budget::Rank};
 
 use crate::{Channel, Client, PROTOCOL, VERSION, VERSION_HEADER, pipe};
 
@@ -29,34 +26,27 @@ const OLD_CALLER: &str = "calls from a node of another release are refused, sinc
                           never serve together: replace the older node";
 
 pub trait Handler: Clone + Send + Sync + 'static {
-    /// A query's request is handled on an account of the caller's rank.
-    fn handle(self, channel: Channel, request: Bytes) -> impl Future<Output = Bytes> + Send;
-
-    /// The reply to a query's request that should not wait for a core. It may take only microseconds.
-    fn reply_at_once(&self, _channel: Channel, _request: &Bytes) -> Option<Bytes> {
-        None
-    }
+    /// A query's request comes with the query's rank.
+    fn handle(
+        self,
+        channel: Channel,
+        rank: Option<Rank>,
+        request: Bytes,
+    ) -> impl Future<Output = Result<Bytes>> + Send;
 }
 
 impl Client {
     /// The routes at which other nodes' clients connect.
-    pub fn routes(self: &Arc<Self>, budget: &Budget, handler: impl Handler) -> Router {
+    pub fn routes(self: &Arc<Self>, handler: impl Handler) -> Router {
         Channel::ALL.into_iter().fold(Router::new(), |routes, channel| {
             let client = self.clone();
-            let budget = budget.clone();
             let handler = handler.clone();
-            let accept = async move |request| client.accept(channel, request, budget, handler);
+            let accept = async move |request| client.accept(channel, request, handler);
             routes.route(&channel.path(), get(accept))
         })
     }
 
-    fn accept(
-        &self,
-        channel: Channel,
-        request: Request,
-        budget: Budget,
-        handler: impl Handler,
-    ) -> Response {
+    fn accept(&self, channel: Channel, request: Request, handler: impl Handler) -> Response {
         if !self.proof.get().is_some_and(|proof| proof.is_in(request.headers())) {
             let message = "only this cluster's nodes may call this path\n";
             return (StatusCode::UNAUTHORIZED, message).into_response();
@@ -71,7 +61,7 @@ impl Client {
         }
         self.runtimes.of(channel).spawn(async move {
             let Ok(connection) = hyper::upgrade::on(request).await else { return };
-            let answer = |request| answer(channel, request, &budget, handler.clone());
+            let answer = |request| answer(channel, request, handler.clone());
             let max_stall = if channel.is_for_queries() { MAX_QUERY_STALL } else { Duration::MAX };
             // The caller sees any failure too, and is the one that can act on it.
             _ = pipe::serve(TokioIo::new(connection), channel, max_stall, answer).await;
@@ -81,24 +71,10 @@ impl Client {
     }
 }
 
-async fn answer(
-    channel: Channel,
-    mut request: Bytes,
-    budget: &Budget,
-    handler: impl Handler,
-) -> Result<Bytes> {
+async fn answer(channel: Channel, mut request: Bytes, handler: impl Handler) -> Result<Bytes> {
     if request.is_empty() {
         return Ok(request);
     }
-    if !channel.is_for_queries() {
-        return Ok(handler.handle(channel, request).await);
-    }
-    let rank = crate::take_rank(&mut request)?;
-    if let Some(reply) = handler.reply_at_once(channel, &request) {
-        return Ok(reply);
-    }
-    // A task elsewhere has begun and waits for this, which unlike a new task can go to no other node.
-    let of_read = Rank { used: Duration::ZERO, ..rank };
-    let account = budget.query(if channel == Channel::Reads { of_read } else { rank });
-    Ok(budget.hold_until_sent(account.run(handler.handle(channel, request)).await?))
+    let rank = channel.is_for_queries().then(|| crate::take_rank(&mut request)).transpose()?;
+    handler.handle(channel, rank, request).await
 }

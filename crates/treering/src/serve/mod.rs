@@ -151,13 +151,15 @@ async fn run_node(args: &Args, shares: &Shares, threads: &Threads, port: Port) -
         budget: threads.budget.clone(),
         results: caches.results.clone(),
         language: signals::worker,
+        credits: Arc::default(),
+        patience: Arc::default(),
         hot_selector: treering_promql::hot_selector,
     };
     let scatter = Arc::new(Scatter(worker.clone()));
     let admin =
         Admin::new(node.clone(), env.clone(), threads.budget.clone(), telemetry, shares.fsck);
     let incoming = Incoming { node: node.clone(), worker };
-    let mut routes = peers.routes(&threads.budget, incoming).merge(admin.open_routes());
+    let mut routes = peers.routes(incoming).merge(admin.open_routes());
     let usage = page::usage(node.clone(), args.tls_ca.as_deref())?;
     routes = routes.merge(access.require_admin_of_all(admin.routes().merge(usage)));
     routes = routes.merge(access.require_admin_of_all(caches.routes()));
@@ -192,6 +194,7 @@ async fn run_node(args: &Args, shares: &Shares, threads: &Threads, port: Port) -
             overrides,
             budget: threads.budget.clone(),
             registry,
+            patience: scatter.0.patience.clone(),
         };
         let ruler = args.rules.ruler(
             &url,

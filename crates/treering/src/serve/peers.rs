@@ -1,11 +1,11 @@
 //! Joins the cluster and the query engine to the RPC layer.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use async_trait::async_trait;
 use bytes::Bytes;
 use treering_context::Transport;
-use treering_core::{Query, Result};
+use treering_core::{Query, Result, budget::Rank};
 use treering_map::message;
 use treering_node::Node;
 use treering_query::Worker;
@@ -52,14 +52,18 @@ pub struct Incoming {
 }
 
 impl Handler for Incoming {
-    async fn handle(self, channel: Channel, request: Bytes) -> Bytes {
-        match channel {
-            Channel::Tasks => self.worker.handle(request).await,
-            _ => self.node.handle(request).await,
+    async fn handle(self, channel: Channel, rank: Option<Rank>, request: Bytes) -> Result<Bytes> {
+        let Self { node, worker } = self;
+        match rank {
+            None => Ok(node.handle(request).await),
+            Some(rank) if channel == Channel::Tasks => worker.handle(rank, request).await,
+            Some(rank) => {
+                // A task that has room elsewhere waits for this, so it goes before any query here.
+                let rank = Rank { is_rule: true, used: Duration::ZERO, ..rank };
+                let account = worker.budget.query(rank);
+                let reply = account.run(async move { node.handle(request).await }).await?;
+                Ok(worker.budget.hold_until_sent(reply))
+            }
         }
-    }
-
-    fn reply_at_once(&self, channel: Channel, request: &Bytes) -> Option<Bytes> {
-        (channel == Channel::Tasks).then(|| self.worker.reply_at_once(request))?
     }
 }

@@ -1,0 +1,104 @@
+//! A query starts only once every worker that it needs has given it room.
+//!
+//! Each reply of a calm worker grants [`Credit`], which lets the next tasks go without asking. Once that
+//! is used up, a query asks the worker, and waits unstarted in its line. Room that is granted lapses if
+//! its query goes on waiting for other workers, so there is no deadlock. `journal/admission.md` has the reasons.
+
+mod patience;
+#[cfg(test)]
+mod simulation;
+
+use std::{collections::BTreeMap, time::Duration};
+
+use futures::future::try_join_all;
+use parking_lot::Mutex;
+use tokio::time::Instant;
+use treering_core::{Result, budget::Credit};
+use treering_map::MemberId;
+
+pub use self::patience::Patience;
+
+/// Credit lapses this long after its first use, unless a reply renews it. So a worker that has become
+/// too busy to reply, or has stopped, is sent little more.
+const LAPSES_AFTER: Duration = Duration::from_millis(100);
+/// A worker that had no credit to give is not asked to stand in for another for this long.
+const FULL_FOR: Duration = Duration::from_millis(200);
+/// A worker that has not replied for this long has probably left.
+const FORGOTTEN_AFTER: Duration = Duration::from_secs(600);
+
+/// What each worker has granted this querier.
+#[derive(Default)]
+pub struct Credits(Mutex<BTreeMap<MemberId, Granted>>);
+
+struct Granted {
+    credit: Credit,
+    heard_at: Instant,
+    first_used_at: Option<Instant>,
+}
+
+impl Granted {
+    fn is_usable(&self, now: Instant) -> bool {
+        self.credit.tasks > 0 && self.first_used_at.is_none_or(|at| now < at + LAPSES_AFTER)
+    }
+}
+
+impl Credits {
+    pub fn note(&self, worker: MemberId, credit: Credit) {
+        let now = Instant::now();
+        let mut all = self.0.lock();
+        if all.insert(worker, Granted { credit, heard_at: now, first_used_at: None }).is_none() {
+            all.retain(|_, granted| now < granted.heard_at + FORGOTTEN_AFTER);
+        }
+    }
+
+    pub fn is_known_full(&self, worker: MemberId) -> bool {
+        let is_full =
+            |granted: &Granted| granted.credit.tasks == 0 && granted.heard_at.elapsed() < FULL_FOR;
+        self.0.lock().get(&worker).is_some_and(is_full)
+    }
+
+    /// Ends once all `shares` have room. `ask` waits for it at one share's worker, and gives that
+    /// share or others in its place.
+    ///
+    /// The worker with the longest line is asked alone at first. Most queries that are refused then
+    /// cost one call, however many workers they need.
+    pub async fn take_room<S, F: Future<Output = Result<Vec<S>>>>(
+        &self,
+        mut shares: Vec<S>,
+        worker_of: impl Fn(&S) -> MemberId,
+        ask: impl Fn(S) -> F,
+    ) -> Result<Vec<S>> {
+        let mut admitted = match self.longest_line(shares.iter().map(&worker_of)) {
+            Some(position) => ask(shares.swap_remove(position)).await?,
+            None => Vec::new(),
+        };
+        let lacking = Vec::from_iter(shares.extract_if(.., |share| !self.spend(worker_of(share))));
+        admitted.extend(shares);
+        admitted.extend(try_join_all(lacking.into_iter().map(ask)).await?.into_iter().flatten());
+        Ok(admitted)
+    }
+
+    /// The position of the worker that last told of the most waiting queries, if any did.
+    fn longest_line(&self, workers: impl Iterator<Item = MemberId>) -> Option<usize> {
+        let all = self.0.lock();
+        let lines =
+            workers.map(|worker| all.get(&worker).map_or(0, |granted| granted.credit.waiting));
+        let longest = lines.enumerate().max_by_key(|&(_, waiting)| waiting);
+        longest.filter(|&(_, waiting)| waiting > 0).map(|(position, _)| position)
+    }
+
+    /// A worker that has never replied is sent one task without being asked.
+    fn spend(&self, worker: MemberId) -> bool {
+        let now = Instant::now();
+        let credit = Credit { tasks: 1, waiting: 0 };
+        let mut all = self.0.lock();
+        let granted =
+            all.entry(worker).or_insert(Granted { credit, heard_at: now, first_used_at: None });
+        let is_usable = granted.is_usable(now);
+        if is_usable {
+            granted.credit.tasks -= 1;
+            granted.first_used_at.get_or_insert(now);
+        }
+        is_usable
+    }
+}

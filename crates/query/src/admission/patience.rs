@@ -1,0 +1,88 @@
+//! How long a querier lets its queries wait for room. This is where they are refused for want of cores.
+
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use scopeguard::defer;
+use tokio::time::{Instant, sleep};
+
+/// A burst is worked off. Once queries have been late for this long with hardly a break, it is not one.
+const BURST: Duration = Duration::from_secs(8);
+/// A query that has then waited this long for a worker is refused. Those that get room have waited nearly as long.
+const PATIENCE: Duration = Duration::from_millis(800);
+/// A query is late from half of its patience on, and is then looked at this often.
+const CHECK_EVERY: Duration = Duration::from_millis(100);
+
+#[derive(Default)]
+pub struct Patience(Mutex<Lateness>);
+
+#[derive(Default)]
+struct Lateness {
+    queries: usize,
+    /// Grows while any query is late and shrinks while none is, up to [`BURST`].
+    standing: Duration,
+    updated_at: Option<Instant>,
+}
+
+impl Lateness {
+    fn up_to_now(&mut self) -> &mut Self {
+        let now = Instant::now();
+        let passed = self.updated_at.replace(now).map_or(Duration::ZERO, |at| now - at);
+        self.standing = match self.queries {
+            0 => self.standing.saturating_sub(passed),
+            _ => BURST.min(self.standing + passed),
+        };
+        self
+    }
+}
+
+impl Patience {
+    /// Gives `None` if `room` takes too long. A rule waits as in a burst. Waiting queries hold memory,
+    /// so no burst is worked off while that is short.
+    pub async fn wait<T>(
+        &self,
+        is_rule: bool,
+        is_short_of_memory: impl Fn() -> bool,
+        room: impl Future<Output = T>,
+    ) -> Option<T> {
+        let spent = async {
+            let began = Instant::now();
+            sleep(PATIENCE / 2).await;
+            self.0.lock().up_to_now().queries += 1;
+            defer!(self.0.lock().up_to_now().queries -= 1);
+            sleep(PATIENCE / 2).await;
+            let is_standing = || self.0.lock().up_to_now().standing == BURST;
+            while began.elapsed() < BURST && !is_short_of_memory() && (is_rule || !is_standing()) {
+                sleep(CHECK_EVERY).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            room = room => Some(room),
+            () = spent => None,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::future::pending;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_burst_waits_and_a_standing_overload_is_refused_soon_until_it_is_over() {
+        let patience = Patience::default();
+        let waited = async |is_rule, is_short_of_memory| {
+            let began = Instant::now();
+            patience.wait(is_rule, || is_short_of_memory, pending::<()>()).await;
+            began.elapsed()
+        };
+        assert_eq!(waited(false, true).await, PATIENCE);
+        assert_eq!(waited(false, false).await, BURST);
+        assert_eq!(waited(true, false).await, BURST);
+        assert_eq!(waited(false, false).await, PATIENCE);
+        sleep(BURST).await;
+        assert_eq!(waited(false, false).await, BURST);
+    }
+}

@@ -1,0 +1,339 @@
+//! The real [`Room`], [`Credits`] and [`Patience`] on many simulated nodes, whose tasks only use up time.
+
+use std::{cell::RefCell, collections::BTreeSet, rc::Rc, time::Duration};
+
+use futures::future::join_all;
+use rand::{Rng, SeedableRng, rngs::StdRng};
+use tokio::{
+    sync::oneshot,
+    task::{LocalSet, spawn_local},
+    time::{Instant, sleep},
+};
+use treering_core::{
+    Error,
+    budget::{
+        Rank, Topic,
+        room::{Kind, Occupant, Room},
+    },
+};
+
+use super::*;
+
+const TICK: Duration = Duration::from_millis(1);
+/// Of a node's four, writes leave these.
+const CORES: f64 = 3.0;
+/// What a call for room costs its worker.
+const ASK_MILLIS: f64 = 0.05;
+const MAP_READ: Duration = Duration::from_millis(120);
+const CLIENT_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// One kind of query in a mix.
+#[derive(Clone, Copy)]
+struct Shape {
+    share: f64,
+    /// `None` for all.
+    workers: Option<usize>,
+    /// The mean cost of a task.
+    millis: f64,
+    rounds: usize,
+    is_rule: bool,
+    tenant: u64,
+}
+
+const PANEL: Shape =
+    Shape { share: 1.0, workers: Some(4), millis: 4.0, rounds: 1, is_rule: false, tenant: 0 };
+const RULE: Shape = Shape { is_rule: true, ..PANEL };
+const SEARCH: Shape = Shape { workers: None, millis: 1.5, rounds: 2, ..PANEL };
+const PARSER: Shape = Shape { millis: 100.0, ..PANEL };
+const INCIDENT: [Shape; 4] = [
+    Shape { share: 0.26, ..RULE },
+    Shape { share: 0.54, ..PANEL },
+    Shape { share: 0.13, ..SEARCH },
+    Shape { share: 0.07, ..PARSER },
+];
+
+struct Task {
+    occupant: Occupant,
+    used_millis: f64,
+    left_millis: f64,
+    done: oneshot::Sender<Credit>,
+}
+
+struct Node {
+    room: Room,
+    speed: f64,
+    /// Oldest first.
+    tasks: Vec<Task>,
+    owed_millis: f64,
+}
+
+impl Node {
+    /// As the budget does: rules and then the least used go first, but some turns are the oldest task's.
+    fn tick(&mut self, number: u64, now: std::time::Instant) {
+        let mut left = CORES * self.speed - std::mem::take(&mut self.owed_millis);
+        self.owed_millis = (-left).max(0.0);
+        let mut order = Vec::from_iter(0..self.tasks.len());
+        order.sort_by_key(|&index| {
+            let task = &self.tasks[index];
+            (number % 10 >= 3).then(|| ((task.used_millis / 4.0) as u32 + 1).ilog2())
+        });
+        for index in order {
+            let task = &mut self.tasks[index];
+            let used = task.left_millis.min(self.speed).min(left.max(0.0));
+            left -= used;
+            task.left_millis -= used;
+            task.used_millis += used;
+        }
+        let has_ended = |task: &mut Task| task.left_millis <= 0.0 || task.done.is_closed();
+        for task in Vec::from_iter(self.tasks.extract_if(.., has_ended)) {
+            let credit = self.room.credit();
+            self.room.leave(task.occupant);
+            _ = task.done.send(credit);
+        }
+        if number.is_multiple_of(10) {
+            self.room.review(now);
+        }
+        self.room.grants(now).send();
+    }
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Ending {
+    Answered,
+    Refused,
+    TimedOut,
+}
+
+struct Outcome {
+    shape: usize,
+    ended_at: Duration,
+    took: Duration,
+    ending: Ending,
+    /// The cost of the tasks that it sent.
+    millis: f64,
+    tasks: usize,
+    asks: usize,
+}
+
+struct Cluster {
+    nodes: Vec<RefCell<Node>>,
+    credits: Vec<Credits>,
+    patience: Vec<Patience>,
+    random: RefCell<StdRng>,
+    began: Instant,
+    outcomes: RefCell<Vec<Outcome>>,
+}
+
+impl Cluster {
+    async fn ask(&self, querier: usize, worker: usize, rank: Rank) -> Result<Vec<usize>> {
+        sleep(TICK).await;
+        let node = &self.nodes[worker];
+        node.borrow_mut().owed_millis += ASK_MILLIS;
+        let grant = node.borrow_mut().room.ask(&rank, Instant::now().into_std());
+        if let Some(grant) = grant {
+            let wait = self.patience[querier].wait(rank.is_rule, || false, grant);
+            wait.await.ok_or(Error::Overloaded(String::new()))?.unwrap();
+        }
+        self.credits[querier].note(MemberId(worker as u64), node.borrow().room.credit());
+        Ok(vec![worker])
+    }
+
+    async fn run_task(&self, querier: usize, worker: usize, kind: Kind, millis: f64) {
+        sleep(TICK).await;
+        let (done, credit) = oneshot::channel();
+        {
+            let node = &mut *self.nodes[worker].borrow_mut();
+            let occupant = Occupant { kind, is_heavy: false };
+            node.room.enter(occupant);
+            node.room.redeem(kind);
+            node.tasks.push(Task { occupant, used_millis: 0.0, left_millis: millis, done });
+        }
+        self.credits[querier].note(MemberId(worker as u64), credit.await.unwrap());
+    }
+
+    async fn query(self: Rc<Self>, number: usize, shape: Shape) {
+        let born = Instant::now();
+        let count = self.nodes.len();
+        let [querier, first, text] =
+            [count, count, 50].map(|end| self.random.borrow_mut().random_range(0..end));
+        let millis = shape.millis * self.random.borrow_mut().random_range(0.2..1.8);
+        let workers = (first..).take(shape.workers.unwrap_or(count));
+        let workers = Vec::from_iter(BTreeSet::from_iter(workers.map(|worker| worker % count)));
+        let Shape { tenant, is_rule, .. } = shape;
+        let topic = Topic { shape: number as u32, text: text as u32 };
+        let rank = Rank { tenant, is_rule, topic, ..Rank::default() };
+        let asks = std::cell::Cell::new(0);
+        let mut tasks = 0;
+        let work = async {
+            let ask = |worker| {
+                asks.set(asks.get() + 1);
+                self.ask(querier, worker, Rank { age: born.elapsed(), ..rank })
+            };
+            let id = |&worker: &usize| MemberId(worker as u64);
+            let workers = self.credits[querier].take_room(workers, id, ask).await?;
+            for _ in 0..shape.rounds {
+                tasks += workers.len();
+                let run = |&worker| self.run_task(querier, worker, Kind::of(&rank), millis);
+                join_all(workers.iter().map(run)).await;
+                tokio::time::sleep_until(born + MAP_READ).await;
+            }
+            Result::<_>::Ok(())
+        };
+        let ending = match tokio::time::timeout(CLIENT_TIMEOUT, work).await {
+            Ok(Ok(())) => Ending::Answered,
+            Ok(Err(_)) => Ending::Refused,
+            Err(_) => Ending::TimedOut,
+        };
+        self.outcomes.borrow_mut().push(Outcome {
+            shape: number,
+            ended_at: self.began.elapsed(),
+            took: born.elapsed(),
+            ending,
+            millis: millis * tasks as f64,
+            tasks,
+            asks: asks.get(),
+        });
+    }
+}
+
+/// The queries a second at which a node of this speed is fully used.
+fn capacity(nodes: usize, speed: f64, mix: &[Shape]) -> f64 {
+    let cost = |shape: &Shape| {
+        let workers = shape.workers.unwrap_or(nodes).min(nodes);
+        shape.share * shape.millis * (shape.rounds * workers) as f64 / nodes as f64
+    };
+    1000.0 * CORES * speed / mix.iter().map(cost).sum::<f64>()
+}
+
+/// Offers each phase's load, as a multiple of the capacity, for its seconds. The first node has its own speed.
+fn simulate(nodes: usize, speed: f64, mix: &[Shape], phases: &[(f64, u64)]) -> Vec<Outcome> {
+    let mut runtime = tokio::runtime::Builder::new_current_thread();
+    let runtime = runtime.enable_time().start_paused(true).build().unwrap();
+    LocalSet::new().block_on(&runtime, async {
+        let node = |index| {
+            let speed = if index == 0 { speed } else { 1.0 };
+            Node { room: Room::new(4), speed, tasks: Vec::new(), owed_millis: 0.0 }.into()
+        };
+        let cluster = Rc::new(Cluster {
+            nodes: (0..nodes).map(node).collect(),
+            credits: (0..nodes).map(|_| Credits::default()).collect(),
+            patience: (0..nodes).map(|_| Patience::default()).collect(),
+            random: StdRng::seed_from_u64(1).into(),
+            began: Instant::now(),
+            outcomes: RefCell::default(),
+        });
+        let loads =
+            phases.iter().flat_map(|&(load, seconds)| (0..seconds * 1000).map(move |_| load));
+        let mut due = vec![0.0; mix.len()];
+        let per_tick = capacity(nodes, speed, mix) / 1000.0;
+        for (tick, load) in (0..).zip(loads) {
+            for (number, shape) in mix.iter().enumerate() {
+                due[number] += load * per_tick * shape.share;
+                while due[number] > 0.0 {
+                    due[number] += cluster.random.borrow_mut().random::<f64>().ln();
+                    spawn_local(cluster.clone().query(number, *shape));
+                }
+            }
+            let now = Instant::now().into_std();
+            cluster.nodes.iter().for_each(|node| node.borrow_mut().tick(tick, now));
+            sleep(TICK).await;
+        }
+        cluster.outcomes.take()
+    })
+}
+
+/// The figures of the queries that ended in some seconds.
+struct Figures<'a>(Vec<&'a Outcome>);
+
+impl<'a> Figures<'a> {
+    fn of(all: &'a [Outcome], seconds: std::ops::Range<u64>) -> Self {
+        Self(all.iter().filter(|outcome| seconds.contains(&outcome.ended_at.as_secs())).collect())
+    }
+
+    fn shape(&self, shape: usize) -> Self {
+        Self(self.0.iter().copied().filter(|outcome| outcome.shape == shape).collect())
+    }
+
+    fn count(&self, ending: Ending) -> f64 {
+        self.0.iter().filter(|outcome| outcome.ending == ending).count() as f64
+    }
+
+    fn answered_share(&self) -> f64 {
+        self.count(Ending::Answered) / self.0.len() as f64
+    }
+
+    fn millis(&self, is_answered: bool) -> f64 {
+        let is_meant = |outcome: &&&Outcome| (outcome.ending == Ending::Answered) == is_answered;
+        self.0.iter().filter(is_meant).map(|outcome| outcome.millis).sum()
+    }
+
+    fn asks_per_task(&self) -> f64 {
+        let sum =
+            |of: fn(&Outcome) -> usize| self.0.iter().map(|outcome| of(outcome)).sum::<usize>();
+        sum(|outcome| outcome.asks) as f64 / sum(|outcome| outcome.tasks) as f64
+    }
+
+    fn p99(&self) -> Duration {
+        let answered = self.0.iter().filter(|outcome| outcome.ending == Ending::Answered);
+        let mut times = Vec::from_iter(answered.map(|outcome| outcome.took));
+        times.sort();
+        times.get(times.len() * 99 / 100).copied().unwrap_or_default()
+    }
+}
+
+/// Twice the capacity for 16 s, and then 0.8 of it. Gives the outcomes.
+fn overload(nodes: usize, speed: f64, mix: &[Shape]) -> Vec<Outcome> {
+    let outcomes = simulate(nodes, speed, mix, &[(0.3, 1), (2.0, 16), (0.8, 6)]);
+    let peak = Figures::of(&outcomes, 12..17);
+    let rate = peak.count(Ending::Answered) / 5.0 / capacity(nodes, speed, mix);
+    let used = peak.millis(true) / (5000.0 * CORES * speed * nodes as f64);
+    let wasted = peak.millis(false) / peak.millis(true);
+    let shares = Vec::from_iter((0..mix.len()).map(|shape| peak.shape(shape).answered_share()));
+    let after = Figures::of(&outcomes, 19..23);
+    println!(
+        "{nodes} nodes, one at {speed}: rate {rate:.2}, work {used:.2}, wasted {wasted:.3}, answered {shares:.2?}, \
+         p99 {:?}, asks a task {:.2}; then {:.4} answered",
+        peak.p99(),
+        peak.asks_per_task(),
+        after.answered_share(),
+    );
+    assert!(rate > 0.9 && used > 0.9 && wasted < 0.05);
+    assert_eq!(after.answered_share(), 1.0);
+    outcomes
+}
+
+#[test]
+fn offered_twice_its_capacity_a_cluster_keeps_its_rate_and_then_recovers_at_once() {
+    for (nodes, speed) in [(16, 0.3), (16, 1.0), (48, 0.3), (48, 1.0)] {
+        let outcomes = overload(nodes, speed, &INCIDENT);
+        let peak = Figures::of(&outcomes, 12..17);
+        assert_eq!(peak.shape(0).answered_share(), 1.0, "a rule was refused");
+        assert!(peak.shape(2).answered_share() > 0.25, "broad queries starve");
+    }
+}
+
+#[test]
+fn so_does_one_that_gets_only_broad_queries_or_only_dear_ones() {
+    for shape in [SEARCH, PARSER] {
+        overload(48, 0.3, &[shape]);
+        overload(16, 1.0, &[shape]);
+    }
+}
+
+#[test]
+fn a_flood_refuses_no_query_of_another_shape_or_tenant() {
+    let other_tenant = Shape { share: 0.02, tenant: 1, ..PARSER };
+    let outcomes = overload(16, 1.0, &[PARSER, Shape { share: 0.2, ..PANEL }, other_tenant]);
+    let all = Figures::of(&outcomes, 0..23);
+    assert_eq!([1, 2].map(|shape| all.shape(shape).answered_share()), [1.0; 2]);
+    assert!(all.shape(1).p99() < Duration::from_millis(250), "{:?}", all.shape(1).p99());
+}
+
+#[test]
+fn calm_queries_hardly_ever_ask_and_a_burst_is_worked_off() {
+    let outcomes = simulate(48, 1.0, &INCIDENT, &[(0.3, 5), (2.0, 2), (0.5, 8)]);
+    let asks = Figures::of(&outcomes, 1..5).asks_per_task();
+    println!("{asks:.4} asks a task");
+    assert!(asks < 0.02);
+    assert_eq!(Figures::of(&outcomes, 0..15).answered_share(), 1.0);
+}
