@@ -19,7 +19,7 @@ use rustix::time::{ClockId, clock_gettime};
 use crate::{
     Budget, Class, Credit, Rank, Refusal, WriteThreads,
     queue::Queue,
-    room::{Kind, Room},
+    room::{Kind, Order, Room},
     task::Runnable,
 };
 
@@ -160,8 +160,8 @@ impl Budget {
     }
 
     /// Waits until this node has room for a query.
-    pub async fn room(&self, rank: Rank) {
-        if let Some(grant) = self.with_room(|room, now| room.ask(&rank, now)) {
+    pub async fn room(&self, rank: Rank, order: Order) {
+        if let Some(grant) = self.with_room(|room, now| room.ask(&rank, order, now)) {
             _ = grant.await;
         }
     }

@@ -29,7 +29,7 @@ pub use self::{
     headroom::Headroom,
     link::{download, upload},
     memory::HeldReply,
-    room::{Credit, Topic},
+    room::{Credit, Order, Topic},
     task::{Task, give_way, spawn},
     turns::{Turn, Turns, Work},
     writes::WriteThreads,

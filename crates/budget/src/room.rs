@@ -9,6 +9,7 @@
 //! cheap queries are soon gone, and only dear ones make a crowd.
 
 use std::{
+    cmp::Reverse,
     collections::{BTreeMap, VecDeque},
     hash::{BuildHasher, BuildHasherDefault, DefaultHasher},
     time::{Duration, Instant},
@@ -71,6 +72,22 @@ pub struct Occupant {
     pub is_heavy: bool,
 }
 
+/// The order in which a query asks to be served.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Order {
+    OldestFirst,
+    /// For a standing overload, in which some are refused anyway. The others then need not wait,
+    /// and no backlog is left when it ends.
+    NewestFirst,
+}
+
+/// By a query's arrival at its querier, so that all workers serve the same queries first.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum Place {
+    OldestFirst(Instant),
+    NewestFirst(Reverse<Instant>),
+}
+
 struct Waiter {
     kind: Kind,
     grant: oneshot::Sender<()>,
@@ -94,8 +111,8 @@ pub struct Room {
     rules: usize,
     cheap: usize,
     heavy: usize,
-    /// Rules first, and then by their arrival at their queriers. So all workers serve the same queries first.
-    line: BTreeMap<(bool, Instant, u64), Waiter>,
+    /// Rules first, and then by [`Place`] and number.
+    line: BTreeMap<(bool, Place, u64), Waiter>,
     last_number: u64,
     /// Room that is granted and not yet used, oldest first.
     kept: VecDeque<(Instant, Kind)>,
@@ -167,7 +184,12 @@ impl Room {
     }
 
     /// Grants room at once, or else gives the grant to come. Dropping that leaves the line.
-    pub fn ask(&mut self, rank: &Rank, now: Instant) -> Option<oneshot::Receiver<()>> {
+    pub fn ask(
+        &mut self,
+        rank: &Rank,
+        order: Order,
+        now: Instant,
+    ) -> Option<oneshot::Receiver<()>> {
         let kind = Kind::of(rank);
         self.serve_line(now);
         if self.crowd(kind) < self.size {
@@ -177,8 +199,11 @@ impl Room {
         let (grant, awaited) = oneshot::channel();
         let born = now.checked_sub(rank.age).unwrap_or(now);
         self.last_number += 1;
-        let place = (!rank.is_rule, born, self.last_number);
-        self.line.insert(place, Waiter { kind, grant });
+        let place = match order {
+            Order::OldestFirst => Place::OldestFirst(born),
+            Order::NewestFirst => Place::NewestFirst(Reverse(born)),
+        };
+        self.line.insert((!rank.is_rule, place, self.last_number), Waiter { kind, grant });
         Some(awaited)
     }
 
@@ -287,8 +312,9 @@ mod tests {
         let room = &mut Room::new(1);
         let aged = |millis| Rank { age: Duration::from_millis(millis), ..rank(1, 1, 1) };
         fill(room, false, |_| aged(0));
-        let [mut young, mut old] = [5, 50].map(|millis| room.ask(&aged(millis), now).unwrap());
-        drop(room.ask(&aged(500), now));
+        let [mut young, mut old] =
+            [5, 50].map(|millis| room.ask(&aged(millis), Order::OldestFirst, now).unwrap());
+        drop(room.ask(&aged(500), Order::OldestFirst, now));
         assert_eq!(room.credit(), Credit { tasks: 0, waiting: 3 });
         assert!(!room.spare(&rank(2, 2, 2), now));
 

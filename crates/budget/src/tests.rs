@@ -180,14 +180,14 @@ async fn a_flood_waits_for_room_and_what_got_room_is_never_stopped() {
     let budget = budget(Config::default());
     let mut flood = Vec::new();
     for _ in 0..4 {
-        budget.room(alike(0)).await;
+        budget.room(alike(0), Order::OldestFirst).await;
         let account = budget.query(alike(100_000));
         flood.push(tokio::spawn(async move { account.run(compute(u64::MAX)).await }));
         yield_now().await;
     }
-    let mut next = Box::pin(budget.room(alike(0)));
+    let mut next = Box::pin(budget.room(alike(0), Order::OldestFirst));
     assert_eq!((&mut next).now_or_never(), None);
-    budget.room(Rank::default()).await;
+    budget.room(Rank::default(), Order::OldestFirst).await;
     assert_eq!(query(&budget, 0).run(compute(5)).await, Ok(()));
     assert_eq!((&mut next).now_or_never(), None);
     assert!(flood.iter().all(|run| !run.is_finished()));

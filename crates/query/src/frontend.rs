@@ -97,7 +97,8 @@ impl Frontend {
         // Parsing, merging and printing take this node's cores, whatever workers the query needs.
         let rank = query.rank();
         let is_short = || self.budget.is_short_of_memory();
-        let room = self.patience.wait(rank.is_rule, is_short, self.budget.room(rank));
+        let order = self.patience.first_order(rank.is_rule);
+        let room = self.patience.wait(rank.is_rule, is_short, self.budget.room(rank, order));
         query.until_deadline(room).await?.ok_or(Refusal::Cores)?;
         let response = query.until_deadline(query.run(next.run(request))).await??;
         // Its other tasks free their memory only when next scheduled, which can be after the client's next query.

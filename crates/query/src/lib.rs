@@ -4,7 +4,6 @@
 
 mod admission;
 mod frontend;
-mod gathering;
 mod placement;
 mod registry;
 mod reuse;

@@ -11,8 +11,6 @@ use treering_map::{Holding, Lease, Map, MemberId, Placement};
 use treering_node::Node;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::gathering::{Gathered, gathered};
-
 /// A query is about history when it meets this many dormant databases for each of its shards.
 const HISTORY_DATABASES_PER_SHARD: usize = 2;
 /// A query about no more than this is left to the owners, who have most of its records in memory.
@@ -29,7 +27,6 @@ pub struct Share {
     pub keys: KeySet,
     pub worker: MemberId,
     pub helpers: Vec<MemberId>,
-    pub is_gathered: bool,
     /// Whether its worker stands in for the usual one, which had no room.
     pub is_moved: bool,
     pub tried: Tried,
@@ -40,20 +37,17 @@ pub struct Share {
 pub struct Tried {
     /// The workers that could not be reached, or fell silent.
     pub failed: Vec<MemberId>,
-    /// Whether it is not to be [gathered](super::gathering) again.
-    pub is_spread: bool,
 }
 
 impl Share {
     pub fn new(keys: KeySet, worker: MemberId, tried: &Tried) -> Self {
         let tried = tried.clone();
-        Self { keys, worker, helpers: Vec::new(), is_gathered: false, is_moved: false, tried }
+        Self { keys, worker, helpers: Vec::new(), is_moved: false, tried }
     }
 }
 
 /// The ranges of a scope's newest epoch, and the nodes that could read them.
 struct Layout<'a> {
-    newest: usize,
     ranges: Vec<Placement>,
     owners: BTreeSet<MemberId>,
     /// In order.
@@ -82,35 +76,25 @@ impl<'a> Layout<'a> {
             .map(|(&id, member)| (member.address.as_str(), id))
             .collect();
         workers.sort_unstable();
-        Self { newest, ranges, owners, workers }
+        Self { ranges, owners, workers }
     }
 }
 
-/// One for each usual worker. They follow the scope's newest epoch, unless they are [gathered](super::gathering).
+/// One for each usual worker. They follow the scope's newest epoch.
 pub fn shares(node: &Node, scope: &Scope, tried: &Tried) -> Vec<Share> {
     let map = node.map();
     if map.epochs.is_empty() {
         return Vec::new();
     }
-    let Layout { newest, ranges, workers, .. } = Layout::new(node, &map, scope, tried);
+    let Layout { ranges, workers, .. } = Layout::new(node, &map, scope, tried);
     let dormant = map.overlapping(&scope.keys, scope.time).filter(|d| d.holding.owner().is_none());
-    let reader = |range: &Placement| usual_worker(&workers, range).map(|worker| worker.1);
-    let gathered = match tried.is_spread {
-        true => Vec::new(),
-        false => gathered(&map, scope, (newest, &ranges), reader),
-    };
-    let rest = scope.keys.without(&gathered.iter().map(|gathered| gathered.keys).collect());
     let mut by_worker = BTreeMap::<_, Vec<KeyRange>>::new();
-    for (range, usual) in place(&rest, &ranges, &workers, dormant) {
-        let keys = rest.clip(range.bounds.keys);
+    for (range, usual) in place(&scope.keys, &ranges, &workers, dormant) {
+        let keys = scope.keys.clip(range.bounds.keys);
         by_worker.entry(usual.unwrap_or(node.id())).or_default().extend(keys.ranges());
     }
     let share = |(worker, keys)| Share::new(KeySet::from_iter(keys), worker, tried);
     let mut shares: Vec<_> = by_worker.into_iter().map(share).collect();
-    shares.extend(gathered.iter().map(|gathered| {
-        let worker = fittest(gathered, &workers).unwrap_or(node.id());
-        Share { is_gathered: true, ..Share::new(KeySet::from_iter([gathered.keys]), worker, tried) }
-    }));
     if scope.time.start < map.time.plus_nanos(-RECENT_NANOS) {
         deal_helpers(&mut shares, &workers);
     }
@@ -126,18 +110,7 @@ pub struct Movable {
 /// Cuts a share by range. The `seed` spreads tasks over equal workers.
 pub fn movable(node: &Node, scope: &Scope, share: &Share, seed: u64) -> Vec<Movable> {
     let map = node.map();
-    let Layout { ranges, owners, workers, .. } = Layout::new(node, &map, scope, &share.tried);
-    let part = |keys: KeySet, ranked_by: KeyRange, may_stand_in: &dyn Fn(MemberId) -> bool| {
-        let mut others = workers.clone();
-        others.retain(|&(_, id)| id != share.worker && may_stand_in(id));
-        others.sort_by_cached_key(|(address, _)| Reverse(score(address, ranked_by)));
-        Movable { keys, stand_ins: one_of_each_tier(&others, seed).map(|other| other.1).collect() }
-    };
-    if share.is_gathered {
-        // Every worker needs copies for a gathered task, so any that stays may take it.
-        let stays = |id| !map.members[&id].leaving;
-        return vec![part(share.keys.clone(), share.keys.ranges()[0], &stays)];
-    }
+    let Layout { ranges, owners, workers } = Layout::new(node, &map, scope, &share.tried);
     let is_in_files = scope.time.end < map.time.plus_nanos(-UNFLUSHED_NANOS);
     let of_range = |range: &Placement| {
         let followers = Vec::from_iter(map.followers(range.id));
@@ -146,7 +119,11 @@ pub fn movable(node: &Node, scope: &Scope, share: &Share, seed: u64) -> Vec<Mova
         let is_cold = |id| packed.is_some_and(|lease| lease.member == id) && owners.contains(&id);
         // Copying unflushed records for another node costs their holder more than the task would.
         let may_stand_in = |id| is_in_files || followers.contains(&id) && !is_cold(id);
-        part(share.keys.clip(range.bounds.keys), range.bounds.keys, &may_stand_in)
+        let mut others = workers.clone();
+        others.retain(|&(_, id)| id != share.worker && may_stand_in(id));
+        others.sort_by_cached_key(|(address, _)| Reverse(score(address, range.bounds.keys)));
+        let stand_ins = one_of_each_tier(&others, seed).map(|other| other.1).collect();
+        Movable { keys: share.keys.clip(range.bounds.keys), stand_ins }
     };
     ranges.iter().filter(|range| share.keys.overlaps(range.bounds.keys)).map(of_range).collect()
 }
@@ -157,12 +134,6 @@ fn one_of_each_tier<T>(ranked: &[T], seed: u64) -> impl Iterator<Item = &T> {
     let tiers = (0..).map(|tier| (1 << tier) - 1..ranked.len().min((2 << tier) - 1));
     let tiers = tiers.take_while(|tier| !tier.is_empty());
     tiers.map(move |tier| &ranked[tier.start + seed as usize % tier.len()])
-}
-
-fn fittest(gathered: &Gathered<'_>, workers: &[Worker<'_>]) -> Option<MemberId> {
-    let fitness =
-        |&&(address, id): &&Worker<'_>| (gathered.fitness(id), score(address, gathered.keys));
-    workers.iter().max_by_key(fitness).map(|worker| worker.1)
 }
 
 /// Deals out the workers that have no share, the same way each time, so that their caches serve again.

@@ -9,7 +9,10 @@ use std::{pin::pin, time::Duration};
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::{FutureExt, future, future::BoxFuture};
-use treering_core::{Charge, Error, KeySet, Query, Result, budget::Refusal};
+use treering_core::{
+    Charge, Error, KeySet, Query, Result,
+    budget::{Order, Refusal},
+};
 use treering_engine::{Backend, Scope};
 use treering_map::MemberId;
 use treering_node::Basis;
@@ -71,7 +74,7 @@ impl Job<'_> {
 
     /// Deals out the keys, and ends once each share's worker has given the query room.
     fn admit(&self, keys: KeySet, tried: Tried) -> BoxFuture<'_, Result<Vec<Share>>> {
-        let Worker { node, credits, budget, .. } = self.here;
+        let Worker { node, credits, patience, budget, .. } = self.here;
         let scope = Scope { keys, ..self.scope };
         let mut shares = match tried.failed.len() {
             MAX_WORKERS_TRIED => vec![Share::new(scope.keys.clone(), node.id(), &tried)],
@@ -90,9 +93,12 @@ impl Job<'_> {
             let is_new = |share: &mut Share| !workers.lock().contains(&share.worker.0);
             let new = Vec::from_iter(shares.extract_if(.., is_new));
             credits.note(node.id(), budget.credit());
-            shares.extend(
-                credits.take_room(new, |share| share.worker, |share| self.ask(share)).await?,
-            );
+            let order = match workers.lock().is_empty() {
+                true => patience.first_order(self.query.rank().is_rule),
+                false => Order::OldestFirst,
+            };
+            let ask = |share, order| self.ask(share, order);
+            shares.extend(credits.take_room(new, |share| share.worker, order, ask).await?);
             workers.lock().extend(shares.iter().map(|share| share.worker.0));
             Ok(shares)
         }
@@ -100,18 +106,19 @@ impl Job<'_> {
     }
 
     /// Waits for room at a share's worker. Gives the share, or those that have replaced it.
-    async fn ask(&self, share: Share) -> Result<Vec<Share>> {
+    async fn ask(&self, share: Share, order: Order) -> Result<Vec<Share>> {
         let Worker { node, budget, patience, .. } = self.here;
         let worker = share.worker;
         let rank = self.query.rank();
+        let request = Request::Room(order);
         let is_granted = async {
             if worker == node.id() {
-                budget.room(rank).await;
+                budget.room(rank, order).await;
                 return true;
             }
             tokio::select! {
                 biased;
-                answer = self.here.call(worker, &share.keys, &Request::Room, self.query) => answer.is_ok(),
+                answer = self.here.call(worker, &share.keys, &request, self.query) => answer.is_ok(),
                 () = node.until_silent(worker) => false,
             }
         };
@@ -136,9 +143,8 @@ impl Job<'_> {
         let stand_in = async |Movable { keys, stand_ins }| {
             for worker in stand_ins {
                 if self.here.stands_in(worker, &keys, self.query).await {
-                    let is_gathered = share.is_gathered;
                     let moved = Share::new(keys, worker, &share.tried);
-                    return Ok(Share { is_moved: true, is_gathered, ..moved });
+                    return Ok(Share { is_moved: true, ..moved });
                 }
             }
             Err(())
@@ -158,7 +164,7 @@ impl Job<'_> {
     }
 
     async fn run(&self, share: Share) -> Result<Replies> {
-        let Share { keys, worker, helpers, is_gathered, is_moved, mut tried } = share;
+        let Share { keys, worker, helpers, is_moved, tried } = share;
         let node = &self.here.node;
         let query = self.query;
         let assignment = Assignment {
@@ -172,14 +178,8 @@ impl Job<'_> {
             helpers,
             basis: self.basis,
             is_moved,
-            unless_hot: (is_gathered && self.may_reuse_results)
-                .then(|| (self.here.hot_selector)(&self.task))
-                .flatten(),
         };
         let is_remote = worker != node.id();
-        if !is_remote {
-            self.here.budget.redeem_room(query.rank());
-        }
         let answer = if is_remote {
             let request = Request::Task(assignment.into());
             let mut sent = pin!(self.here.call(worker, &keys, &request, query));
@@ -193,9 +193,8 @@ impl Job<'_> {
                     hedge = self.spread(keys.clone(), after_failure(tried.clone(), worker)) => return hedge,
                 },
             }
-        } else if self.here.hands_back(&assignment) {
-            Ok(Answer::Hot)
         } else {
+            self.here.budget.redeem_room(query.rank());
             // In a task of its own, so that the calls to other workers leave first.
             query.spawn(self.here.clone().run(query.clone(), assignment)).await
         };
@@ -203,18 +202,14 @@ impl Job<'_> {
             Ok(Answer::Done(reply)) => {
                 let mut charge = Charge::new(query);
                 charge.add(reply.len())?;
-                return Ok(vec![(reply, charge)]);
+                Ok(vec![(reply, charge)])
             }
-            Ok(Answer::Hot) => tried.is_spread = true,
-            // The copies of other nodes' samples count against its memory, as they would not at their owners.
-            Err(error) if is_gathered && Query::is_over_memory(&error) => tried.is_spread = true,
-            Ok(Answer::HasRoom(_)) | Err(Error::Unavailable(_) | Error::Stale(_)) if is_remote => {
-                tried = after_failure(tried, worker);
+            Ok(Answer::HasRoom(_)) => unreachable!("a task is not answered with room"),
+            Err(Error::Unavailable(_) | Error::Stale(_)) if is_remote => {
+                self.spread(keys, after_failure(tried, worker)).await
             }
-            Ok(Answer::HasRoom(_)) => unreachable!("only a call asks for room"),
-            Err(error) => return Err(error),
+            Err(error) => Err(error),
         }
-        self.spread(keys, tried).await
     }
 }
 

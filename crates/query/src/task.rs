@@ -5,7 +5,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use treering_core::{
-    Error, KeySet, Query, QueryLimits, Result, Signal, Stats, Tenant, budget::Credit, wire,
+    Error, KeySet, Query, QueryLimits, Result, Signal, Stats, Tenant,
+    budget::{Credit, Order},
+    wire,
 };
 use treering_map::{MemberId, Placement};
 use treering_node::{Basis, Node};
@@ -31,14 +33,12 @@ pub struct Assignment {
     pub basis: Basis,
     /// Whether its worker stands in for the usual one, which had no room.
     pub is_moved: bool,
-    /// The selector of a task that [is gathered](super::gathering). The worker hands it back if that is hot.
-    pub unless_hot: Option<u64>,
 }
 
 #[derive(Serialize, Deserialize)]
 pub enum Request {
     /// Asks for room, and waits in the worker's line.
-    Room,
+    Room(Order),
     /// Asks whether the worker could at once stand in for another on these keys.
     SpareRoom(KeySet),
     Task(Box<Assignment>),
@@ -54,8 +54,6 @@ pub struct Addressed<R> {
 #[derive(Serialize, Deserialize)]
 pub enum Answer {
     Done(Bytes),
-    /// See [`Assignment::unless_hot`].
-    Hot,
     HasRoom(bool),
 }
 
@@ -100,7 +98,7 @@ impl Worker {
             }
         };
         let kind = match request {
-            Request::Room => "Room",
+            Request::Room(_) => "Room",
             Request::SpareRoom(_) => "SpareRoom",
             Request::Task(_) => "Task",
         };

@@ -6,7 +6,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use scopeguard::{ScopeGuard, defer, guard};
 use treering_core::{
-    Error, Extent, KeySet, Query, Result, Selection, Signal, Stats, Survey,
+    Error, KeySet, Query, Result, Selection, Signal, Stats, Survey,
     budget::{Account, Budget, Rank},
     wire,
 };
@@ -14,10 +14,9 @@ use treering_engine::{
     Databases, Scope, Shard, Snapshot,
     results::{Helpers, Results},
 };
-use treering_files::{Asks, Cache};
+use treering_files::Cache;
 use treering_node::{Node, Reading};
 use treering_rpc::Client;
-use xxhash_rust::xxh3::xxh3_128;
 
 use super::{
     admission::{Credits, Patience},
@@ -43,8 +42,6 @@ pub struct Worker {
     pub results: Arc<Results>,
     /// Gives the code that runs a signal's tasks.
     pub language: fn(Signal) -> treering_engine::Worker,
-    /// Gives a hash of the selector of a task about samples, if that may turn hot.
-    pub hot_selector: fn(&[u8]) -> Option<u64>,
 }
 
 /// What a task sees of its node.
@@ -60,37 +57,16 @@ impl Worker {
         !self.node.is_catching_up(keys) && self.budget.spare_room(rank)
     }
 
-    /// See [`Assignment::unless_hot`].
-    pub(super) fn hands_back(&self, assignment: &Assignment) -> bool {
-        assignment.unless_hot.is_some_and(|selector| self.is_hot(selector, assignment))
-    }
-
-    /// Counts an ask. No querier could, since each sees only its own share of them.
-    fn is_hot(&self, selector: u64, Assignment { tenant, keys, .. }: &Assignment) -> bool {
-        let cx = self.node.context();
-        let key = xxh3_128(&wire::encode(&(selector, tenant, keys)));
-        let asks = cx.env.cache.get(key, Extent::default()).unwrap_or_else(|| {
-            let new = Arc::<Asks>::default();
-            cx.env.cache.insert(key, Extent::default(), new.clone());
-            new
-        });
-        asks.is_hot()
-    }
-
     /// Answers another node's querier. Only a task waits for a core.
     pub async fn handle(self, rank: Rank, request: Bytes) -> Result<Bytes> {
         let Addressed { addressee, request } = wire::decode(&request)?;
         self.node.check_addressee(Some(addressee))?;
         let answer = match request {
-            Request::Room => {
-                self.budget.room(rank).await;
+            Request::Room(order) => {
+                self.budget.room(rank, order).await;
                 Answer::HasRoom(true)
             }
             Request::SpareRoom(keys) => Answer::HasRoom(self.has_spare_room(&keys, rank)),
-            Request::Task(assignment) if self.hands_back(&assignment) => {
-                self.budget.redeem_room(rank);
-                Answer::Hot
-            }
             Request::Task(assignment) => {
                 let budget = self.budget.clone();
                 let reply = budget.query(rank).run(self.serve(*assignment)).await?;
@@ -209,14 +185,13 @@ impl Helpers for Surroundings {
             helpers: Vec::new(),
             basis: reading.basis(),
             is_moved: true,
-            unless_hot: None,
             ..assignment.clone()
         }));
         tokio::select! {
             biased;
             answer = worker.call(helper, keys, &piece, query) => match answer? {
                 Answer::Done(reply) => Ok(reply),
-                Answer::Hot | Answer::HasRoom(_) => Err(unavailable()),
+                Answer::HasRoom(_) => Err(unavailable()),
             },
             () = worker.node.until_silent(helper) => Err(unavailable()),
         }

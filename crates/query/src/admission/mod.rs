@@ -13,7 +13,10 @@ use std::{collections::BTreeMap, time::Duration};
 use futures::future::try_join_all;
 use parking_lot::Mutex;
 use tokio::time::Instant;
-use treering_core::{Result, budget::Credit};
+use treering_core::{
+    Result,
+    budget::{Credit, Order},
+};
 use treering_map::MemberId;
 
 pub use self::patience::Patience;
@@ -66,14 +69,16 @@ impl Credits {
         &self,
         mut shares: Vec<S>,
         worker_of: impl Fn(&S) -> MemberId,
-        ask: impl Fn(S) -> F,
+        first_order: Order,
+        ask: impl Fn(S, Order) -> F,
     ) -> Result<Vec<S>> {
         let mut admitted = match self.longest_line(shares.iter().map(&worker_of)) {
-            Some(position) => ask(shares.swap_remove(position)).await?,
+            Some(position) => ask(shares.swap_remove(position), first_order).await?,
             None => Vec::new(),
         };
         let lacking = Vec::from_iter(shares.extract_if(.., |share| !self.spend(worker_of(share))));
         admitted.extend(shares);
+        let ask = |share| ask(share, Order::OldestFirst);
         admitted.extend(try_join_all(lacking.into_iter().map(ask)).await?.into_iter().flatten());
         Ok(admitted)
     }

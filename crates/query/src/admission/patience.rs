@@ -5,10 +5,11 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use scopeguard::defer;
 use tokio::time::{Instant, sleep};
+use treering_core::budget::Order;
 
 /// A burst is worked off. Once queries have been late for this long with hardly a break, it is not one.
 const BURST: Duration = Duration::from_secs(8);
-/// A query that has then waited this long for a worker is refused. Those that get room have waited nearly as long.
+/// A query that has then waited this long for a worker is refused.
 const PATIENCE: Duration = Duration::from_millis(800);
 /// A query is late from half of its patience on, and is then looked at this often.
 const CHECK_EVERY: Duration = Duration::from_millis(100);
@@ -37,6 +38,15 @@ impl Lateness {
 }
 
 impl Patience {
+    /// The order for a query's first wait. Any later one is oldest first, since the query already has room elsewhere.
+    pub fn first_order(&self, is_rule: bool) -> Order {
+        if !is_rule && self.is_standing() { Order::NewestFirst } else { Order::OldestFirst }
+    }
+
+    fn is_standing(&self) -> bool {
+        self.0.lock().up_to_now().standing == BURST
+    }
+
     /// Gives `None` if `room` takes too long. A rule waits as in a burst. Waiting queries hold memory,
     /// so no burst is worked off while that is short.
     pub async fn wait<T>(
@@ -51,8 +61,10 @@ impl Patience {
             self.0.lock().up_to_now().queries += 1;
             defer!(self.0.lock().up_to_now().queries -= 1);
             sleep(PATIENCE / 2).await;
-            let is_standing = || self.0.lock().up_to_now().standing == BURST;
-            while began.elapsed() < BURST && !is_short_of_memory() && (is_rule || !is_standing()) {
+            while began.elapsed() < BURST
+                && !is_short_of_memory()
+                && (is_rule || !self.is_standing())
+            {
                 sleep(CHECK_EVERY).await;
             }
         };

@@ -153,7 +153,6 @@ async fn run_node(args: &Args, shares: &Shares, threads: &Threads, port: Port) -
         language: signals::worker,
         credits: Arc::default(),
         patience: Arc::default(),
-        hot_selector: treering_promql::hot_selector,
     };
     let scatter = Arc::new(Scatter(worker.clone()));
     let admin =
