@@ -24,6 +24,6 @@ pub use inspect::{
     MayHave, labels_given, may_select, metrics_read, selector, selectors, subquery_steps_ms,
 };
 pub use replica_list::hide as hide_replica_lists;
-pub use scan::{Dependence, asked_by, edges_of, hot_selector, with_matchers, work};
+pub use scan::{Dependence, asked_by, edges_of, with_matchers, work};
 pub use timing::Timing;
 pub use values::Value;

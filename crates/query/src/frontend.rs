@@ -17,7 +17,7 @@ use metrics::histogram;
 use scopeguard::{ScopeGuard, guard};
 use treering_core::{
     Charge, Error, Overrides, Query, QueryLimits, Result, Tenant,
-    budget::{Budget, Rank, Refusal},
+    budget::{Budget, Rank, Refusal, Topic},
 };
 use treering_eval::{Confinement, http::Params};
 
@@ -95,11 +95,13 @@ impl Frontend {
         request.extensions_mut().insert(query.clone());
         request.extensions_mut().insert(self.overrides.clone());
         // Parsing, merging and printing take this node's cores, whatever workers the query needs.
-        let rank = query.rank();
+        // Its topic is left out: where that crowds this node's worker, the query may yet go to another.
+        let rank = Rank { topic: Topic::default(), ..query.rank() };
         let is_short = || self.budget.is_short_of_memory();
         let order = self.patience.first_order(rank.is_rule);
         let room = self.patience.wait(rank.is_rule, is_short, self.budget.room(rank, order));
         query.until_deadline(room).await?.ok_or(Refusal::Cores)?;
+        self.budget.redeem_room(rank);
         let response = query.until_deadline(query.run(next.run(request))).await??;
         // Its other tasks free their memory only when next scheduled, which can be after the client's next query.
         if response.status() >= StatusCode::BAD_REQUEST {

@@ -38,7 +38,6 @@ use treering_core::{KeySet, Labels, Matcher, Query, Result, Signal, TimeRange, w
 use treering_engine::{Backend, Scope, Shard};
 use treering_metrics::{self as metrics, Needs};
 pub use windows::{Extent, Windows};
-use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{Points, functions::rate::Frames};
 
@@ -175,12 +174,6 @@ pub fn with_matchers(task: &[u8], more: impl FnOnce(&[Matcher]) -> Vec<Matcher>)
     };
     matchers.extend(more(matchers));
     Ok(task.encode())
-}
-
-/// A hash of a task's selector, if that may turn hot. A long graph's may, since only its edge is read again.
-pub fn hot_selector(task: &[u8]) -> Option<u64> {
-    let (selectors, windows) = asked_by(task).ok()?;
-    (windows?.width_ms <= metrics::MAX_HOT_SPAN_MS).then(|| xxh3_64(&wire::encode(&selectors)))
 }
 
 fn compute(shard: Shard, task: Bytes) -> BoxFuture<'static, Result<Bytes>> {
