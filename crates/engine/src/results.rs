@@ -197,6 +197,10 @@ impl Results {
         self.cache.insert((key, TypeId::of::<T>()), Kept::new(value));
     }
 
+    pub fn capacity_bytes(&self) -> u64 {
+        self.cache.capacity()
+    }
+
     pub fn clear(&self) {
         self.cache.clear();
     }
@@ -207,7 +211,7 @@ impl Results {
 
     /// One question has one run at a time, which serves all who came before it began.
     async fn reply<T: Stepped>(self: Arc<Self>, shard: &Shard, task: T) -> Result<Bytes> {
-        let question = question(shard, &task);
+        let question = shard.question(&task);
         let arrived = self.ticket();
         let task = Arc::new(task);
         let refresh = || self.clone().refresh(question, shard.clone(), task.clone());
@@ -380,27 +384,29 @@ fn splice<T: Stepped>(shard: &Shard, task: &T, pieces: &[Piece]) -> Result<Optio
     Ok(task.splice(pieces)?.map(|reply| Bytes::copy_from_slice(&reply)))
 }
 
-/// A task of one step is a question of its own, or all instants would take turns at one entry.
-fn question<T: Stepped>(shard: &Shard, task: &T) -> Question {
-    let steps = task.steps();
-    let instant = (steps.end - steps.start == 1).then_some(steps.start);
-    let named = (
-        shard.query.tenant(),
-        shard.query.is_member(),
-        std::any::type_name::<T>(),
-        &shard.keys,
-        instant,
-        task.at(0..1),
-    );
-    xxh3_128(&wire::encode(&named))
-}
-
 /// Counts a task that was answered, at least in part, from kept results.
 pub fn count_hit() {
     metrics::counter!("treering_result_cache_hits_total").increment(1);
 }
 
 impl Shard {
+    /// Names a task for this shard, without its steps.
+    ///
+    /// A task of one step is a question of its own, or all instants would take turns at one entry.
+    pub fn question<T: Stepped>(&self, task: &T) -> Question {
+        let steps = task.steps();
+        let instant = (steps.end - steps.start == 1).then_some(steps.start);
+        let named = (
+            self.query.tenant(),
+            self.query.is_member(),
+            std::any::type_name::<T>(),
+            &self.keys,
+            instant,
+            task.at(0..1),
+        );
+        xxh3_128(&wire::encode(&named))
+    }
+
     /// The task's reply. Where results are cached, it computes only the steps that are not known.
     pub async fn reusing<T: Stepped>(&self, task: T) -> Result<Bytes> {
         match self.databases.results() {
@@ -408,7 +414,7 @@ impl Shard {
             Some(results) => {
                 // Unlike a reply, a cost holds for any time, but only for as many steps.
                 let steps = task.steps();
-                let like = question(self, &task.at(0..2))
+                let like = self.question(&task.at(0..2))
                     ^ (steps.end - steps.start).max(1).ilog2() as u128;
                 results
                     .costs

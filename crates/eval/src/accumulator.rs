@@ -1,12 +1,9 @@
 //! One group's partial aggregate, for every step.
 
-use std::ops::Range;
-
 use serde::{Deserialize, Serialize};
-use treering_engine::results::Piece;
 
 use crate::{
-    ABSENT, is_absent,
+    ABSENT, Move, is_absent,
     math::{Mean, Sum, Variance},
 };
 
@@ -64,7 +61,19 @@ impl Accumulator {
     }
 
     /// Adds a series' column.
+    #[inline]
     pub fn add(&mut self, values: &[f64]) {
+        match (values, &mut self.cells) {
+            // An instant's sum is by far the commonest, and has no use for the loops.
+            (&[value], Cells::Sums(sums)) if !is_absent(value) => {
+                self.counts[0] += 1;
+                sums[0].add(value);
+            }
+            _ => self.add_column(values),
+        }
+    }
+
+    fn add_column(&mut self, values: &[f64]) {
         self.add_from(0, values);
     }
 
@@ -124,19 +133,27 @@ impl Accumulator {
         }
     }
 
-    /// Whether any of these steps has a value.
-    pub fn has_any(&self, steps: Range<usize>) -> bool {
-        self.counts[steps].iter().any(|&count| count > 0)
+    /// How many values each step has taken in.
+    pub fn counts(&self) -> &[u64] {
+        &self.counts
     }
 
-    /// Takes a piece's steps from a partial aggregate of the same kind.
-    pub fn copy(&mut self, other: &Self, piece: &Piece) {
-        piece.copy(&other.counts, &mut self.counts);
+    /// Whether any step that these moves come from has a value.
+    pub fn has_any(&self, mut moves: impl Iterator<Item = Move>) -> bool {
+        moves.any(|step| self.counts[step.from] > 0)
+    }
+
+    /// Takes some steps from a partial aggregate of the same kind.
+    pub fn copy(&mut self, other: &Self, moves: impl Iterator<Item = Move> + Clone) {
+        fn each<T: Copy>(from: &[T], to: &mut [T], moves: impl Iterator<Item = Move>) {
+            moves.for_each(|step| to[step.to] = from[step.from]);
+        }
+        each(&other.counts, &mut self.counts, moves.clone());
         match (&other.cells, &mut self.cells) {
-            (Cells::Sums(other), Cells::Sums(sums)) => piece.copy(other, sums),
-            (Cells::Means(other), Cells::Means(means)) => piece.copy(other, means),
-            (Cells::Variances(other), Cells::Variances(variances)) => piece.copy(other, variances),
-            (Cells::Extremes(other), Cells::Extremes(extremes)) => piece.copy(other, extremes),
+            (Cells::Sums(other), Cells::Sums(sums)) => each(other, sums, moves),
+            (Cells::Means(other), Cells::Means(means)) => each(other, means, moves),
+            (Cells::Variances(other), Cells::Variances(cells)) => each(other, cells, moves),
+            (Cells::Extremes(other), Cells::Extremes(extremes)) => each(other, extremes, moves),
             _ => {}
         }
     }

@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use treering_core::{Error, Result};
+use treering_engine::results::Piece;
 
 /// The most steps after the first that a range query may have, as in Prometheus and Loki.
 pub const MAX_STEPS: usize = 11_000;
@@ -15,6 +16,36 @@ pub struct Grid {
     /// Positive, or zero where every step looks at the same time.
     pub step: i64,
     pub len: usize,
+}
+
+/// A step's position in one column, and its position in another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Move {
+    pub from: usize,
+    pub to: usize,
+}
+
+impl Move {
+    /// The steps that a piece keeps.
+    pub fn of(piece: &Piece) -> impl Iterator<Item = Self> + Clone + use<> {
+        piece.kept.clone().zip(piece.place..).map(|(from, to)| Self { from, to })
+    }
+
+    /// The times that two grids share. Each step of the coarser must be on the finer's line of steps.
+    pub fn between(from: Grid, to: Grid) -> impl Iterator<Item = Self> + Clone {
+        let coarser = if from.step > to.step { from } else { to };
+        let start = from.start.max(to.start);
+        let first = start + (coarser.start - start).rem_euclid(coarser.step);
+        let count = (from.end().min(to.end()) - first).div_euclid(coarser.step) + 1;
+        let place = move |grid: Grid| ((first - grid.start) / grid.step) as usize;
+        let first = Self { from: place(from), to: place(to) };
+        let from_stride = (coarser.step / from.step) as usize;
+        let to_stride = (coarser.step / to.step) as usize;
+        (0..count.max(0) as usize).map(move |number| Self {
+            from: first.from + number * from_stride,
+            to: first.to + number * to_stride,
+        })
+    }
 }
 
 impl Grid {

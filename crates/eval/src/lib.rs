@@ -28,7 +28,7 @@ pub use accumulator::{Accumulator, Aggregation};
 pub use aggregate::Aggregator;
 pub use binary::BinaryOp;
 pub use confinement::Confinement;
-pub use grid::{Grid, MAX_STEPS};
+pub use grid::{Grid, MAX_STEPS, Move};
 pub use grouping::{Grouping, Groups, describes_metric};
 pub use join::{Cardinality, Matching, SetOp};
 pub use over_time::OverTime;

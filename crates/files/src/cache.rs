@@ -26,8 +26,9 @@ use written::Written;
 
 const TYPICAL_ENTRY_BYTES: u64 = 32 << 10;
 const ENTRY_OVERHEAD_BYTES: u64 = 128;
-/// An entry is large from this much of the capacity, and all such may take the second.
-const LARGE_FROM_PERCENT: u64 = 4;
+/// An entry that may be large is so from one of this many shares of the capacity.
+const LARGE_FROM_SHARES: u64 = 400;
+/// What all large entries may take of the capacity.
 const LARGE_PERCENT: u64 = 56;
 /// Written files may take this much of the rest. Blocks have whatever those leave.
 const WRITTEN_PERCENT: u64 = 60;
@@ -295,7 +296,7 @@ impl Cache {
         }
         let mut large = self.0.large.lock();
         let _replaced = large.remove(slot);
-        if entry.bytes as u64 >= self.share_bytes(LARGE_FROM_PERCENT) {
+        if entry.bytes as u64 >= self.share_bytes(100) / LARGE_FROM_SHARES {
             large.push(slot, entry);
             drop(large);
             self.0.memory.remove(&slot);

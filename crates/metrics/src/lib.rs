@@ -26,8 +26,8 @@ pub use histogram::{CUSTOM_BUCKETS_SCHEMA, CounterResetHint, Histogram, Span};
 pub use id::{Id, group_of};
 pub use identity::Variant;
 pub use read::{
-    MAX_HOT_SPAN_MS, Needs, Part, Replica, Series, SeriesReader, Windows, label_names,
-    label_values, select, selector_keys, series,
+    Ends, Hint, MAX_HOT_SPAN_MS, Needs, Part, Replica, Rising, Series, SeriesReader, Windows,
+    label_names, label_values, select, selector_keys, series,
 };
 pub use recorded::{ENDED_NAN, MAX_REVISIONS, RECORDED_BY, Recorder, WITHDRAWN_NAN, unseen_from};
 pub use replica::{REPLICA_LABEL, REPLICA_LIST_LABEL, ReplicaLabels, list_replica_labels};

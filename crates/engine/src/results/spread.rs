@@ -26,7 +26,8 @@ pub trait Helpers: Send + Sync {
 }
 
 impl Shard {
-    pub(super) async fn compute<T: Stepped>(&self, task: &T, steps: Range<i64>) -> Result<Bytes> {
+    /// The reply for some steps of a task, from no kept result.
+    pub async fn compute<T: Stepped>(&self, task: &T, steps: Range<i64>) -> Result<Bytes> {
         let whole = || task.at(steps.clone());
         let Some(helpers) = self.databases.helpers() else { return whole().compute(self).await };
         let length = steps.end - steps.start;

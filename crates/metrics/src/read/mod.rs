@@ -25,7 +25,7 @@ use futures::{
 use treering_core::{KeySet, METRIC_NAME, Matcher, Result, Tenant, TimeRange, budget};
 use treering_engine::Shard;
 
-pub use hot::MAX_HOT_SPAN_MS;
+pub use hot::{Ends, Hint, MAX_HOT_SPAN_MS, Rising};
 use hot::{Found, HotPart, HotReader};
 use join::{Joined, Pass};
 pub use labels::{label_names, label_values, series};
@@ -73,7 +73,7 @@ pub async fn select(
     needs: Needs,
 ) -> Result<BoxStream<'static, Result<Part>>> {
     let selector = Selector::new(shard, matchers, time);
-    let snapshots = match hot::select(&selector, needs.labels.as_deref()).boxed().await? {
+    let snapshots = match hot::select(&selector, &needs).boxed().await? {
         Found::Hot(part) => return Ok(stream::iter([Ok(Part::Hot(part))]).boxed()),
         Found::Cold(snapshots) => snapshots,
     };
@@ -116,12 +116,22 @@ impl SeriesReader<'_> {
     /// Gives the next series. Yields now and then, so that the caller need not.
     #[inline]
     pub async fn next(&mut self) -> Result<Option<Series<'_>>> {
+        self.next_besides(|_| Ok(false)).await
+    }
+
+    /// The next series that `take` has not taken. It is offered those that need not be copied to find
+    /// the ends of their windows, which is all that a rate looks at.
+    #[inline]
+    pub async fn next_besides(
+        &mut self,
+        mut take: impl FnMut(&Rising<'_>) -> Result<bool>,
+    ) -> Result<Option<Series<'_>>> {
         match self {
             Self::Stored(reader) => reader.next().await,
             Self::Hot(reader) => {
                 while !reader.advance() {
                     budget::give_way().await;
-                    if !reader.turn_page() {
+                    if !reader.turn_page(&mut take)? {
                         return Ok(None);
                     }
                 }

@@ -454,7 +454,7 @@ impl<'a> StoredReader<'a> {
 }
 
 #[inline]
-fn never_falls(values: &[f64]) -> bool {
+pub(super) fn never_falls(values: &[f64]) -> bool {
     values.array_windows().fold(values.len() > 1, |all, [before, now]| all & (before <= now))
 }
 

@@ -27,7 +27,7 @@ async fn rules_that_wait_for_late_senders_share_a_view_with_those_at_the_present
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_view_that_is_read_during_flushes_never_reads_their_files() {
+async fn a_view_that_is_read_during_flushes_reads_neither_their_files_nor_compacted_ones() {
     let local = local().await.reusing_results();
     let matchers = [Matcher::equal("__name__", "hot")];
     let shard = shard(&local, &Tenant::default());
@@ -40,7 +40,10 @@ async fn a_view_that_is_read_during_flushes_never_reads_their_files() {
             assert_eq!(found[&labels("hot")].len(), count);
         }
         flush.await.unwrap();
+        read(&shard, &matchers, millis(0, 100)).await.unwrap();
+        local.compact(Phase::Closed).await.unwrap();
     }
+    assert!(local.list().len() < 9);
     assert_eq!(shard.query.stats().files_read, 0);
 }
 

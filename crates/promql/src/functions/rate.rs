@@ -3,6 +3,7 @@
 use std::{ops::Range, sync::Arc};
 
 use treering_eval::{ABSENT, Grid};
+use treering_metrics::{Ends, Hint as Place, Rising, Windows};
 
 use super::{Samples, Window, seconds};
 use crate::{
@@ -72,6 +73,47 @@ impl Change {
             *out = change * reach.factor(self, floats[first], change);
         }
         None
+    }
+}
+
+/// Finds the columns of series that never fall from the ends of their windows, with no other sample.
+pub struct RisingRates {
+    kind: Change,
+    windows: Windows,
+    place: Place,
+    /// The last series' at each step. Its neighbours were often scraped with it, and can use them again.
+    reaches: Vec<Reach>,
+}
+
+impl RisingRates {
+    pub fn new(kind: Change, windows: Windows) -> Self {
+        let reaches = vec![Reach::default(); windows.count];
+        Self { kind, windows, place: Place::default(), reaches }
+    }
+
+    /// Gives the very bits that [`Change::column`] would.
+    #[inline(always)]
+    pub fn column(&mut self, series: &Rising<'_>, out: &mut [f64]) {
+        let Self { kind, windows, place, reaches } = self;
+        out.fill(ABSENT);
+        series.visit_ends(
+            windows,
+            place,
+            |step, Ends { first_ms, last_ms, first, last, count }| {
+                let end = windows.first_end_ms + step as i64 * windows.step_ms;
+                let shape = Shape {
+                    before: first_ms - (end - windows.width_ms),
+                    sampled: last_ms - first_ms,
+                    after: end - last_ms,
+                    gaps: count - 1,
+                };
+                let reach = &mut reaches[step];
+                if reach.shape != shape {
+                    *reach = Reach::new(*kind, shape);
+                }
+                out[step] = (last - first) * reach.factor(*kind, first, last - first);
+            },
+        );
     }
 }
 

@@ -6,12 +6,12 @@ use bytes::Bytes;
 use futures::{FutureExt, TryStreamExt};
 use itertools::Itertools;
 use parking_lot::Mutex;
-use treering_core::{METRIC_NAME, Query, Result, TimeRange, budget, wire};
+use treering_core::{LabelsRef, METRIC_NAME, Query, Result, TimeRange, budget, wire};
 use treering_engine::Shard;
-use treering_metrics::{self as metrics, Needs, Part, Series};
+use treering_metrics::{self as metrics, Needs, Part, Rising};
 
-use super::{Context, Reduce, Scan, replicas};
-use crate::{notes::Notes, values::Values};
+use super::{Context, Read, Reduce, Scan, replicas};
+use crate::{functions::rate::RisingRates, notes::Notes, values::Values};
 
 /// Enough parts to keep the cores busy.
 const PARTS_IN_FLIGHT: usize = 16;
@@ -47,6 +47,8 @@ struct Seat<'a> {
     known: Vec<Option<(u32, u32)>>,
     /// No other part has groups to share with it.
     is_alone: bool,
+    /// Set if its task is an aggregate of rates, and the part may offer rising series.
+    rates: Option<RisingRates>,
 }
 
 /// The reply of each of some tasks, which must have the same selector.
@@ -97,9 +99,18 @@ impl Job {
         let mut seats: Vec<_> =
             self.members.iter().map(|member| member.seat(query, &part)).collect();
         let mut reader = part.read();
-        while let Some(series) = reader.next().await? {
+        let takes_rising = seats.iter().all(|seat| seat.rates.is_some());
+        while let Some(series) = reader
+            .next_besides(|series| {
+                if takes_rising {
+                    seats.iter_mut().try_for_each(|seat| seat.add_rising(query, series))?;
+                }
+                Ok(takes_rising)
+            })
+            .await?
+        {
             for seat in &mut seats {
-                let group = seat.known_group(&series);
+                let group = seat.known_group(series.labels_number);
                 seat.context.has_checked_labels = seat.is_alone && group.is_some();
                 let Seat { member: Member { scan, .. }, values, context, .. } = seat;
                 if !series.others.is_empty() {
@@ -113,7 +124,7 @@ impl Job {
                 }
                 match group {
                     Some(group) => seat.reduce.add_at(query, group, values, &mut context.notes)?,
-                    None => seat.add(query, &series)?,
+                    None => seat.add(query, series.labels.clone(), series.labels_number)?,
                 }
                 if seat.reduce.is_due_to_shrink(query) {
                     seat.reduce.shrink(query).await?;
@@ -132,13 +143,23 @@ impl Member {
     fn seat(&self, query: &Query, part: &Part) -> Seat<'_> {
         let idle = self.idle.lock().pop();
         let (reduce, context) = idle.unwrap_or_else(|| (self.empty.clone(), Context::new(query)));
+        let is_alone = part.label_count().is_some();
+        let rates = match &self.scan.source.read {
+            Read::Windows(windows)
+                if is_alone && self.scan.stages.is_empty() && self.empty.is_aggregate() =>
+            {
+                windows.rising_rates()
+            }
+            _ => None,
+        };
         Seat {
             member: self,
             reduce,
             context,
             values: Values::default(),
             known: vec![None; known_groups(part)],
-            is_alone: part.label_count().is_some(),
+            is_alone,
+            rates,
         }
     }
 
@@ -165,16 +186,38 @@ impl Member {
 
 impl Seat<'_> {
     #[inline]
-    fn known_group(&self, series: &Series<'_>) -> Option<usize> {
-        let (number, group) = self.known[series.labels_number as usize & (self.known.len() - 1)]?;
-        (number == series.labels_number).then_some(group as usize)
+    fn known_group(&self, labels_number: u32) -> Option<usize> {
+        let (number, group) = self.known[labels_number as usize & (self.known.len() - 1)]?;
+        (number == labels_number).then_some(group as usize)
+    }
+
+    /// Takes in a series by the ends of its windows, if the seat has [`Self::rates`].
+    #[inline(always)]
+    fn add_rising(&mut self, query: &Query, series: &Rising<'_>) -> Result<()> {
+        let group = self.known_group(series.labels_number());
+        let Self { member, reduce, context: Context { notes, .. }, values, rates, .. } = self;
+        let (Some(rates), Read::Windows(windows)) = (rates, &member.scan.source.read) else {
+            return Ok(());
+        };
+        // A series that was read whole may have left another column here.
+        if values.floats.len() != windows.extent.ends.len || !values.drops_name {
+            values.reset(windows.extent.ends.len);
+            values.drops_name = true;
+        }
+        rates.column(series, &mut values.floats);
+        if let Some(group) = group {
+            reduce.add_floats_at(group, &values.floats);
+            return Ok(());
+        }
+        windows.check_counter(&series.labels(), values, notes);
+        self.add(query, series.labels(), series.labels_number())
     }
 
     /// Takes in the column that was made of a series whose group is not known.
-    fn add(&mut self, query: &Query, series: &Series<'_>) -> Result<()> {
-        let Self { member, reduce, context: Context { notes, .. }, values, known, is_alone } = self;
-        let number = series.labels_number;
-        let labels = series.labels.clone();
+    fn add(&mut self, query: &Query, labels: LabelsRef<'_>, number: u32) -> Result<()> {
+        let Self {
+            member, reduce, context: Context { notes, .. }, values, known, is_alone, ..
+        } = self;
         let place = number as usize & (known.len() - 1);
         match reduce.overflow(&labels).filter(|_| !*is_alone) {
             None => {

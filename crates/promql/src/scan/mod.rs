@@ -15,6 +15,7 @@ mod reuse;
 mod shared;
 mod source;
 mod stage;
+mod standing;
 mod windows;
 
 use budget::Budget;

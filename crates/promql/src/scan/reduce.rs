@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use treering_core::{Labels, LabelsRef, Query, Result};
 use treering_engine::results::Piece;
 use treering_eval::{
-    Accumulator, Aggregation, Column, Grouping, Groups, Order, Pacer, describes_metric, text,
+    Accumulator, Aggregation, Column, Grouping, Groups, Move, Order, Pacer, describes_metric, text,
     top_k_paced,
 };
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -143,6 +143,12 @@ impl Reduce {
         Ok(())
     }
 
+    /// [`Self::add_at`] for a column of floats that is like an earlier one of its group.
+    #[inline(always)]
+    pub fn add_floats_at(&mut self, group: usize, floats: &[f64]) {
+        self.groups.at(group).floats.add(floats);
+    }
+
     #[inline]
     fn charge(&mut self, query: &Query, bytes: usize) -> Result<()> {
         self.charged_bytes += bytes;
@@ -213,9 +219,8 @@ impl Reduce {
 
     /// Takes on the charge for what another node sent, and returns it.
     pub fn weigh(&mut self) -> usize {
-        let groups =
-            self.groups.iter().map(|(labels, group)| label_bytes(labels) + group.memory_bytes());
-        self.charged_bytes = groups
+        self.charged_bytes = [self.group_bytes()]
+            .into_iter()
             .chain(self.series.iter().map(series_bytes))
             .chain(self.ranked().map(Ranked::memory_bytes))
             .chain(self.fingerprints().map(Fingerprints::memory_bytes))
@@ -256,6 +261,54 @@ impl Reduce {
         }
     }
 
+    /// Whether it keeps nothing but an aggregate for each group.
+    pub fn is_aggregate(&self) -> bool {
+        self.plain_fold().is_some()
+    }
+
+    pub fn has_histograms(&self) -> bool {
+        self.groups.iter().any(|(_, group)| !group.histograms.is_empty())
+    }
+
+    /// The memory that its groups hold.
+    pub fn group_bytes(&self) -> usize {
+        self.groups.iter().map(|(labels, group)| label_bytes(labels) + group.memory_bytes()).sum()
+    }
+
+    /// The mean number of floats in a group at one step, over those that have any.
+    pub fn series_in_a_group(&self) -> Option<f64> {
+        let counts = || self.groups.iter().flat_map(|(_, group)| group.floats.counts());
+        let cells = counts().filter(|&&count| count > 0).count();
+        (cells > 0).then(|| counts().sum::<u64>() as f64 / cells as f64)
+    }
+
+    /// Empties the steps of an aggregate of floats that some moves lead to.
+    pub fn clear_steps(&mut self, moves: impl Iterator<Item = Move> + Clone) {
+        let Some(Fold { aggregation, .. }) = self.fold else { return };
+        let empty = Accumulator::new(aggregation, 1);
+        for position in 0..self.groups.len() {
+            let moves = moves.clone().map(|step| Move { from: 0, ..step });
+            self.groups.at(position).floats.copy(&empty, moves);
+        }
+    }
+
+    /// Fills some empty steps of an aggregate of floats, which has `steps` in all, with those of another.
+    pub fn copy_steps(
+        &mut self,
+        other: &Self,
+        moves: impl Iterator<Item = Move> + Clone,
+        steps: usize,
+    ) {
+        let Some(Fold { aggregation, .. }) = self.fold else { return };
+        for (labels, from) in other.groups.iter() {
+            if from.floats.has_any(moves.clone()) {
+                let group = self.groups.entry(labels, || Group::new(aggregation, steps));
+                group.drops_name |= from.drops_name;
+                group.floats.copy(&from.floats, moves.clone());
+            }
+        }
+    }
+
     /// Fills this empty result, of `steps` steps, with pieces of others.
     pub fn spliced(mut self, parts: Vec<(Self, &Piece)>, steps: usize) -> Self {
         fn copy_sparse<T: Clone>(
@@ -276,12 +329,12 @@ impl Reduce {
         for (part, piece) in parts {
             for (labels, Group { floats, histograms, drops_name }) in part.groups {
                 if let Some(Fold { aggregation, .. }) = self.fold
-                    && (floats.has_any(piece.kept.clone()) || has_any(&histograms, piece))
+                    && (floats.has_any(Move::of(piece)) || has_any(&histograms, piece))
                 {
                     let floats_new = || Accumulator::new(aggregation, steps);
                     let new = || Group { floats: floats_new(), histograms: Vec::new(), drops_name };
                     let group = self.groups.entry(&labels, new);
-                    group.floats.copy(&floats, piece);
+                    group.floats.copy(&floats, Move::of(piece));
                     copy_sparse(piece, &histograms, &mut group.histograms, steps);
                 }
             }

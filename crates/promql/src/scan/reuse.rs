@@ -12,7 +12,7 @@ use treering_engine::{
 };
 use treering_eval::Grid;
 
-use super::{Read, Reduce, Scan, Stage, Step, Task, columns, compute, shared::may_share};
+use super::{Read, Reduce, Scan, Stage, Step, Task, columns, compute, shared::may_share, standing};
 use crate::{notes::Notes, syntax::Position};
 
 /// The [`treering_engine::Worker`] for metrics.
@@ -22,7 +22,7 @@ pub fn work(shard: Shard, task: Bytes) -> BoxFuture<'static, Result<Bytes>> {
             Task::Columns(scan, reduce) => {
                 let mut columns = Columns { scan: *scan, reduce: *reduce };
                 if columns.steps_are_alike() {
-                    return shard.reusing(columns).await;
+                    return standing::reply(&shard, columns).await;
                 }
                 columns.time()
             }
@@ -59,13 +59,13 @@ impl Scan {
 
 /// A scan and its reduction, as a task of steps. The encoding names its cached results.
 #[derive(Clone, Serialize)]
-struct Columns {
-    scan: Scan,
-    reduce: Reduce,
+pub(super) struct Columns {
+    pub scan: Scan,
+    pub reduce: Reduce,
 }
 
 impl Columns {
-    fn ends(&self) -> Grid {
+    pub fn ends(&self) -> Grid {
         match &self.scan.source.read {
             Read::Latest(extent)
             | Read::Counter(extent)
@@ -73,6 +73,20 @@ impl Columns {
             | Read::InfoTime(extent) => extent.ends,
             Read::Windows(windows) => windows.extent.ends,
         }
+    }
+
+    /// A copy of the task whose windows have other ends. Its steps must be alike.
+    pub fn on(&self, ends: Grid) -> Self {
+        let mut moved = self.clone();
+        let first_end = self.ends().start;
+        let (grids, scalars) = moved.by_step();
+        for grid in grids {
+            *grid = ends.earlier(first_end - grid.start);
+        }
+        for column in scalars {
+            *column = vec![column[0]; ends.len];
+        }
+        moved
     }
 
     /// Everything in the task that has a time or a number for each step.
@@ -104,7 +118,7 @@ impl Columns {
 
     /// Whether every step does the same, a step later. An `@`, a subquery or a scalar that varies
     /// makes them differ, and so do a quantile's brackets. Fingerprints cannot be cut into steps.
-    fn steps_are_alike(&mut self) -> bool {
+    pub fn steps_are_alike(&mut self) -> bool {
         let ends = self.ends();
         let has_subquery =
             self.scan.stages.iter().any(|stage| matches!(stage.1, Step::Subquery(..)));
@@ -138,17 +152,7 @@ impl Stepped for Columns {
     }
 
     fn at(&self, steps: Range<i64>) -> Self {
-        let mut moved = self.clone();
-        let all_ends = self.ends();
-        let ends = all_ends.numbered(steps);
-        let (grids, scalars) = moved.by_step();
-        for grid in grids {
-            *grid = ends.earlier(all_ends.start - grid.start);
-        }
-        for column in scalars {
-            *column = vec![column[0]; ends.len];
-        }
-        moved
+        self.on(self.ends().numbered(steps))
     }
 
     fn time(&self) -> TimeRange {

@@ -9,6 +9,7 @@ mod mixins;
 mod pairs;
 mod script;
 mod shared_scans;
+mod standing;
 mod store;
 mod summaries;
 

@@ -2,11 +2,13 @@
 //!
 //! In an incident, rules and people ask about the same few large services, each at a millisecond of
 //! their own, so no result serves twice. But nearly all of the work is finding and decoding the series.
-//! Files never change and chains only grow, so until a compaction, a
+//! Files never change and chains only grow, so a
 //! query need only decode what the chains have gained. `journal/hot-selectors.md` has the figures.
 
 mod decoded;
+mod page;
 mod past;
+mod reader;
 mod view;
 
 use std::{
@@ -27,18 +29,23 @@ use treering_engine::Snapshot;
 use treering_files::{Asks, Cache, Weigh};
 use xxhash_rust::xxh3::xxh3_128;
 
-use super::plan::Selector;
+use super::{Needs, plan::Selector};
 use crate::{
     samples::Millis,
     table::{Detail, generations_of, has_copy},
 };
-pub use decoded::{HotPart, HotReader};
 use past::Past;
+pub use reader::{Ends, Hint, HotPart, HotReader, Rising};
 use view::View;
 
 /// A view that proved unfit was work lost, which so many plain reads then share.
 const ASKS_AFTER_FAILURE: i32 = 64;
-/// Five minutes of a graph, with its first step's window.
+/// A view that has served so many queries is built again at once when it has missed a flush.
+const UPDATES_THAT_PAY: usize = 3;
+/// How far apart the steps that a view serves may lie: those of senders that are minutes behind. The
+/// rest of a graph is read once and then cached, so keeping its samples would gain nothing.
+const MAX_EDGE_MS: i64 = 3 * 60_000;
+/// The longest time that a view serves, with the first step's window.
 pub const MAX_HOT_SPAN_MS: i64 = 10 * 60_000;
 /// Another query's update may be held up for far longer, as a heavy query. But on busy cores, plain
 /// reads that came sooner would take them from that update, and each would cost as much.
@@ -105,13 +112,16 @@ struct Ask<'a> {
     key: u128,
 }
 
-/// The series that a plain read would give, with only the named `labels` if there are any.
-pub async fn select(selector: &Selector, labels: Option<&[String]>) -> Result<Found> {
+/// The series that a plain read would give, with only the labels that it `needs`.
+pub async fn select(selector: &Selector, needs: &Needs) -> Result<Found> {
     let Selector { shard, matchers, .. } = selector;
+    let labels = needs.labels.as_deref();
     let window = Millis::within(selector.time);
+    let span_ms = window.last.saturating_sub(window.first);
     // A query that takes no cached result wants to be timed alone.
     let may_be_hot = shard.databases.results().is_some()
-        && window.last.saturating_sub(window.first) <= MAX_HOT_SPAN_MS;
+        && span_ms <= MAX_HOT_SPAN_MS
+        && needs.windows.is_none_or(|windows| span_ms - windows.width_ms <= MAX_EDGE_MS);
     let Some(cache) = shard.databases.cache().filter(|_| may_be_hot) else {
         return selector.snapshots(Detail::All).await.map(Found::Cold);
     };
@@ -135,8 +145,15 @@ impl Ask<'_> {
             generations_of(snapshot)
                 .any(|generation| is_new || generation.chunks.time().overlaps(window))
         };
-        if has_erasures(&snapshots) || !snapshots.iter().any(is_live) {
+        if has_erasures(&snapshots) || snapshots.is_empty() {
             return Ok(Found::Cold(snapshots));
+        }
+        // Only the first can begin later than was asked, at the retention's floor.
+        let first = window.first.max(Millis::within(snapshots[0].bounds.time).first);
+        let retained = Millis { first, ..window };
+        if !snapshots.iter().any(is_live) {
+            let part = self.read_if_kept(&snapshots, retained).await;
+            return Ok(part.map_or(Found::Cold(snapshots), Found::Hot));
         }
         let entry = cache.get_or_load(*key, Extent::default(), async { Ok(Entry::new()) }).await?;
         let is_hot = entry.asks.is_hot();
@@ -147,15 +164,22 @@ impl Ask<'_> {
         }
         if copied.is_none()
             && let Some(held) = entry.hold().await
+            && let Some(part) = self.read(&entry, held, (&snapshots, None), retained, is_hot).await
         {
-            // Only the first can begin later than was asked, at the retention's floor.
-            let first = window.first.max(Millis::within(snapshots[0].bounds.time).first);
-            let window = Millis { first, ..window };
-            if let Some(part) = self.read(&entry, held, (&snapshots, None), window, is_hot).await {
-                return Ok(Found::Hot(part));
-            }
+            return Ok(Found::Hot(part));
         }
         Ok(Found::Cold(snapshots))
+    }
+
+    /// Reads a time whose samples are all in files, if a view still has them, as it does just after a flush.
+    async fn read_if_kept(&self, snapshots: &[Snapshot], window: Millis) -> Option<HotPart> {
+        let entry = self.cache.get::<Entry>(self.key, Extent::default())?;
+        let held = entry.hold().await?;
+        let (view, _) = held.as_ref()?;
+        if snapshots.iter().any(has_copy) || !view.covers(snapshots, self.selector.time) {
+            return None;
+        }
+        self.read(&entry, held, (snapshots, None), window, false).await
     }
 
     /// Answers with no further copy of other nodes' samples but the late ones, if their epochs have ended.
@@ -205,7 +229,12 @@ impl Ask<'_> {
         may_build: bool,
     ) -> Option<HotPart> {
         let Self { selector, cache, key, .. } = self;
-        held.take_if(|(view, _)| !view.covers(snapshots, selector.time));
+        let dropped = held.take_if(|(view, past)| {
+            // The snapshots of a view that has a past lack what a new one would need.
+            !view.covers(snapshots, selector.time) || past.is_none() && view.is_worn_out()
+        });
+        let may_build =
+            may_build || dropped.is_some_and(|(view, _)| view.updates >= UPDATES_THAT_PAY);
         let fits = match &mut *held {
             Some((view, _)) => view.update(selector, snapshots).await.is_ok(),
             None if may_build => {

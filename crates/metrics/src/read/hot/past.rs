@@ -10,7 +10,7 @@ use treering_core::{DatabaseId, FileList, Result, Signal, Survey, TimeRange, Tim
 use treering_engine::{Scope, Snapshot};
 
 use super::{
-    decoded::Unfit,
+    page::Unfit,
     view::{SLACK_MS, View},
 };
 use crate::{

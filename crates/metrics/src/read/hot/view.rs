@@ -4,25 +4,28 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use futures::TryStreamExt;
 use tokio::time::Instant;
-use treering_core::{DatabaseId, Error, FileList, TimeRange, Timestamp};
+use treering_core::{DatabaseId, Error, FileList, FileMeta, TimeRange, Timestamp};
 use treering_engine::Snapshot;
 
-use super::decoded::{Decoded, Unfit};
+use super::{decoded::Decoded, page::Unfit};
 use crate::{
     read::{Needs, parts, plan::Plan, plan::Selector, source::Scope},
     samples::Millis,
+    stored::{holds_orphans, holds_samples},
     table::{Detail, Tailer, generations_of},
 };
 
-/// Queries of the present end a little apart, so this much more is kept than the longest has read.
+/// Queries of the present end a little apart, so this much more is kept than recent ones have read.
 pub const SLACK_MS: i64 = 20_000;
 
 pub struct View {
     pub decoded: Decoded,
     databases: Vec<Followed>,
     labels: Option<Vec<String>>,
-    /// The longest time that has been asked for.
-    span_ms: i64,
+    /// How many series it was built with.
+    built_series: usize,
+    /// How often it has been brought up to date since.
+    pub updates: usize,
     starts: Starts,
     most_bytes: usize,
 }
@@ -35,7 +38,7 @@ pub struct View {
 struct Starts(VecDeque<(Instant, i64)>);
 
 impl Starts {
-    const RECENT: Duration = Duration::from_secs(10);
+    const RECENT: Duration = Duration::from_secs(20);
 
     fn earliest_with(&mut self, start_ms: i64) -> i64 {
         let now = Instant::now();
@@ -78,14 +81,28 @@ impl Followed {
             self.tailers.split_at(self.tailers.iter().position(|tailer| tailer.is_of(oldest))?);
         (kept.iter().zip(new()).all(|(tailer, new)| tailer.is_of(new))
             && flushed.iter().all(|tailer| tailer.is_finished)
-            && (has_same_files || self.lacks_only_flushes_of(list)))
+            && (has_same_files
+                || self.has_old_samples_of(list, !flushed.is_empty() || new().count() > 1)))
         .then_some(flushed.len())
     }
 
-    /// Only a flush adds files of a new sequence, and it takes none away.
-    fn lacks_only_flushes_of(&self, list: &FileList) -> bool {
+    /// Whether the samples of a later list are those that it has read, and those of later flushes if it `may_be_flushed`.
+    ///
+    /// Only a flush adds files of a new sequence, and it takes none away. A compaction changes files but not
+    /// their number of samples, since none is stored twice. Whatever else rewrites them takes samples away.
+    fn has_old_samples_of(&self, list: &FileList, may_be_flushed: bool) -> bool {
         let newest = self.list.iter().map(|file| file.sequence).max().unwrap_or(0);
-        list.iter().filter(|file| file.sequence <= newest).eq(&*self.list)
+        let old_files = || list.iter().filter(|file| file.sequence <= newest);
+        let samples_in = |file: &FileMeta| if holds_samples(file) { file.records } else { 0 };
+        let shows_a_loss = |file: &FileMeta| file.size == 0 || holds_orphans(file);
+        if !may_be_flushed && list.iter().any(|file| file.sequence > newest && holds_samples(file))
+        {
+            return false;
+        }
+        old_files().eq(&*self.list)
+            || !list.iter().chain(&*self.list).any(shows_a_loss)
+                && old_files().map(samples_in).sum::<u64>()
+                    == self.list.iter().map(samples_in).sum::<u64>()
     }
 
     fn go_on_to(&mut self, snapshot: &Snapshot) {
@@ -114,14 +131,16 @@ impl View {
             tailers: generations_of(snapshot).map(Tailer::new).collect(),
         };
         let mut view = Self {
-            decoded: Decoded::default(),
+            decoded: Decoded::new(Millis::within(selector.time).first - SLACK_MS),
             databases: snapshots.iter().map(follow).collect(),
             labels: labels.map(Vec::from),
-            span_ms: 0,
+            built_series: 0,
+            updates: 0,
             starts: Starts::default(),
             most_bytes,
         };
         view.read(selector, snapshots, true).await?;
+        view.built_series = view.decoded.series_count();
         view.databases.drain(
             ..snapshots.partition_point(|snapshot| snapshot.bounds.time.end <= followed_from),
         );
@@ -136,8 +155,15 @@ impl View {
                 .all(|new| self.databases.iter().any(|followed| followed.flushed_by(new).is_some()))
     }
 
+    /// Whether so many series have come and gone that a view built anew would be half as large.
+    pub fn is_worn_out(&self) -> bool {
+        let series = self.decoded.series_count();
+        series > 2 * self.built_series && series < 2 * self.decoded.ended_count()
+    }
+
     /// If it is cancelled, the next call does the rest.
     pub async fn update(&mut self, selector: &Selector, all: &[Snapshot]) -> Result<(), Unfit> {
+        self.updates += 1;
         self.read(selector, all, false).await
     }
 
@@ -159,9 +185,7 @@ impl View {
         snapshots: &[Snapshot],
         is_first: bool,
     ) -> Result<(), Unfit> {
-        let asked = Millis::within(selector.time);
-        self.span_ms = self.span_ms.max(asked.last - asked.first);
-        let first_ms = self.starts.earliest_with(asked.first).min(asked.last - self.span_ms);
+        let first_ms = self.starts.earliest_with(Millis::within(selector.time).first);
         self.decoded.expire_before(first_ms - SLACK_MS);
         let time = TimeRange::new(Timestamp::from_millis(self.decoded.from_ms), Timestamp::MAX);
         self.add_series(Selector { time, ..selector.clone() }, snapshots, is_first).await?;

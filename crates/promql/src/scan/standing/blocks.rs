@@ -1,0 +1,210 @@
+//! Keeps an aggregate's seconds in blocks, and answers a graph from them.
+//!
+//! Each block is cached, checked and locked by itself. So a long graph's first fill holds up no short
+//! one, what it has finished outlasts its failure, and blocks that nobody reads are evicted.
+
+use std::{
+    ops::Range,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+};
+
+use futures::future::try_join_all;
+use itertools::Itertools;
+use tokio::sync::{Mutex, OwnedMutexGuard};
+use treering_core::{Result, Signal, Survey};
+use treering_engine::{
+    Scope, Shard,
+    results::{Known, Results, Stepped, count_hit},
+};
+use treering_eval::{Grid, Move};
+use treering_files::Weigh;
+
+use super::{Columns, Reduce, SECOND_MS, Shape, plain_sums};
+
+const BLOCK_SECONDS: i64 = 240;
+/// The newest steps may lie in two blocks, and are still read in one scan.
+const FIRST_ROUND_BLOCKS: usize = 2;
+/// Bounds a scan's steps, and so its memory.
+const MAX_ROUND_BLOCKS: usize = 8;
+
+/// An aggregate at each of [`BLOCK_SECONDS`] seconds.
+pub struct Block {
+    seconds: Arc<Mutex<Seconds>>,
+    bytes: AtomicUsize,
+}
+
+struct Seconds {
+    sums: Reduce,
+    /// Its steps are seconds since 1970.
+    known: Known,
+    /// Whether all of its seconds so far have once been computed.
+    was_filled: bool,
+}
+
+impl Weigh for Block {
+    fn weight_bytes(&self) -> usize {
+        size_of::<(Self, Seconds)>() + BLOCK_SECONDS as usize + self.bytes.load(Relaxed)
+    }
+}
+
+/// A block that one task has to itself.
+struct Held {
+    key: u128,
+    block: Arc<Block>,
+    seconds: OwnedMutexGuard<Seconds>,
+}
+
+/// One task's use of standing sums.
+pub struct Reading<'a> {
+    pub shard: &'a Shard,
+    pub results: &'a Results,
+    pub shape: &'a Shape,
+    /// Names the shape, and with a block's number, that block.
+    pub key: u128,
+    pub task: &'a Columns,
+    /// The task with a step of one second.
+    pub by_second: Columns,
+}
+
+/// The writes that a task must see, and how far around its time they were looked for.
+struct Surveyed {
+    survey: Survey,
+    margin_nanos: i64,
+}
+
+impl Reading<'_> {
+    /// The task's aggregate, or `None` if its seconds cannot be kept.
+    ///
+    /// It goes from the newest block to the oldest, in rounds. Each scan pays for finding its series
+    /// again, so a round after one that filled blocks is twice as long.
+    pub async fn sums(&self) -> Result<Option<Reduce>> {
+        let ends = self.task.ends();
+        let mut numbers =
+            ends.start / SECOND_MS / BLOCK_SECONDS..ends.end() / SECOND_MS / BLOCK_SECONDS + 1;
+        let Some(surveyed) = self.survey(numbers.start * BLOCK_SECONDS).await? else {
+            return Ok(None);
+        };
+        let is_pass = self.shape.take_pass();
+        let mut sums = self.task.reduce.clone();
+        let mut round_blocks = FIRST_ROUND_BLOCKS;
+        let mut is_hit = false;
+        while !numbers.is_empty() {
+            let mut round = Vec::new();
+            for number in numbers.by_ref().rev().take(round_blocks) {
+                round.push(self.hold(number, &surveyed).await);
+            }
+            round.reverse();
+            let fills = round.iter().any(|held| !held.seconds.was_filled);
+            is_hit |= round.iter().any(|held| held.seconds.was_filled);
+            if !self.complete(&mut round, fills || is_pass).await? {
+                return Ok(None);
+            }
+            for Held { seconds, .. } in &round {
+                let moves = Move::between(grid_of(seconds.known.steps()), ends);
+                sums.copy_steps(&seconds.sums, moves, ends.len);
+                self.shard.query.record(|stats| stats.merge(seconds.known.reach()));
+            }
+            if fills {
+                round_blocks = (2 * round_blocks).min(MAX_ROUND_BLOCKS);
+            }
+        }
+        is_hit.then(count_hit);
+        Ok(Some(sums))
+    }
+
+    /// The second after the task's last step. Later ones may lie in an epoch that it has no need to ask.
+    fn end_second(&self) -> i64 {
+        self.task.ends().end() / SECOND_MS + 1
+    }
+
+    async fn survey(&self, first_second: i64) -> Result<Option<Surveyed>> {
+        let Shard { query, keys, databases } = self.shard;
+        let margin_nanos = self.shape.margin_nanos(0);
+        let time = self.by_second.at(first_second..self.end_second()).time().widened(margin_nanos);
+        let scope = Scope { signal: Signal::Metrics, keys: keys.clone(), time };
+        let survey = databases.changes(query, &scope).await?;
+        Ok(survey.map(|survey| Surveyed { survey, margin_nanos }))
+    }
+
+    /// Waits for a block, and forgets the seconds of it that have changed.
+    async fn hold(&self, number: i64, surveyed: &Surveyed) -> Held {
+        let first = number * BLOCK_SECONDS;
+        let key = self.key ^ number as u128;
+        let block = self.results.kept_or(key, || {
+            let seconds = Seconds {
+                sums: self.task.reduce.clone(),
+                known: Known::none(first..first + BLOCK_SECONDS),
+                was_filled: false,
+            };
+            Block { seconds: Arc::new(seconds.into()), bytes: 0.into() }
+        });
+        let mut seconds = block.seconds.clone().lock_owned().await;
+        // Another task may have found HA pairs since the survey, whose seconds look further than it did.
+        let is_wide_enough = seconds.known.margin_nanos <= surveyed.margin_nanos;
+        seconds.known.update(
+            Some(&surveyed.survey).filter(|_| is_wide_enough),
+            self.by_second.at(first..first + 1).time(),
+            self.by_second.step_nanos(),
+        );
+        Held { key, block, seconds }
+    }
+
+    /// Computes the task's steps that some rising blocks lack, or `every_second` that they lack up to its
+    /// last step. Returns whether those could be kept.
+    async fn complete(&self, round: &mut [Held], every_second: bool) -> Result<bool> {
+        let task = if every_second { &self.by_second } else { self.task };
+        let wanted = match every_second {
+            true => grid_of(round[0].seconds.known.steps().start..self.end_second()),
+            false => task.ends(),
+        };
+        let unknown = round.iter().flat_map(|held| {
+            let known = &held.seconds.known;
+            let steps = known.steps();
+            Move::between(grid_of(steps.clone()), wanted)
+                .filter(move |step| !known.get(steps.start + step.from as i64))
+                .map(|step| wanted.numbers().start + step.to as i64)
+        });
+        // Steps whose windows overlap are read in one scan.
+        let overlapping_steps = task.scan.source.windows().width_ms / wanted.step;
+        let gaps = unknown.map(|step| step..step + 1).coalesce(|gap, next| {
+            let is_near = next.start - gap.end <= overlapping_steps;
+            if is_near { Ok(gap.start..next.end) } else { Err((gap, next)) }
+        });
+        let gaps = Vec::from_iter(gaps);
+        let replies = gaps.iter().map(|gap| self.shard.compute(task, gap.clone()));
+        for (gap, reply) in gaps.iter().zip(try_join_all(replies).await?) {
+            let Some(computed) = plain_sums(&reply)? else { return Ok(false) };
+            let grid = wanted.numbered(gap.clone());
+            round.iter_mut().for_each(|held| self.keep(held, &computed, grid));
+        }
+        round.iter_mut().for_each(|held| held.seconds.was_filled |= every_second);
+        Ok(true)
+    }
+
+    /// Gives a block those of its seconds that were `computed` at the steps of `grid`.
+    fn keep(&self, held: &mut Held, computed: &Reduce, grid: Grid) {
+        let Seconds { sums, known, .. } = &mut *held.seconds;
+        let steps = known.steps();
+        let moves = Move::between(grid, grid_of(steps.clone()));
+        sums.clear_steps(moves.clone());
+        sums.copy_steps(computed, moves.clone(), BLOCK_SECONDS as usize);
+        let stats = self.shard.query.stats();
+        self.shape.margin_nanos(stats.margin_nanos);
+        for step in moves {
+            let second = steps.start + step.to as i64;
+            known.learn(second..second + 1, &stats);
+        }
+        let bytes = sums.group_bytes();
+        if held.block.bytes.swap(bytes, Relaxed) != bytes {
+            self.results.keep(held.key, held.block.clone());
+        }
+    }
+}
+
+fn grid_of(seconds: Range<i64>) -> Grid {
+    let len = (seconds.end - seconds.start) as usize;
+    Grid { start: seconds.start * SECOND_MS, step: SECOND_MS, len }
+}
