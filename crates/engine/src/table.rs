@@ -212,6 +212,11 @@ pub trait Table: Send + Sync + 'static {
     /// Runs to its end even if the client has gone.
     async fn write(&self, part: Bytes, bounds: Bounds, log: &dyn Log) -> Result<Outcome>;
 
+    /// A record's size as flushes count it: about half of the memory that the table needs for it.
+    fn weight(&self, record: &[u8]) -> usize {
+        record.len()
+    }
+
     /// Makes a durable log record visible, live or in replay.
     fn apply(&self, record: Bytes) -> Result<()>;
 

@@ -69,14 +69,15 @@ fn parts_of(world: &World, number: u64, slices: usize) -> (Vec<Part>, Duration) 
     for first in (0..world.slot_count()).step_by(PODS_PER_REQUEST) {
         let mut batch = SampleBatch::new(&Tenant::default());
         for slot in first..world.slot_count().min(first + PODS_PER_REQUEST) {
-            world.scrape(slot, number, &mut scrape);
+            // Always the first, since pods come and go in later ones.
+            world.scrape(slot, 0, &mut scrape);
             for (index, &value) in scrape.values.iter().enumerate() {
                 packed.clear();
                 for (name, value) in world.series_labels(&scrape.pod, index) {
                     Labels::pack(&mut packed, name, value);
                 }
                 batch.series(LabelsRef::from_packed(&packed));
-                batch.float(scrape.time_ms, value);
+                batch.float(scrape.time_ms + 6000 * number as i64, value + number as f64);
             }
         }
         let mut rows = vec![Vec::new(); slices];

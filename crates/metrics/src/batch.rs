@@ -8,7 +8,7 @@ use treering_core::{Batch, Fence, Key, LabelsRef, Signal, Tenant, Timestamp};
 use crate::{
     Histogram,
     identity::{Hasher, ShortHash, Variant},
-    part::PartWriter,
+    part::{LABELLED_SERIES_BYTES, PartWriter},
     table::prefetch::prefetch,
 };
 
@@ -164,7 +164,7 @@ impl Batch for SampleBatch {
     }
 
     fn encode(&self, rows: &[u32], mut complete: &[u32]) -> Bytes {
-        let label_bytes = complete.len() * (self.labels.len() / self.series.len().max(1));
+        let label_bytes = complete.len() * LABELLED_SERIES_BYTES;
         let mut part = PartWriter::new(rows.len(), label_bytes);
         let mut current = None;
         for (position, &index) in rows.iter().enumerate() {

@@ -15,6 +15,7 @@ mod read;
 mod retire;
 mod row;
 mod stored;
+mod symbols;
 mod table;
 mod terms;
 mod verify;

@@ -9,7 +9,7 @@
 //! for each of the parts that were joined, or the only one:
 //!     varint series, varint rows
 //!     for each series: 4 bytes of hash          for each group of series: 8 bytes of checksum
-//!     varint series with labels, and for each: varint position, varint variant, bytes of packed labels
+//!     varint series with labels, and for each: varint position, varint variant, its labels as symbols
 //!     for each row: a code, flagged if it starts the next series, and any histogram
 //! 8 zero bytes
 //! ```
@@ -20,21 +20,24 @@
 use std::{cell::Cell, ops::Range};
 
 use bytes::Bytes;
-use treering_core::{Error, Result, Tenant, Timestamp};
+use treering_core::{Error, LabelsRef, Result, Tenant, Timestamp};
 use treering_engine::Bounds;
 
 use crate::{
     codec::cursor::{Cursor, PADDING, Put},
-    id::Groups,
+    id::{group_of, shapes_group},
     identity::{Hasher, ShortHash, Variant, family_of},
     life::Tick,
     row::{Code, Decoded, Sample, checked_time, put_histogram},
     samples::Millis,
+    symbols::{SymbolReader, SymbolWriter, Symbols},
 };
 
 /// The series that share a checksum.
 const GROUP_SERIES: usize = 128;
 const TYPICAL_ROW_BYTES: usize = 6;
+/// Enough for the symbols of most series.
+pub const LABELLED_SERIES_BYTES: usize = 64;
 /// A part that carries labels has far fewer rows than its size suggests.
 const MAX_RESERVED_ROWS: usize = 4 << 10;
 
@@ -57,6 +60,7 @@ pub struct PartWriter {
     checksums: Vec<u64>,
     labelled: usize,
     labels: Vec<u8>,
+    symbols: SymbolWriter,
     rows: usize,
     codes: Vec<u8>,
     starts_series: bool,
@@ -93,7 +97,7 @@ impl PartWriter {
         self.labelled += 1;
         self.labels.put_varint(self.prefixes.len() as u64 / 4);
         self.labels.put_varint(variant.bits());
-        self.labels.put_bytes(packed.as_bytes());
+        self.symbols.put(packed, &mut self.labels);
         self.series(ShortHash::default());
     }
 
@@ -184,13 +188,15 @@ pub struct PartSeries {
     pub first_row: u32,
 }
 
-pub struct Labelled<'a> {
+/// A series that came with labels, which have the same position in [`ParsedPart::symbols`].
+pub struct Labelled {
     pub hash: ShortHash,
     pub whole_hash: u128,
     pub variant: Variant,
     pub family: u32,
     pub group: u32,
-    pub packed: &'a str,
+    /// See [`ShortHash::shown_for`].
+    pub shown: Option<ShortHash>,
 }
 
 /// What a new epoch inherits of a series, besides its labels.
@@ -206,7 +212,8 @@ pub struct ParsedPart<'a> {
     pub series: Vec<PartSeries>,
     /// Stretches of `series`, each with its checksum.
     pub groups: Vec<(Range<usize>, u64)>,
-    pub labelled: Vec<Labelled<'a>>,
+    pub labelled: Vec<Labelled>,
+    pub symbols: Symbols,
     pub rows: Vec<Row>,
     /// Each with its position in `labelled`.
     pub seeds: Vec<(usize, Seed)>,
@@ -224,11 +231,20 @@ impl<'a> ParsedPart<'a> {
         let guess = (part.len() / 7).min(MAX_RESERVED_ROWS);
         let series = Vec::with_capacity(guess);
         let rows = Vec::with_capacity(guess);
-        let (groups, labelled, seeds, pieces) = Default::default();
-        let mut this =
-            Self { tenant, series, groups, labelled, rows, seeds, time: Millis::EMPTY, pieces };
+        let mut this = Self {
+            tenant,
+            series,
+            groups: Vec::new(),
+            labelled: Vec::new(),
+            symbols: Symbols::default(),
+            rows,
+            seeds: Vec::new(),
+            time: Millis::EMPTY,
+            pieces: Vec::new(),
+        };
+        let mut labeller = None;
         while cursor.0 != PADDING {
-            this.take_piece(&mut cursor, bounds)?;
+            this.take_piece(&mut cursor, bounds, &mut labeller)?;
         }
         for time_ms in [this.time.first, this.time.last].into_iter().take(this.rows.len()) {
             bounds.check(bounds.keys.first, Timestamp::from_millis(time_ms))?;
@@ -236,7 +252,12 @@ impl<'a> ParsedPart<'a> {
         Ok(this)
     }
 
-    fn take_piece(&mut self, cursor: &mut Cursor<'a>, bounds: Bounds) -> Result<()> {
+    fn take_piece(
+        &mut self,
+        cursor: &mut Cursor<'a>,
+        bounds: Bounds,
+        labeller: &mut Option<Labeller>,
+    ) -> Result<()> {
         let bytes = cursor.0;
         let first_series = self.series.len();
         let first_row = self.rows.len() as u32;
@@ -250,7 +271,16 @@ impl<'a> ParsedPart<'a> {
             self.groups.push((start..end, u64::from_le_bytes(cursor.array()?)));
         }
         let first_labelled = self.labelled.len();
-        self.take_labels(cursor, first_series, bounds)?;
+        let labelled_count = cursor.count()?;
+        if labelled_count > 0 {
+            let labeller = labeller.get_or_insert_with(|| Labeller::new(self.tenant));
+            labeller.reader.restart();
+            self.symbols.reserve(labelled_count);
+            self.labelled.reserve(labelled_count);
+            for _ in 0..labelled_count {
+                self.take_labelled(cursor, first_series, bounds, labeller)?;
+            }
+        }
         for at in (first_labelled..self.labelled.len()).take_while(|_| row_count == 0) {
             let number = cursor.signed()?;
             self.seeds.push((
@@ -264,30 +294,33 @@ impl<'a> ParsedPart<'a> {
         Ok(())
     }
 
-    fn take_labels(&mut self, cursor: &mut Cursor<'a>, first: usize, bounds: Bounds) -> Result<()> {
-        let mut hasher = None;
-        let mut groups = None;
-        for _ in 0..cursor.count()? {
-            let position = cursor.varint()? as usize;
-            let variant = Variant::from_bits(cursor.varint()?);
-            let packed = cursor.text()?;
-            let found = hasher.get_or_insert_with(|| Hasher::new(self.tenant)).identify(packed);
-            Bounds { keys: bounds.keys, ..Bounds::ALL }.check(found.key, Timestamp(0))?;
-            let series = self.series[first..].get_mut(position).ok_or_else(malformed)?;
-            let hash = ShortHash::of(found.hash, variant);
-            let family = family_of(found.key.0);
-            series.prefix = hash.prefix;
-            series.labelled = Some(self.labelled.len() as u32);
-            let group = groups.get_or_insert_with(Groups::default).of(packed);
-            self.labelled.push(Labelled {
-                hash,
-                whole_hash: found.hash,
-                variant,
-                family,
-                group,
-                packed,
-            });
-        }
+    #[inline]
+    fn take_labelled(
+        &mut self,
+        cursor: &mut Cursor<'a>,
+        first: usize,
+        bounds: Bounds,
+        labeller: &mut Labeller,
+    ) -> Result<()> {
+        let position = cursor.varint()? as usize;
+        let variant = Variant::from_bits(cursor.varint()?);
+        let number = labeller.reader.take(cursor, &mut self.symbols)?;
+        let group = labeller.group(&self.symbols, number);
+        self.symbols.spell(self.symbols.labels_of(number), &mut labeller.packed);
+        let found = labeller.hasher.identify(&labeller.packed);
+        Bounds { keys: bounds.keys, ..Bounds::ALL }.check(found.key, Timestamp(0))?;
+        let series = self.series[first..].get_mut(position).ok_or_else(malformed)?;
+        let hash = ShortHash::of(found.hash, variant);
+        series.prefix = hash.prefix;
+        series.labelled = Some(number);
+        self.labelled.push(Labelled {
+            hash,
+            whole_hash: found.hash,
+            variant,
+            family: family_of(found.key.0),
+            group,
+            shown: ShortHash::shown_for(self.tenant, &labeller.packed),
+        });
         Ok(())
     }
 
@@ -330,8 +363,52 @@ impl<'a> ParsedPart<'a> {
     }
 
     #[inline]
-    pub fn labels_of(&self, series: usize) -> Option<&Labelled<'a>> {
+    pub fn labels_of(&self, series: usize) -> Option<&Labelled> {
         self.series[series].labelled.map(|number| &self.labelled[number as usize])
+    }
+}
+
+/// What reading one part's labels carries from a series to the next.
+struct Labeller {
+    reader: SymbolReader,
+    hasher: Hasher,
+    packed: String,
+    /// By label, whether it [`shapes_group`].
+    is_shaping: Vec<bool>,
+    /// The last series' labels that shape its group, and that group.
+    shaping: Vec<u32>,
+    group: u32,
+}
+
+impl Labeller {
+    fn new(tenant: &str) -> Self {
+        Self {
+            reader: SymbolReader::default(),
+            hasher: Hasher::new(tenant),
+            packed: String::new(),
+            is_shaping: Vec::new(),
+            shaping: Vec::new(),
+            group: group_of(""),
+        }
+    }
+
+    /// One target's series mostly come together, and have one group.
+    #[inline]
+    fn group(&mut self, symbols: &Symbols, series: u32) -> u32 {
+        for label in self.is_shaping.len()..symbols.label_count() {
+            let (name, _) =
+                LabelsRef::from_packed(symbols.packed(label as u32)).next().unwrap_or_default();
+            self.is_shaping.push(shapes_group(name));
+        }
+        let shaping =
+            symbols.labels_of(series).iter().filter(|&&label| self.is_shaping[label as usize]);
+        if !shaping.clone().eq(&self.shaping) {
+            self.shaping.clear();
+            self.shaping.extend(shaping);
+            symbols.spell(&self.shaping, &mut self.packed);
+            self.group = group_of(&self.packed);
+        }
+        self.group
     }
 }
 

@@ -126,34 +126,19 @@ fn level_of(name: &str) -> Option<usize> {
     OTHER_ENDS.iter().all(|other| !name.starts_with(other)).then_some(level)
 }
 
+/// Whether a label of this name can change a series' [`group_of`].
+#[inline]
+pub fn shapes_group(name: &str) -> bool {
+    level_of(name).is_some() || name == REPLICA_LIST_LABEL
+}
+
 /// Places a series among those that are selected with it: by hashes of its namespace, service,
 /// cluster and target, as far as the usual label names tell them. It is never 0.
 ///
 /// Readers expect a series to have the same group in every database and replica, so this is part
 /// of the storage format.
-pub fn group_of(packed: &str) -> u32 {
-    group_by(packed, level_of)
-}
-
-/// Finds the groups of many series, whose labels mostly have the names of the one before.
-#[derive(Default)]
-pub struct Groups<'a>([(&'a str, Option<usize>); 32]);
-
-impl<'a> Groups<'a> {
-    pub fn of(&mut self, packed: &'a str) -> u32 {
-        group_by(packed, |name| {
-            let known =
-                &mut self.0[(name.len() + usize::from(*name.as_bytes().first()?)) % self.0.len()];
-            if known.0 != name {
-                *known = (name, level_of(name));
-            }
-            known.1
-        })
-    }
-}
-
 #[inline]
-fn group_by<'a>(packed: &'a str, mut level_of: impl FnMut(&'a str) -> Option<usize>) -> u32 {
+pub fn group_of(packed: &str) -> u32 {
     let labels = LabelsRef::from_packed(packed);
     let mut hashes = [0u64; 4];
     let mut underscored =

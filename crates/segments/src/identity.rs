@@ -137,9 +137,15 @@ impl Hasher {
         Self { seed, tenant_hash: xxh3_128(tenant.as_bytes()), scratch: String::new() }
     }
 
+    /// The same as [`series_hash`] gives.
+    #[inline]
+    pub fn hash(&self, packed: &str) -> u128 {
+        xxh3_128(packed.as_bytes()) ^ self.tenant_hash
+    }
+
     #[inline]
     pub fn identify(&mut self, packed: &str) -> Identity {
-        let hash = xxh3_128(packed.as_bytes()) ^ self.tenant_hash;
+        let hash = self.hash(packed);
         // A next name that sorts after `_` rules out the replica label.
         if let Some((name, rest)) = leading_name(packed)
             && matches!(rest.as_bytes(), [] | [1..0x40, b'`'..=0xff, ..])

@@ -56,8 +56,17 @@ impl<R> Feed<R> {
     }
 }
 
-/// Each record's remaining step, its size as flushes count it, and its times.
-type Steps = Vec<(Replay, u64, TimeRange)>;
+/// What is left to do for one record.
+struct Step {
+    replay: Replay,
+    /// The record's size as flushes count it.
+    bytes: u64,
+    /// How much of that could not be told from its length, and so has no memory yet.
+    unadmitted_bytes: u64,
+    time: TimeRange,
+}
+
+type Steps = Vec<Step>;
 
 pub(crate) struct Replayed {
     pub table: Arc<dyn Table>,
@@ -111,10 +120,10 @@ impl Replayed {
     }
 
     fn apply(&mut self, slot: &Slot, steps: Steps) -> Result<()> {
-        for (step, bytes, time) in steps {
+        for Step { replay, bytes, time, .. } in steps {
             self.bytes += bytes;
             self.times.push((position_of(slot), time));
-            step()?;
+            replay()?;
         }
         Ok(())
     }
@@ -253,6 +262,10 @@ impl Fill {
                 }
                 Feed::Lost(slot, cause) => replayed.leave_out(&slot, signal, Some(cause)),
                 Feed::Records(slot, steps) => {
+                    let bytes: u64 = steps.iter().flatten().map(|step| step.unadmitted_bytes).sum();
+                    if bytes > 0 {
+                        self.allowance.take(bytes * MEMORY_PER_LOG_BYTE).await?;
+                    }
                     match steps.and_then(|steps| replayed.apply(&slot, steps)) {
                         Err(cause @ Error::Corrupt(_)) => {
                             replayed.leave_out(&slot, signal, Some(cause.in_object(slot.path())));
@@ -324,16 +337,23 @@ impl Fill {
 /// Does the work on a section that needs no order.
 fn prepare(table: &Arc<dyn Table>, deferred: Option<&Deferred>, feed: Feed) -> Feed<Result<Steps>> {
     let step = |record: Record| {
-        let bytes = weight(record.packed.plain_length());
+        let admitted = weight(record.packed.plain_length());
         let time = record.time;
-        let step: Replay = match deferred.cloned() {
-            Some(deferred) => Box::new(move || {
-                deferred.defer(record);
-                Ok(())
-            }),
-            None => table.clone().prepare_replay(record.packed.open()?)?,
+        let (replay, bytes): (Replay, _) = match deferred.cloned() {
+            Some(deferred) => {
+                let defer = move || {
+                    deferred.defer(record);
+                    Ok(())
+                };
+                (Box::new(defer), admitted)
+            }
+            None => {
+                let plain = record.packed.open()?;
+                let bytes = weight(table.weight(&plain));
+                (table.clone().prepare_replay(plain)?, bytes)
+            }
         };
-        Ok((step, bytes, time))
+        Ok(Step { replay, bytes, unadmitted_bytes: bytes.saturating_sub(admitted), time })
     };
     match feed {
         Feed::Records(slot, records) => {

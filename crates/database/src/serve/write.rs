@@ -204,9 +204,11 @@ impl Database {
         }
         applied.note(landing);
         let now = self.cx.now();
-        let weights = records
-            .each_ref()
-            .map(|of_signal| of_signal.iter().map(|r| weight(r.plain.len())).sum::<u64>());
+        let weights = Signal::ALL.map(|signal| {
+            let table = &self.tables[signal as usize];
+            let records = records[signal as usize].iter();
+            records.map(|record| weight(table.weight(&record.plain))).sum::<u64>()
+        });
         // A database has about twenty tasks that wait on its state, and few slots matter to any of them.
         let step = (self.cx.config.flush_bytes / WAKES_PER_FLUSH).max(1);
         self.state.update_quietly_unless(|state| {

@@ -1,31 +1,30 @@
 //! Adds a surveyed part's new series and rows, drops its repeats and refuses its conflicts.
 
 use foldhash::HashMap;
-use treering_core::{Error, Labels, Reason, Refusals, Timestamp};
+use treering_core::{Error, Reason, Refusals, Timestamp};
 
 use super::{
     Staged, State, WARM_AT_ONCE,
     collisions::{self, Markers, Sender},
+    definitions::Definition,
     findings::{Findings, Verdict},
     generation::Generations,
     limit::{Bound, Claim, Claims, Life, Room},
-    postings::NewRow,
     record::{Name, RecordWriter},
     series::Hot,
     survey::Survey,
 };
 use crate::{
     id::Id,
-    identity::{ShortHash, pack_stored},
     life::Tick,
     part::{Labelled, ParsedPart, Row},
     row::Sample,
 };
 
 /// A part's effect on the table.
-pub struct Admission {
-    pub record: RecordWriter,
-    pub staged: Vec<Staged>,
+pub struct Admission<'a> {
+    record: &'a mut RecordWriter,
+    staged: &'a mut Vec<Staged>,
     pub refusals: Refusals,
     /// Some row was judged against a sample that may not be durable yet.
     pub met_unflushed: bool,
@@ -39,18 +38,15 @@ pub struct Admission {
     claims: Claims,
     /// The new series that were refused, by their numbers in the part.
     refused: HashMap<u32, Option<Room>>,
-    stored: String,
-    /// The series whose labels it stores, each with its first time and its position among the part's labelled.
-    labelled: Vec<(Id, i64, usize)>,
+    /// The series whose labels it stores.
+    pub defined: Vec<Definition>,
 }
 
-impl Admission {
+impl Admission<'_> {
+    #[inline]
     fn store_labels(&mut self, (id, first_ms): (Id, i64), part: &ParsedPart<'_>, at: usize) {
-        self.stored.clear();
-        pack_stored(&mut self.stored, part.tenant, part.labelled[at].packed);
-        part.labelled[at].variant.mark(&mut self.stored);
-        self.record.series(id, first_ms, &self.stored);
-        self.labelled.push((id, first_ms, at));
+        let Labelled { variant, whole_hash: hash, shown, .. } = part.labelled[at];
+        self.defined.push(Definition { id, first_ms, variant, hash, shown, labels: at as u32 });
     }
 }
 
@@ -95,8 +91,8 @@ fn defer_unsure(refusals: &mut Refusals, row: u32, time_ms: i64, loss: &Error) {
 fn refuse_series(part: &ParsedPart<'_>, row: u32, room: Option<Room>, refusals: &mut Refusals) {
     let tenant = part.tenant;
     let reason = Reason::SeriesLimit;
-    let name = || match part.labels_of(part.rows[row as usize].series as usize) {
-        Some(new) => Labels::from_packed(new.packed).to_string(),
+    let name = || match part.series[part.rows[row as usize].series as usize].labelled {
+        Some(number) => part.symbols.to_labels(number).to_string(),
         None => "a series from an earlier time".into(),
     };
     match room {
@@ -141,19 +137,18 @@ fn refuse_series(part: &ParsedPart<'_>, row: u32, room: Option<Room>, refusals: 
 impl State {
     /// The lock must have been held since the survey, which left nothing incomplete, no question
     /// and no file unread.
-    pub fn admit(
+    pub fn admit<'a>(
         &mut self,
         part: &ParsedPart<'_>,
         start_ms: i64,
         (survey, findings): (Survey, &Findings),
         generations: &Generations,
         sources_from: Timestamp,
-    ) -> Admission {
-        let label_lengths =
-            part.labelled.iter().map(|labelled| part.tenant.len() + labelled.packed.len());
+        (record, staged): (&'a mut RecordWriter, &'a mut Vec<Staged>),
+    ) -> Admission<'a> {
         let mut out = Admission {
-            record: RecordWriter::new(part.rows.len(), label_lengths),
-            staged: Vec::with_capacity(part.rows.len()),
+            record,
+            staged,
             refusals: Refusals::default(),
             met_unflushed: !survey.repeats.is_empty(),
             slots: survey.slots,
@@ -162,8 +157,7 @@ impl State {
             sources_from,
             claims: Claims::default(),
             refused: HashMap::default(),
-            stored: String::new(),
-            labelled: Vec::with_capacity(part.labelled.len()),
+            defined: Vec::with_capacity(part.labelled.len()),
         };
         self.active.cover(part.time);
         if !part.labelled.is_empty() {
@@ -249,11 +243,6 @@ impl State {
         if !part.seeds.is_empty() {
             self.plant(part, start_ms, &mut out);
         }
-        let rows = out.labelled.drain(..).map(|(id, first_ms, at)| {
-            let Labelled { variant, whole_hash: hash, packed, .. } = part.labelled[at];
-            NewRow { id, first_ms, variant, hash, packed }
-        });
-        self.active.postings.add(part.tenant, &Vec::from_iter(rows));
         out.claims.finish(&mut self.tenants, part.tenant);
         out
     }
@@ -266,7 +255,7 @@ impl State {
         part: &ParsedPart<'_>,
         row: u32,
         generations: &Generations,
-        out: &mut Admission,
+        out: &mut Admission<'_>,
     ) -> bool {
         let Row { series, time_ms, .. } = part.rows[row as usize];
         let may_vary = out.slots[series as usize]
@@ -304,7 +293,7 @@ impl State {
         late: Late,
         findings: &Findings,
         all: &Generations,
-        out: &mut Admission,
+        out: &mut Admission<'_>,
     ) {
         let Late { slot, time_ms, row } = late;
         let set = &self.series;
@@ -338,7 +327,7 @@ impl State {
         slot: u32,
         time_ms: i64,
         sample: &Sample,
-        out: &mut Admission,
+        out: &mut Admission<'_>,
     ) -> Result<(), Room> {
         let hot = self.series.hot(slot);
         let tick = Tick::of(time_ms);
@@ -409,7 +398,7 @@ impl State {
     }
 
     #[inline]
-    fn stage(&mut self, slot: u32, time_ms: i64, sample: &Sample, out: &mut Admission) {
+    fn stage(&mut self, slot: u32, time_ms: i64, sample: &Sample, out: &mut Admission<'_>) {
         let hot = self.series.hot(slot);
         let name = match hot.has(Hot::SAMPLED) && !hot.has(Hot::SHARES_ORDINAL) {
             true => Name::Ordinal(hot.ordinal),
@@ -421,7 +410,7 @@ impl State {
     }
 
     /// Adds a part's seeds, whatever the tenant's limit, since they are established.
-    fn plant(&mut self, part: &ParsedPart<'_>, start_ms: i64, out: &mut Admission) {
+    fn plant(&mut self, part: &ParsedPart<'_>, start_ms: i64, out: &mut Admission<'_>) {
         for &(at, seed) in part.seeds.iter().take(self.tenants.room_for_seeds()) {
             let new = &part.labelled[at];
             let first_ms = seed.newest.first_ms().min(start_ms.saturating_sub(1));
@@ -436,7 +425,12 @@ impl State {
     }
 
     /// Adds a row's series, or refuses the row.
-    fn register(&mut self, part: &ParsedPart<'_>, row: u32, out: &mut Admission) -> Option<u32> {
+    fn register(
+        &mut self,
+        part: &ParsedPart<'_>,
+        row: u32,
+        out: &mut Admission<'_>,
+    ) -> Option<u32> {
         let Row { series, time_ms, .. } = part.rows[row as usize];
         let at = part.series[series as usize].labelled;
         let at = at.expect("the survey found no series incomplete") as usize;
@@ -465,13 +459,13 @@ impl State {
     fn claim_place(
         &mut self,
         tenant: &str,
-        new: &Labelled<'_>,
+        new: &Labelled,
         time_ms: i64,
-        out: &mut Admission,
+        out: &mut Admission<'_>,
     ) -> Result<bool, Room> {
         let set = &self.series;
         let tick = Tick::of(time_ms);
-        let relatives = set.relatives(new.hash, ShortHash::shown_for(tenant, new.packed));
+        let relatives = set.relatives(new.hash, new.shown);
         let holder = set.holder(relatives.iter().copied());
         let claim = Claim::new(None, tick);
         if holder.is_none_or(|holder| !Life::continues(set.life(holder).newest, tick)) {
@@ -490,7 +484,7 @@ impl State {
         part: &ParsedPart<'_>,
         at: usize,
         (first_ms, flags): (i64, u16),
-        out: &mut Admission,
+        out: &mut Admission<'_>,
     ) -> Option<u32> {
         let tenant = part.tenant;
         let new = &part.labelled[at];
@@ -501,14 +495,14 @@ impl State {
         self.series.set_source(slot, new.variant.source);
         out.store_labels((id, first_ms), part, at);
         self.series.hot_mut(slot).set(Hot::TOUCHED | flags, true);
-        if let Some(shown) = ShortHash::shown_for(tenant, new.packed) {
+        if let Some(shown) = new.shown {
             self.series.note_recorded(slot, shown);
         }
         Some(slot)
     }
 
     /// Stores again the labels that were lost.
-    fn relabel(&mut self, part: &ParsedPart<'_>, out: &mut Admission) {
+    fn relabel(&mut self, part: &ParsedPart<'_>, out: &mut Admission<'_>) {
         for series in 0..part.series.len() {
             if let Some((slot, at)) = out.slots[series].zip(part.series[series].labelled)
                 && self.series.hot(slot).has(Hot::NEEDS_LABELS)
@@ -526,7 +520,7 @@ impl State {
         late: &[Late],
         (rows, findings): (&[Row], &Findings),
         all: &Generations,
-        out: &mut Admission,
+        out: &mut Admission<'_>,
     ) {
         let slot = late[0].slot;
         let held = self.held(late, all);

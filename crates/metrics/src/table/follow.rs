@@ -3,7 +3,7 @@
 //! A flush stores two things that the log before the freeze does not say: the marks of series that have
 //! ended, and the labels of series whose records were still on their way. The owner's notes have both.
 
-use std::collections::VecDeque;
+use std::{collections::VecDeque, sync::Arc};
 
 use bytes::Bytes;
 use foldhash::{HashMap, HashSet};
@@ -11,6 +11,7 @@ use treering_core::{Error, Result};
 
 use super::{
     SampleTable, State,
+    definitions::Indexing,
     record::{self, Record, put_id, take_id},
 };
 use crate::{
@@ -21,23 +22,30 @@ use crate::{
 /// The records that define series, and are not yet durable.
 #[derive(Default)]
 pub struct Unapplied {
-    now: VecDeque<Bytes>,
-    at_freeze: VecDeque<Bytes>,
+    now: VecDeque<(Bytes, Arc<Indexing>)>,
+    at_freeze: Vec<Bytes>,
 }
 
 impl Unapplied {
-    pub fn add(&mut self, record: &Bytes) {
-        self.now.extend(record::has_series(record).then(|| record.clone()));
+    pub fn add(&mut self, record: Bytes, indexing: Arc<Indexing>) {
+        self.now.push_back((record, indexing));
     }
 
+    /// Comes before the oldest record's samples are shown, which no query would find without labels.
     pub fn remove(&mut self, record: &[u8]) {
         if record::has_series(record) {
-            self.now.pop_front();
+            self.now.pop_front().inspect(|(_, indexing)| indexing.finish());
         }
     }
 
+    /// While the table's state stays locked after this, every series that it has added is in the index.
+    pub fn finish_indexing(&self) {
+        self.now.iter().for_each(|(_, indexing)| indexing.finish());
+    }
+
     pub fn freeze(&mut self) {
-        self.at_freeze = self.now.clone();
+        self.finish_indexing();
+        self.at_freeze = self.now.iter().map(|(record, _)| record.clone()).collect();
     }
 }
 
@@ -70,7 +78,7 @@ impl State {
         let mut marks = Vec::new();
         for _ in 0..cursor.count()? {
             self.replay(Record {
-                series: record::read(cursor.bytes()?)?.series,
+                definitions: record::read(cursor.bytes()?)?.definitions,
                 rows: Vec::new(),
             })?;
         }

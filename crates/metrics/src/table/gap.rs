@@ -140,9 +140,12 @@ impl Table for GapTable {
     fn apply(&self, record: Bytes) -> Result<()> {
         let record = record::read(&record)?;
         let Replayed { series, samples, names, defined } = &mut *self.replayed.lock();
-        defined.extend(
-            record.series.iter().map(|series| (series.id, Labels::from_packed(&series.stored))),
-        );
+        for definitions in &record.definitions {
+            let series = definitions.series.iter();
+            defined.extend(
+                series.map(|series| (series.id, Labels::from_packed(&definitions.stored(series)))),
+            );
+        }
         samples.cover(record.rows.iter().fold(Millis::EMPTY, |all, row| all.include(row.1)));
         for (name, time_ms, sample) in &record.rows {
             let new = || (series.push_orphan(placeholder(series.count())), Millis::EMPTY);

@@ -6,7 +6,7 @@ use treering_core::{FileList, KeySet, Matcher};
 
 use super::{
     chunks::{ChunkWriter, Chunks, Tail},
-    postings::{Postings, PostingsWriter},
+    postings::Postings,
     series::{Hot, SeriesSet},
 };
 use crate::{
@@ -67,18 +67,18 @@ pub async fn new_series<'a>(
 
 pub struct GenerationWriter {
     pub chunks: ChunkWriter,
-    pub postings: PostingsWriter,
+    pub postings: Arc<Postings>,
     base_ms: i64,
 }
 
 impl GenerationWriter {
     pub fn new(expected_series: usize) -> Self {
         let chunks = ChunkWriter::new(expected_series);
-        Self { chunks, postings: PostingsWriter::default(), base_ms: 0 }
+        Self { chunks, postings: Arc::default(), base_ms: 0 }
     }
 
     pub fn shared(&self) -> Generation {
-        Generation { chunks: self.chunks.chunks.clone(), postings: self.postings.postings.clone() }
+        Generation { chunks: self.chunks.chunks.clone(), postings: self.postings.clone() }
     }
 
     /// Comes before samples of this time are appended.

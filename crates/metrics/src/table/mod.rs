@@ -1,11 +1,12 @@
 //! One database's unflushed samples, and the series that it knows.
 //!
-//! Writes take turns under one lock. Readers never take it, and neither does making a record
-//! visible: see [`chunks`].
+//! Writes take turns under one lock only to judge their rows: see [`write`]. Readers never take it, and
+//! neither does making a record visible: see [`chunks`].
 
 mod admit;
 mod chunks;
 mod collisions;
+mod definitions;
 mod deltas;
 mod ending;
 mod findings;
@@ -31,6 +32,7 @@ mod series;
 mod survey;
 mod tailer;
 mod unflushed;
+mod write;
 
 use std::{
     collections::VecDeque,
@@ -38,23 +40,20 @@ use std::{
         Arc,
         atomic::{AtomicUsize, Ordering},
     },
-    time::Duration,
 };
 
 use arc_swap::{ArcSwap, ArcSwapOption};
 use async_trait::async_trait;
 use bytes::Bytes;
-use futures::future::BoxFuture;
 use parking_lot::Mutex;
-use tokio::{sync::Semaphore, time::timeout};
+use tokio::sync::Semaphore;
 use treering_core::{DatabaseId, Error, FileList, FileMeta, Query, Result, Selection, TimeRange};
 use treering_engine::{Bounds, Log, Outcome, Replay, Seeds, Table, View};
 use treering_files::{FileWriter, Files};
 
-use crate::{part::ParsedPart, row::Sample, samples::Millis, stored::FetchBudget};
+use crate::{row::Sample, samples::Millis, stored::FetchBudget};
 use chunks::Tail;
 use ending::Ending;
-use findings::{Findings, Lookup};
 pub use gap::GapTable;
 use generation::{GenerationWriter, Generations};
 pub use limit::SeriesLimit;
@@ -63,7 +62,6 @@ use loss::Losses;
 use past::Pasts;
 use recover::Names;
 use series::SeriesSet;
-use survey::Survey;
 pub use tailer::Tailer;
 pub(crate) use unflushed::Request;
 pub use unflushed::{
@@ -72,12 +70,6 @@ pub use unflushed::{
 
 /// Few enough that what is asked for is still in the first-level cache when it is used.
 const WARM_AT_ONCE: usize = 64;
-/// The most parts that read files at once. Without a bound, retries that come after a flush fill the link,
-/// every read times out, and all are sent again.
-const LOOKUPS_AT_ONCE: usize = 32;
-/// A part that waits longer for its turn would miss its sender's deadline.
-const LOOKUP_WAIT: Duration = Duration::from_secs(2);
-
 /// Writes are refused long before a table has this many new series, which would take 6 GB. A gap of
 /// unknown size must not use up a database's ids.
 const MAX_UNFLUSHED_SERIES: u64 = 1 << 26;
@@ -131,15 +123,6 @@ pub struct SampleTable {
     fetch_budget: FetchBudget,
 }
 
-/// How far a write came under one hold of the lock.
-enum Progress {
-    Done(Outcome, Option<(BoxFuture<'static, Result<()>>, Arc<()>)>),
-    /// The files must first answer the survey's questions.
-    Asking(Survey),
-    /// The files must first be searched for the survey's doubts.
-    Unsure(Lookup),
-}
-
 impl SampleTable {
     pub async fn open(
         files: Files,
@@ -162,7 +145,7 @@ impl SampleTable {
             generations,
             hidden: Default::default(),
             series_bytes: Default::default(),
-            lookups: Semaphore::new(LOOKUPS_AT_ONCE),
+            lookups: Semaphore::new(write::LOOKUPS_AT_ONCE),
             fetch_budget,
         };
         table.measure(&table.state.lock());
@@ -172,96 +155,6 @@ impl SampleTable {
     fn measure(&self, state: &State) {
         let bytes = state.series.memory_bytes() + state.pasts.memory_bytes();
         self.series_bytes.store(bytes, Ordering::Relaxed);
-    }
-
-    fn try_write(
-        &self,
-        part: &ParsedPart<'_>,
-        start_ms: i64,
-        findings: &mut Findings,
-        log: &dyn Log,
-    ) -> Result<Progress> {
-        let _appending = self.appending.lock();
-        let may_add = part.labelled.len() > part.seeds.len();
-        let _spending = may_add.then(|| self.limit.turn_to_spend(part.tenant));
-        let mut state = self.state.lock();
-        let generations = self.generations.load_full();
-        if state.active.chunks.is_full() {
-            return Err(Error::Unavailable("flushes of metrics are behind".into()));
-        }
-        state.names = None;
-        state.enter_epoch(log.database());
-        if may_add {
-            state.make_room(part, generations.frozen.is_some(), &self.staged);
-        }
-        findings.follow(&generations.list);
-        if findings.sweeps != state.ending.sweeps {
-            findings.partial = Pasts::default();
-        }
-        let survey = state.survey(part, &findings.partial);
-        if !survey.incomplete.is_empty() {
-            let rest = part.without(&survey.incomplete);
-            let outcome = Outcome { incomplete: survey.incomplete, rest, ..Outcome::default() };
-            return Ok(Progress::Done(outcome, None));
-        }
-        if !survey.questions.is_empty() {
-            return Ok(Progress::Asking(survey));
-        }
-        if let Some(lookup) = findings.next(&generations.list, &survey) {
-            return Ok(Progress::Unsure(lookup));
-        }
-        if let Some(hidden) = &*self.hidden.load() {
-            findings.note_orphans(&survey, hidden);
-        }
-        state.gaps.iter().for_each(|gap| findings.note_gap(&part.rows, gap));
-        let admitted =
-            state.admit(part, start_ms, (survey, findings), &generations, log.version_5_from());
-        let outcome = Outcome { refusals: admitted.refusals, ..Outcome::default() };
-        if !part.labelled.is_empty() {
-            self.measure(&state);
-        }
-
-        let mut staged = self.staged.lock();
-        // An empty record is how a repeat waits for its original.
-        let is_settled = staged.is_empty() && Arc::strong_count(&self.unanswered) == 1;
-        if admitted.record.is_empty() && (is_settled || !admitted.met_unflushed) {
-            return Ok(Progress::Done(outcome, None));
-        }
-        let time = if admitted.staged.is_empty() { TimeRange::EMPTY } else { part.time.range() };
-        staged.push_back(admitted.staged);
-        let unanswered = self.unanswered.clone();
-        let record = admitted.record.finish();
-        self.unapplied.lock().add(&record);
-        drop((staged, state));
-        let appended = log.append(record, time);
-        Ok(Progress::Done(outcome, Some((appended, unanswered))))
-    }
-
-    /// Learns the earlier ids of the series that a survey asked about.
-    async fn search_pasts(&self, survey: Survey, findings: &mut Findings) -> Result<()> {
-        let (list, ended) = {
-            let state = self.state.lock();
-            (self.generations.load().list.clone(), state.ending.ended())
-        };
-        let Survey { questions, questioned, sweeps, .. } = survey;
-        let (found, losses) =
-            past::search(&self.files, &list, questions, questioned, ended).await?;
-        let mut state = self.state.lock();
-        // A sweep since the survey may have ended the id that was taken to be present, and a file that
-        // is missing may have been replaced.
-        let is_whole = losses.is_empty();
-        let is_current = is_whole || self.generations.load().list == list;
-        match state.ending.sweeps == sweeps && is_current {
-            true if is_whole => state.pasts.extend(found),
-            true => {
-                findings.partial.extend(found);
-                findings.lost_labels.extend(losses);
-            }
-            false => {}
-        }
-        findings.sweeps = sweeps;
-        self.measure(&state);
-        Ok(())
     }
 
     fn begin_generation(&self, state: &mut State) {
@@ -293,37 +186,11 @@ impl SampleTable {
 #[async_trait]
 impl Table for SampleTable {
     async fn write(&self, part: Bytes, bounds: Bounds, log: &dyn Log) -> Result<Outcome> {
-        let bytes = part;
-        let mut findings = Findings::default();
-        let part = ParsedPart::parse(&bytes, bounds)?;
-        let mut turn = None;
-        let (mut outcome, appended) = loop {
-            let start_ms = bounds.time.start.millis();
-            let progress = self.try_write(&part, start_ms, &mut findings, log)?;
-            if turn.is_none() && !matches!(progress, Progress::Done(..)) {
-                let behind = |_| Error::Overloaded("checks of late samples are behind".into());
-                turn = timeout(LOOKUP_WAIT, self.lookups.acquire()).await.map_err(behind)?.ok();
-            }
-            match progress {
-                Progress::Done(outcome, appended) => break (outcome, appended),
-                Progress::Asking(survey) => self.search_pasts(survey, &mut findings).await?,
-                Progress::Unsure(lookup) => {
-                    let all = self.generations.load().list.clone();
-                    findings
-                        .read((&self.files, &all, &self.fetch_budget), lookup, &part.rows)
-                        .await?;
-                }
-            }
-        };
-        if outcome.incomplete.is_empty() {
-            deltas::refuse_unverifiable(&part, log, &mut outcome.refusals);
-        }
-        drop(part);
-        drop((bytes, findings, turn));
-        if let Some((appended, _unanswered)) = appended {
-            appended.await?;
-        }
-        Ok(outcome)
+        self.write_alone(part, bounds, log).await
+    }
+
+    fn weight(&self, record: &[u8]) -> usize {
+        record::weight(record)
     }
 
     fn apply(&self, record: Bytes) -> Result<()> {

@@ -1,8 +1,8 @@
 //! The labels of series that are in no file yet, with an index of them.
 //!
 //! Each distinct label is kept once, and links the series that have it, newest first. A selector
-//! follows the links of its rarest label. As with samples, one thread appends and readers take no
-//! lock that it needs. A series shows here before its record is durable, which is harmless: no query or listing
+//! follows the links of its rarest label. Writers look their labels up side by side, and take turns to
+//! append. Readers take no lock that those need. A series shows here before its record is durable, which is harmless: no query or listing
 //! shows a series without a sample.
 
 use std::{
@@ -15,9 +15,9 @@ use std::{
 
 use parking_lot::Mutex;
 use treering_core::{Key, KeySet, Labels, LabelsRef, MatchOp, Matcher, re2::MatchPacer};
-use xxhash_rust::xxh3::xxh3_64;
 
 use super::{
+    definitions::{Definition, Definitions},
     index::{Entries, Index, IndexWriter, Probe},
     prefetch::prefetch,
 };
@@ -26,11 +26,9 @@ use crate::{
     identity::{Variant, pack_stored, series_id, unpack_stored},
     life::Tick,
     source::Source,
+    symbols::{Symbols, hash_of},
 };
 
-/// The labels of so many series are looked up together.
-const SERIES_AT_ONCE: usize = 16;
-const USUAL_LABELS: usize = 16;
 /// The index has a pair's number above four bits of its hash, so that a search seldom reads another pair.
 const TAGS: u32 = 16;
 const NONE: u32 = u32::MAX;
@@ -63,8 +61,8 @@ impl Pair {
         self.count.load(Ordering::Relaxed) as usize
     }
 
-    fn link(&self, last: u32) {
-        self.count.store(self.count.load(Ordering::Relaxed) + 1, Ordering::Relaxed);
+    fn link(&self, last: u32, added: u32) {
+        self.count.store(self.count.load(Ordering::Relaxed) + added, Ordering::Relaxed);
         self.last.store(last, Ordering::Release);
     }
 }
@@ -132,13 +130,9 @@ pub struct Postings {
     pairs: boxcar::Vec<Pair>,
     index: Index,
     bytes: AtomicUsize,
+    appender: Mutex<Appender>,
     /// The last used first. Only readers take this lock.
     remembered: Mutex<VecDeque<Remembered>>,
-}
-
-#[inline]
-fn hash_of(packed: &str) -> u32 {
-    xxh3_64(packed.as_bytes()) as u32
 }
 
 #[inline]
@@ -414,116 +408,118 @@ fn chain(last: u32, previous: impl Fn(u32) -> u32) -> impl Iterator<Item = u32> 
     std::iter::successors(some(last), move |&number| some(previous(number)))
 }
 
-pub struct NewRow<'a> {
-    pub id: Id,
-    pub first_ms: i64,
-    pub variant: Variant,
-    pub hash: u128,
-    pub packed: &'a str,
+/// What some new rows do to one pair. Readers learn of it once all of them are written.
+#[derive(Clone, Copy)]
+struct Link {
+    /// Or [`NONE`] until it is known.
+    pair: u32,
+    last: u32,
+    added: u32,
 }
 
-/// A label on its way to its pair.
-struct Sought<'a> {
-    packed: &'a str,
-    hash: u32,
-    guess: Option<u32>,
-}
+impl Postings {
+    /// Adds rows. Each distinct label is looked up once, and its pair is changed once.
+    pub fn add(&self, Definitions { tenant, symbols, series }: &Definitions) {
+        if series.is_empty() {
+            return;
+        }
+        let mut links = self.look_up(symbols);
+        let mut of_tenant = String::new();
+        pack_stored(&mut of_tenant, tenant, "");
+        let tenant_label = links.len() as u32;
+        links.push(Link { pair: NONE, last: NONE, added: 0 });
 
-#[inline]
-fn split<'a>(mut rest: &'a str, out: &mut Vec<Sought<'a>>) {
-    let mut labels = LabelsRef::from_packed(rest);
-    while labels.next().is_some() {
-        let packed;
-        (packed, rest) = rest.split_at(rest.len() - labels.packed().len());
-        out.push(Sought { packed, hash: hash_of(packed), guess: None });
+        let mut appender = self.appender.lock();
+        let mut place = 0;
+        for series in series {
+            let labels = symbols.labels_of(series.labels);
+            place = appender.new_row(self, Row::HEAD_WORDS + 2 * (1 + labels.len()));
+            let (head, label_words) = self.row(place).0.split_at(Row::HEAD_WORDS);
+            put_head(series, 1 + labels.len(), head);
+            let labels = [&tenant_label].into_iter().chain(labels);
+            for (&label, [pair_word, previous]) in labels.zip(label_words.as_chunks().0) {
+                let link = &mut links[label as usize];
+                if link.added == 0 {
+                    if link.pair == NONE {
+                        let packed =
+                            if label == tenant_label { &of_tenant } else { symbols.packed(label) };
+                        link.pair = appender.intern(self, packed);
+                    }
+                    link.last = self.pair(link.pair).last.load(Ordering::Relaxed);
+                }
+                pair_word.store(link.pair, Ordering::Relaxed);
+                previous.store(link.last, Ordering::Relaxed);
+                link.last = place;
+                link.added += 1;
+            }
+        }
+        for link in links.iter().filter(|link| link.added > 0) {
+            self.pair(link.pair).link(link.last, link.added);
+        }
+        self.end.store(place + 1, Ordering::Release);
+    }
+
+    /// Finds most of the labels that have a pair. A look-up misses the cache in the index, the pair and
+    /// its text, so each pass overlaps all labels' misses of one kind.
+    fn look_up(&self, symbols: &Symbols) -> Vec<Link> {
+        let entries = self.index.entries();
+        let labels = 0..symbols.label_count() as u32;
+        labels.clone().for_each(|label| entries.warm(probe(symbols.hash(label))));
+        let mut links = Vec::with_capacity(labels.len() + 1);
+        for label in labels.clone() {
+            let guess = Self::candidates(&entries, symbols.hash(label)).next();
+            guess.into_iter().for_each(|pair| prefetch(self.pair(pair)));
+            links.push(Link { pair: guess.unwrap_or(NONE), last: NONE, added: 0 });
+        }
+        for link in links.iter().filter(|link| link.pair != NONE) {
+            self.pair(link.pair).packed.as_bytes().first().into_iter().for_each(prefetch);
+        }
+        for (label, link) in labels.zip(&mut links) {
+            if link.pair != NONE && *self.pair(link.pair).packed != *symbols.packed(label) {
+                link.pair = NONE;
+            }
+        }
+        links
     }
 }
 
+#[inline]
+fn put_head(
+    &Definition { id, first_ms, variant, hash, .. }: &Definition,
+    labels: usize,
+    words: &[AtomicU32],
+) {
+    let head: [u32; Row::HEAD_WORDS] = [
+        id.family,
+        id.group,
+        id.ordinal,
+        Tick::of(first_ms).0 as u32,
+        labels as u32,
+        variant.form,
+        variant.source.0,
+        (hash >> 96) as u32,
+        (hash >> 64) as u32,
+        (hash >> 32) as u32,
+        hash as u32,
+    ];
+    words.iter().zip(head).for_each(|(word, value)| word.store(value, Ordering::Relaxed));
+}
+
+/// What only the thread that appends may touch.
 #[derive(Default)]
-pub struct PostingsWriter {
-    pub postings: Arc<Postings>,
+struct Appender {
     index: IndexWriter,
     next_place: u32,
     free_words: usize,
 }
 
-impl PostingsWriter {
-    pub fn add(&mut self, tenant: &str, rows: &[NewRow<'_>]) {
-        if rows.is_empty() {
-            return;
-        }
-        let mut of_tenant = String::new();
-        let mut labels = Vec::new();
-        let mut ends = Vec::new();
-        pack_stored(&mut of_tenant, tenant, "");
-        let mut pairs = vec![self.intern(&of_tenant)];
-        for few in rows.chunks(SERIES_AT_ONCE) {
-            labels.clear();
-            labels.reserve(few.len() * USUAL_LABELS);
-            ends.extend(few.iter().map(|row| {
-                split(row.packed, &mut labels);
-                labels.len()
-            }));
-            self.guess(&mut labels);
-            let mut start = 0;
-            for (row, end) in few.iter().zip(ends.drain(..)) {
-                pairs.truncate(1);
-                for &Sought { packed, guess, .. } in &labels[start..end] {
-                    let known = guess.filter(|&pair| *self.postings.pair(pair).packed == *packed);
-                    pairs.push(known.unwrap_or_else(|| self.intern(packed)));
-                }
-                self.add_row(row, &pairs);
-                start = end;
-            }
-        }
-    }
-
-    /// A look-up misses the cache in the index, the pair and its text. Each pass overlaps all labels'
-    /// misses of one kind.
-    fn guess(&self, labels: &mut [Sought<'_>]) {
-        let postings = &*self.postings;
-        let entries = &*self.index.entries;
-        labels.iter().for_each(|label| entries.warm(probe(label.hash)));
-        for label in &mut *labels {
-            label.guess = Postings::candidates(entries, label.hash).next();
-            label.guess.into_iter().for_each(|pair| prefetch(postings.pair(pair)));
-        }
-        for label in labels {
-            let text = label.guess.and_then(|pair| postings.pair(pair).packed.as_bytes().first());
-            text.into_iter().for_each(prefetch);
-        }
-    }
-
-    fn add_row(&mut self, &NewRow { id, first_ms, variant, hash, .. }: &NewRow<'_>, pairs: &[u32]) {
-        let count = pairs.len();
-        let place = self.new_row(Row::HEAD_WORDS + 2 * count);
-        let postings = &*self.postings;
-        let head = [
-            id.family,
-            id.group,
-            id.ordinal,
-            Tick::of(first_ms).0 as u32,
-            count as u32,
-            variant.form,
-            variant.source.0,
-        ];
-        let (head_words, label_words) = postings.row(place).0.split_at(Row::HEAD_WORDS);
-        let head = head.into_iter().chain([96, 64, 32, 0].map(|shift| (hash >> shift) as u32));
-        head_words.iter().zip(head).for_each(|(word, value)| word.store(value, Ordering::Relaxed));
-        for ([pair_word, previous], &pair) in label_words.as_chunks().0.iter().zip(pairs) {
-            pair_word.store(pair, Ordering::Relaxed);
-            previous.store(postings.pair(pair).last.load(Ordering::Relaxed), Ordering::Relaxed);
-        }
-        pairs.iter().for_each(|&pair| postings.pair(pair).link(place));
-        postings.end.store(place + 1, Ordering::Release);
-    }
-
+impl Appender {
     /// A row that is larger than a segment gets one of its own.
-    fn new_row(&mut self, words: usize) -> u32 {
+    fn new_row(&mut self, postings: &Postings, words: usize) -> u32 {
         if words > self.free_words {
             let length = words.max(1 << SEGMENT_BITS);
-            let number = self.postings.segments.push((0..length).map(|_| 0.into()).collect());
-            self.postings.bytes.fetch_add(4 * length, Ordering::Relaxed);
+            let number = postings.segments.push((0..length).map(|_| 0.into()).collect());
+            postings.bytes.fetch_add(4 * length, Ordering::Relaxed);
             self.next_place = (number as u32) << SEGMENT_BITS;
             self.free_words = length;
         }
@@ -533,20 +529,19 @@ impl PostingsWriter {
         place
     }
 
-    fn intern(&mut self, packed: &str) -> u32 {
-        if let Some(known) = self.postings.find(&self.index.entries, packed) {
+    fn intern(&mut self, postings: &Postings, packed: &str) -> u32 {
+        if let Some(known) = postings.find(&self.index.entries, packed) {
             return known;
         }
         let bare = bare_name(LabelsRef::from_packed(packed).next().unwrap_or_default().0);
-        let known = self.postings.find(&self.index.entries, &bare);
-        let name = known.unwrap_or_else(|| self.push(&bare, NONE));
-        let pair = self.push(packed, self.postings.pair(name).last.load(Ordering::Relaxed));
-        self.postings.pair(name).link(pair);
+        let known = postings.find(&self.index.entries, &bare);
+        let name = known.unwrap_or_else(|| self.push(postings, &bare, NONE));
+        let pair = self.push(postings, packed, postings.pair(name).last.load(Ordering::Relaxed));
+        postings.pair(name).link(pair, 1);
         pair
     }
 
-    fn push(&mut self, packed: &str, previous: u32) -> u32 {
-        let postings = &*self.postings;
+    fn push(&mut self, postings: &Postings, packed: &str, previous: u32) -> u32 {
         let hash = hash_of(packed);
         let pair =
             Pair { packed: packed.into(), last: NONE.into(), count: 0.into(), previous, hash };

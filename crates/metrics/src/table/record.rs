@@ -1,4 +1,4 @@
-//! A log record: the series and samples that one part added. It holds no repeat or conflict, so
+//! A log record: the series and samples that some parts added together. It holds no repeat or conflict, so
 //! replay needs no look-up in files.
 //!
 //! A sample names its series by ordinal, and by nothing at all if that follows the one before, as
@@ -7,22 +7,30 @@
 use bytes::Bytes;
 use treering_core::{Error, Result};
 
-use super::record_format1;
+use super::{
+    definitions::{Definition, Definitions},
+    record_format1,
+};
 use crate::{
     codec::{
         cursor::{Cursor, PADDING, Put, unzigzag, zigzag},
         damaged,
     },
     id::Id,
-    identity::stored_hash,
+    identity::{Hasher, ShortHash, Variant, stored_hash, unpack_stored},
     row::{Code, Decoded, Sample, checked_time, put_histogram},
+    symbols::SymbolReader,
 };
 
-const VERSION: u8 = 3;
+const VERSION: u8 = 4;
+/// The last version that spelt each series' labels.
+const SPELT: u8 = 3;
 /// In place of a step in the ordinal.
 const WHOLE_ID: u64 = 0;
 const TYPICAL_ROW_BYTES: usize = 6;
-const SERIES_HEAD_BYTES: usize = 32;
+const SERIES_HEAD_BYTES: usize = 16;
+/// With this, a new series weighs about half of the memory that a table needs for it, as samples do.
+const SERIES_WEIGHT: usize = 100;
 
 /// How a record names a series.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -56,21 +64,31 @@ pub struct RecordWriter {
 }
 
 impl RecordWriter {
-    pub fn new(rows: usize, label_lengths: impl Iterator<Item = usize>) -> Self {
-        let series =
-            Vec::with_capacity(label_lengths.map(|length| length + SERIES_HEAD_BYTES).sum());
-        Self { series, rows: Vec::with_capacity(rows * TYPICAL_ROW_BYTES + 32), ..Self::default() }
+    pub fn new(rows: usize) -> Self {
+        Self { rows: Vec::with_capacity(rows * TYPICAL_ROW_BYTES + 32), ..Self::default() }
     }
 
     pub fn is_empty(&self) -> bool {
         self.series_count + self.row_count == 0
     }
 
-    pub fn series(&mut self, id: Id, first_ms: i64, stored: &str) {
-        self.series_count += 1;
-        put_id(&mut self.series, id);
-        self.series.put_signed(first_ms);
-        self.series.put_bytes(stored.as_bytes());
+    /// Adds some series, given their labels as [`crate::symbols::Symbols::put`] codes them.
+    pub fn define(&mut self, Definitions { tenant, series, .. }: &Definitions, labels: &[u8]) {
+        let out = &mut self.series;
+        self.series_count += series.len();
+        out.reserve(tenant.len() + labels.len() + (series.len() + 1) * SERIES_HEAD_BYTES);
+        out.put_bytes(tenant.as_bytes());
+        out.put_varint(series.len() as u64);
+        out.extend_from_slice(labels);
+        let mut ordinal = 0;
+        let mut last_first_ms = 0i64;
+        for &Definition { id, first_ms, variant, .. } in series {
+            put_id(out, Id { ordinal: id.ordinal.wrapping_sub(ordinal), ..id });
+            out.put_signed(first_ms.wrapping_sub(last_first_ms));
+            out.put_varint(variant.bits());
+            ordinal = id.ordinal;
+            last_first_ms = first_ms;
+        }
     }
 
     #[inline(always)]
@@ -118,25 +136,71 @@ impl RecordWriter {
 /// A record, decoded.
 #[derive(Default)]
 pub struct Record {
-    pub series: Vec<LoggedSeries>,
+    pub definitions: Vec<Definitions>,
     pub rows: Vec<(Name, i64, Sample)>,
 }
 
-pub struct LoggedSeries {
-    pub id: Id,
-    /// The time of its first sample.
-    pub first_ms: i64,
-    pub stored: String,
-    pub hash: u128,
-}
-
-impl LoggedSeries {
-    /// Takes what follows its id.
-    pub fn take(id: Id, cursor: &mut Cursor<'_>) -> Result<Self> {
+impl Record {
+    /// Takes what follows a series' id in the versions that spelt its labels.
+    pub fn take_spelt(&mut self, id: Id, cursor: &mut Cursor<'_>) -> Result<()> {
         let first_ms = cursor.signed()?;
         let stored = cursor.text()?;
-        Ok(Self { id, first_ms, stored: stored.into(), hash: stored_hash(stored) })
+        let (tenant, packed) = unpack_stored(stored);
+        let known = self.definitions.pop_if(|last| last.tenant == tenant);
+        let mut definitions = known
+            .unwrap_or_else(|| Definitions { tenant: tenant.into(), ..Definitions::default() });
+        definitions.series.push(Definition {
+            id,
+            first_ms,
+            variant: Variant::of_stored(stored),
+            hash: stored_hash(stored),
+            shown: ShortHash::shown_for(tenant, packed),
+            labels: definitions.symbols.push(packed),
+        });
+        self.definitions.push(definitions);
+        Ok(())
     }
+}
+
+/// Takes what [`RecordWriter::define`] wrote.
+fn take_definitions(cursor: &mut Cursor<'_>) -> Result<Definitions> {
+    let tenant = cursor.text()?;
+    let count = cursor.count()?;
+    let mut out = Definitions { tenant: tenant.into(), ..Definitions::default() };
+    let mut reader = SymbolReader::default();
+    out.symbols.reserve(count);
+    out.series.reserve(count);
+    for _ in 0..count {
+        reader.take(cursor, &mut out.symbols)?;
+    }
+    let hasher = Hasher::new(tenant);
+    let mut packed = String::new();
+    let mut ordinal = 0u32;
+    let mut first_ms = 0i64;
+    for labels in 0..count as u32 {
+        let id = take_id(cursor)?;
+        ordinal = ordinal.wrapping_add(id.ordinal);
+        first_ms = first_ms.wrapping_add(cursor.signed()?);
+        out.symbols.spell(out.symbols.labels_of(labels), &mut packed);
+        out.series.push(Definition {
+            id: Id { ordinal, ..id },
+            first_ms,
+            variant: Variant::from_bits(cursor.varint()?),
+            hash: hasher.hash(&packed),
+            shown: ShortHash::shown_for(tenant, &packed),
+            labels,
+        });
+    }
+    Ok(out)
+}
+
+/// See [`treering_engine::Table::weight`].
+pub fn weight(record: &[u8]) -> usize {
+    let series = match record {
+        [VERSION, rest @ ..] => Cursor(rest).count().unwrap_or(0),
+        _ => 0,
+    };
+    record.len() + series * SERIES_WEIGHT
 }
 
 /// Whether a record that this version has just written defines any series.
@@ -146,17 +210,29 @@ pub fn has_series(record: &[u8]) -> bool {
 
 pub fn read(record: &[u8]) -> Result<Record> {
     let mut cursor = Cursor(record);
+    let mut out = Record::default();
     match cursor.byte()? {
-        VERSION => {}
-        version @ 1..VERSION => return record_format1::read(version, cursor),
+        VERSION => {
+            let mut left = cursor.count()?;
+            while left > 0 {
+                let definitions = take_definitions(&mut cursor)?;
+                left = left
+                    .checked_sub(definitions.series.len())
+                    .ok_or_else(|| damaged("too many series"))?;
+                out.definitions.push(definitions);
+            }
+        }
+        SPELT => {
+            for _ in 0..cursor.count()? {
+                out.take_spelt(take_id(&mut cursor)?, &mut cursor)?;
+            }
+        }
+        version @ 1..SPELT => return record_format1::read(version, cursor),
         version => return Err(Error::Newer(format!("a log record of version {version}"))),
     }
-    let mut series = Vec::new();
-    for _ in 0..cursor.count()? {
-        series.push(LoggedSeries::take(take_id(&mut cursor)?, &mut cursor)?);
-    }
     let count = cursor.count()?;
-    Ok(Record { series, rows: take_rows(&[cursor.0, &PADDING].concat(), count)? })
+    out.rows = take_rows(&[cursor.0, &PADDING].concat(), count)?;
+    Ok(out)
 }
 
 fn take_rows(padded: &[u8], count: usize) -> Result<Vec<(Name, i64, Sample)>> {

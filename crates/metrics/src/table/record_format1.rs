@@ -2,7 +2,7 @@
 
 use treering_core::Result;
 
-use super::record::{LoggedSeries, Name, Record};
+use super::record::{Name, Record};
 use crate::{
     codec::{
         cursor::{Cursor, unzigzag},
@@ -38,7 +38,7 @@ pub fn read(version: u8, entries: Cursor<'_>) -> Result<Record> {
         let (time_ms, sample) = match tag {
             END => return Ok(record),
             SERIES => {
-                record.series.push(LoggedSeries::take(id, &mut cursor)?);
+                record.take_spelt(id, &mut cursor)?;
                 continue;
             }
             FLOAT => {

@@ -10,24 +10,19 @@ use treering_files::Files;
 
 use super::{
     State, WARM_AT_ONCE,
+    definitions::{Definition, Definitions},
     ending::Ending,
     generation::GenerationWriter,
     limit::{SeriesLimit, Tenants},
     loss::{self, Losses},
     past::Pasts,
-    postings::NewRow,
     prefetch::prefetch,
-    record::{LoggedSeries, Name, Record},
+    record::{Name, Record},
     series::{Hot, SeriesSet},
 };
 use crate::{
-    codec::damaged,
-    id::Id,
-    identity::{ShortHash, Variant, unpack_stored},
-    life::holds_ended,
-    samples::Millis,
-    source::Source,
-    stored,
+    codec::damaged, id::Id, identity::ShortHash, life::holds_ended, samples::Millis,
+    source::Source, stored,
 };
 
 /// Series are registered this many at a time, between which other tasks run.
@@ -260,42 +255,38 @@ impl State {
         names.insert(&mut self.series, id, slot);
     }
 
-    /// Adds some series of one tenant.
-    fn replay_series(&mut self, series: &[LoggedSeries], names: &mut Names) -> Result<()> {
-        let name = unpack_stored(&series[0].stored).0;
-        let mut rows = Vec::with_capacity(series.len());
-        self.series
-            .warm(series.iter().map(|logged| ShortHash::of(logged.hash, Variant::NONE).prefix));
-        for &LoggedSeries { id, first_ms, ref stored, hash } in series {
-            let variant = Variant::of_stored(stored);
-            let row = NewRow { id, first_ms, variant, hash, packed: unpack_stored(stored).1 };
-            let hash = ShortHash::of(hash, variant);
-            // A flush takes the labels of series whose records are still on their way.
-            if self.series.find(hash).is_some_and(|slot| self.series.id(slot) == id) {
-                continue;
+    fn replay_series(&mut self, mut definitions: Definitions, names: &mut Names) -> Result<()> {
+        let tenant = self.tenants.number(&definitions.tenant);
+        let all = std::mem::take(&mut definitions.series);
+        definitions.series.reserve(all.len());
+        for few in all.chunks(WARM_AT_ONCE) {
+            self.series
+                .warm(few.iter().map(|series| ShortHash::of(series.hash, series.variant).prefix));
+            for series @ &Definition { id, first_ms, variant, hash, shown, .. } in few {
+                let hash = ShortHash::of(hash, variant);
+                // A flush takes the labels of series whose records are still on their way.
+                if self.series.find(hash).is_some_and(|slot| self.series.id(slot) == id) {
+                    continue;
+                }
+                if names.slot(&self.series, Name::Whole(id)).is_some() {
+                    return Err(damaged("a series out of sequence"));
+                }
+                self.restore(&Known { id, tenant, hash, source: variant.source, first_ms }, names);
+                if let Some(shown) = shown {
+                    self.restore_recorded(hash, shown);
+                }
+                definitions.series.push(*series);
             }
-            if names.slot(&self.series, Name::Whole(id)).is_some() {
-                return Err(damaged("a series out of sequence"));
-            }
-            let tenant = self.tenants.number(name);
-            self.restore(&Known { id, tenant, hash, source: variant.source, first_ms }, names);
-            if let Some(shown) = ShortHash::shown_for(name, row.packed) {
-                self.restore_recorded(hash, shown);
-            }
-            rows.push(row);
         }
-        self.active.postings.add(name, &rows);
+        self.active.postings.add(&definitions);
         Ok(())
     }
 
     /// Adds a record that an earlier owner logged.
-    pub fn replay(&mut self, Record { series, rows }: Record) -> Result<()> {
+    pub fn replay(&mut self, Record { definitions, rows }: Record) -> Result<()> {
         let mut names = self.names.take().unwrap_or_else(|| Names::of(&mut self.series));
-        let is_alike = |a: &LoggedSeries, b: &LoggedSeries| {
-            unpack_stored(&a.stored).0 == unpack_stored(&b.stored).0
-        };
-        for few in series.chunk_by(is_alike).flat_map(|alike| alike.chunks(WARM_AT_ONCE)) {
-            self.replay_series(few, &mut names)?;
+        for definitions in definitions {
+            self.replay_series(definitions, &mut names)?;
         }
         let time = rows.iter().fold(Millis::EMPTY, |all, row| all.include(row.1));
         self.active.cover(time);

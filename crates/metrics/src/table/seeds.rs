@@ -25,7 +25,7 @@ use super::{
 };
 use crate::{
     identity::{Hasher, Variant, unpack_stored},
-    part::{PartWriter, Seed},
+    part::{LABELLED_SERIES_BYTES, PartWriter, Seed},
     segment::notes,
     stored::{self, Living},
 };
@@ -79,6 +79,7 @@ impl SampleTable {
     pub(super) fn read_seeds(&self, since: u32) -> (Seeds, u32) {
         let (until, generations, list) = {
             let state = self.state.lock();
+            self.unapplied.lock().finish_indexing();
             let generations = self.generations.load_full();
             let is_needed = |file: &&FileMeta| {
                 !state.losses.has(file) && notes(file).highest_ordinal.unwrap_or(0) >= since
@@ -259,7 +260,7 @@ impl Batch for SeedBatch {
     }
 
     fn encode(&self, rows: &[u32], _: &[u32]) -> Bytes {
-        let mut part = PartWriter::new(0, rows.len() * (self.labels.len() / self.series.len() + 8));
+        let mut part = PartWriter::new(0, rows.len() * LABELLED_SERIES_BYTES);
         for (seed, variant, labels) in rows.iter().map(|&row| self.series[row as usize].clone()) {
             part.labelled_series(&self.labels[labels], variant);
             part.seed(seed);

@@ -1,0 +1,294 @@
+//! Takes parts to the log, on as many threads at once as have parts for the table.
+//!
+//! A write has three steps, and only the second takes the table's lock:
+//! 1. It decodes its parts, hashes their new series, and codes those series' labels for the log.
+//! 2. It judges the rows, gives out ids, stages the samples, and takes its place in the log.
+//! 3. It puts the new series' labels in the index: see [`super::definitions`].
+
+use std::{mem, sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use futures::future::BoxFuture;
+use tokio::time::timeout;
+use treering_core::{Error, Result, TimeRange};
+use treering_engine::{Bounds, Log, Outcome};
+
+use super::{
+    SampleTable, Staged, State,
+    definitions::{Definition, Definitions, Indexing},
+    deltas,
+    findings::{Findings, Lookup},
+    generation::Generations,
+    past::{self, Pasts},
+    record::RecordWriter,
+    survey::Survey,
+};
+use crate::part::{LABELLED_SERIES_BYTES, ParsedPart};
+
+/// The most parts that read files at once. Without a bound, retries that come after a flush fill the link,
+/// every read times out, and all are sent again.
+pub const LOOKUPS_AT_ONCE: usize = 32;
+/// A part that waits longer for its turn would miss its sender's deadline.
+const LOOKUP_WAIT: Duration = Duration::from_secs(2);
+
+/// A part that is ready for the lock.
+struct Offer<'a> {
+    part: ParsedPart<'a>,
+    /// What the record needs if every series that came with labels is new, as is usual.
+    coded_labels: Vec<u8>,
+}
+
+impl<'a> Offer<'a> {
+    fn new(bytes: &'a [u8], bounds: Bounds) -> Result<Self> {
+        let part = ParsedPart::parse(bytes, bounds)?;
+        let mut coded_labels = Vec::with_capacity(part.labelled.len() * LABELLED_SERIES_BYTES);
+        part.symbols.put(0..part.labelled.len() as u32, &mut coded_labels);
+        Ok(Self { part, coded_labels })
+    }
+
+    fn may_add_series(&self) -> bool {
+        self.part.labelled.len() > self.part.seeds.len()
+    }
+}
+
+/// How far a part came under one hold of the lock.
+enum Progress {
+    /// Unless it is incomplete, the outcome holds only once the record is applied.
+    Done(Outcome),
+    /// The files must first answer the survey's questions.
+    Asking(Box<Survey>),
+    /// The files must first be searched for the survey's doubts.
+    Unsure(Lookup),
+}
+
+/// A record in the making, with what the table must remember of it.
+struct Draft {
+    record: RecordWriter,
+    staged: Vec<Staged>,
+    definitions: Vec<Definitions>,
+    time: TimeRange,
+    /// Some row was judged against a sample that may not be durable yet.
+    met_unflushed: bool,
+}
+
+impl Draft {
+    fn new(rows: usize) -> Self {
+        Self {
+            record: RecordWriter::new(rows),
+            staged: Vec::with_capacity(rows),
+            definitions: Vec::new(),
+            time: TimeRange::EMPTY,
+            met_unflushed: false,
+        }
+    }
+
+    fn define(&mut self, Offer { part, coded_labels }: &mut Offer<'_>, series: Vec<Definition>) {
+        let positions = series.iter().map(|series| series.labels);
+        if !positions.clone().eq(0..part.labelled.len() as u32) {
+            coded_labels.clear();
+            part.symbols.put(positions, coded_labels);
+        }
+        let symbols = mem::take(&mut part.symbols);
+        let definitions = Definitions { tenant: part.tenant.into(), symbols, series };
+        self.record.define(&definitions, coded_labels);
+        self.definitions.push(definitions);
+    }
+}
+
+/// Ends once a record is durable and applied.
+type Applied = BoxFuture<'static, Result<()>>;
+
+impl SampleTable {
+    /// Writes one part, and reads whatever files it must be compared with.
+    pub(super) async fn write_alone(
+        &self,
+        bytes: Bytes,
+        bounds: Bounds,
+        log: &dyn Log,
+    ) -> Result<Outcome> {
+        let mut offers = [Offer::new(&bytes, bounds)?];
+        let mut findings = Findings::default();
+        let mut turn = None;
+        let (outcome, applied) = loop {
+            let (mut progress, applied) =
+                self.try_write(&mut offers, Some(&mut findings), bounds, log)?;
+            let progress = progress.pop().expect("each offer has its progress");
+            if turn.is_none() && !matches!(progress, Progress::Done(_)) {
+                let behind = |_| Error::Overloaded("checks of late samples are behind".into());
+                turn = timeout(LOOKUP_WAIT, self.lookups.acquire()).await.map_err(behind)?.ok();
+            }
+            match progress {
+                Progress::Done(outcome) => break (outcome, applied),
+                Progress::Asking(survey) => self.search_pasts(*survey, &mut findings).await?,
+                Progress::Unsure(lookup) => {
+                    let all = self.generations.load().list.clone();
+                    let files = (&self.files, &all[..], &self.fetch_budget);
+                    findings.read(files, lookup, &offers[0].part.rows).await?;
+                }
+            }
+        };
+        drop(offers);
+        drop((bytes, findings, turn));
+        if let Some(applied) = applied {
+            applied.await?;
+        }
+        Ok(outcome)
+    }
+
+    /// Makes one record of the parts that need no more from files or their senders. Only a lone part may
+    /// come with `findings`.
+    fn try_write(
+        &self,
+        offers: &mut [Offer<'_>],
+        mut findings: Option<&mut Findings>,
+        bounds: Bounds,
+        log: &dyn Log,
+    ) -> Result<(Vec<Progress>, Option<Applied>)> {
+        let mut draft = Draft::new(offers.iter().map(|offer| offer.part.rows.len()).sum());
+        let mut progress = Vec::with_capacity(offers.len());
+
+        let appending = self.appending.lock();
+        let mut state = self.state.lock();
+        let generations = self.generations.load_full();
+        if state.active.chunks.is_full() {
+            return Err(Error::Unavailable("flushes of metrics are behind".into()));
+        }
+        state.names = None;
+        state.enter_epoch(log.database());
+        // A sweep moves slots, so none may come once the draft has any.
+        for offer in offers.iter().filter(|offer| offer.may_add_series()) {
+            state.make_room(&offer.part, generations.frozen.is_some(), &self.staged);
+        }
+        for offer in &mut *offers {
+            let mut none = Findings::default();
+            let findings = findings.as_deref_mut().unwrap_or(&mut none);
+            progress.push(self.judge(
+                &mut state,
+                &generations,
+                (offer, findings),
+                (bounds, log),
+                &mut draft,
+            ));
+        }
+        if !draft.definitions.is_empty() {
+            self.measure(&state);
+        }
+        let Draft { record, staged, definitions, time, met_unflushed } = draft;
+        let mut all_staged = self.staged.lock();
+        // An empty record is how a repeat waits for its original.
+        let is_settled = all_staged.is_empty() && Arc::strong_count(&self.unanswered) == 1;
+        let mut indexing = None;
+        let applied = if record.is_empty() && (is_settled || !met_unflushed) {
+            drop((all_staged, state));
+            None
+        } else {
+            all_staged.push_back(staged);
+            let unanswered = self.unanswered.clone();
+            drop(all_staged);
+            let record = record.finish();
+            if !definitions.is_empty() {
+                let work = Indexing::new(state.active.postings.clone(), definitions);
+                self.unapplied.lock().add(record.clone(), indexing.insert(work).clone());
+            }
+            drop(state);
+            Some((log.append(record, time), unanswered))
+        };
+        drop(appending);
+
+        indexing.inspect(|indexing| indexing.finish());
+        for (Offer { part, .. }, progress) in offers.iter().zip(&mut progress) {
+            match progress {
+                Progress::Done(outcome) if outcome.incomplete.is_empty() => {
+                    deltas::refuse_unverifiable(part, log, &mut outcome.refusals);
+                }
+                Progress::Done(outcome) => outcome.rest = part.without(&outcome.incomplete),
+                Progress::Asking(_) | Progress::Unsure(_) => {}
+            }
+        }
+        let applied = applied.map(|(applied, unanswered)| {
+            Box::pin(async move {
+                let _unanswered = unanswered;
+                applied.await
+            }) as Applied
+        });
+        Ok((progress, applied))
+    }
+
+    /// Adds a part to a draft, unless something must be learnt first.
+    fn judge(
+        &self,
+        state: &mut State,
+        generations: &Generations,
+        (offer, findings): (&mut Offer<'_>, &mut Findings),
+        (bounds, log): (Bounds, &dyn Log),
+        draft: &mut Draft,
+    ) -> Progress {
+        let part = &offer.part;
+        findings.follow(&generations.list);
+        if findings.sweeps != state.ending.sweeps {
+            findings.partial = Pasts::default();
+        }
+        let survey = state.survey(part, &findings.partial);
+        if !survey.incomplete.is_empty() {
+            return Progress::Done(Outcome { incomplete: survey.incomplete, ..Outcome::default() });
+        }
+        if !survey.questions.is_empty() {
+            return Progress::Asking(survey.into());
+        }
+        if let Some(lookup) = findings.next(&generations.list, &survey) {
+            return Progress::Unsure(lookup);
+        }
+        if let Some(hidden) = &*self.hidden.load() {
+            findings.note_orphans(&survey, hidden);
+        }
+        state.gaps.iter().for_each(|gap| findings.note_gap(&part.rows, gap));
+
+        let _spending = offer.may_add_series().then(|| self.limit.turn_to_spend(part.tenant));
+        let staged_before = draft.staged.len();
+        let admitted = state.admit(
+            part,
+            bounds.time.start.millis(),
+            (survey, findings),
+            generations,
+            log.version_5_from(),
+            (&mut draft.record, &mut draft.staged),
+        );
+        let outcome = Outcome { refusals: admitted.refusals, ..Outcome::default() };
+        let defined = admitted.defined;
+        draft.met_unflushed |= admitted.met_unflushed;
+        if draft.staged.len() > staged_before {
+            draft.time = draft.time.hull(part.time.range());
+        }
+        if !defined.is_empty() {
+            draft.define(offer, defined);
+        }
+        Progress::Done(outcome)
+    }
+
+    /// Learns the earlier ids of the series that a survey asked about.
+    async fn search_pasts(&self, survey: Survey, findings: &mut Findings) -> Result<()> {
+        let (list, ended) = {
+            let state = self.state.lock();
+            (self.generations.load().list.clone(), state.ending.ended())
+        };
+        let Survey { questions, questioned, sweeps, .. } = survey;
+        let (found, losses) =
+            past::search(&self.files, &list, questions, questioned, ended).await?;
+        let mut state = self.state.lock();
+        // A sweep since the survey may have ended the id that was taken to be present, and a file that
+        // is missing may have been replaced.
+        let is_whole = losses.is_empty();
+        let is_current = is_whole || self.generations.load().list == list;
+        match state.ending.sweeps == sweeps && is_current {
+            true if is_whole => state.pasts.extend(found),
+            true => {
+                findings.partial.extend(found);
+                findings.lost_labels.extend(losses);
+            }
+            false => {}
+        }
+        findings.sweeps = sweeps;
+        self.measure(&state);
+        Ok(())
+    }
+}
