@@ -295,7 +295,7 @@ impl SymbolReader {
             let run = cursor.varint()?;
             // No series has a label twice.
             if run.saturating_add((out.uses.len() - start) as u64)
-                > expectations.next_unused().into()
+                > u64::from(expectations.next_unused())
             {
                 return Err(damaged("a series with too many labels"));
             }
@@ -307,9 +307,9 @@ impl SymbolReader {
                 out.uses.push(labels[label as usize]);
             }
             let symbol = cursor.varint()?;
-            if symbol > expectations.next_unused().into() {
+            if symbol > u64::from(expectations.next_unused()) {
                 return Err(damaged("an unknown symbol"));
-            } else if symbol == expectations.next_unused().into() {
+            } else if symbol == u64::from(expectations.next_unused()) {
                 let label = split_label(cursor.text()?).filter(|(_, rest)| rest.is_empty());
                 labels.push(out.intern(label.ok_or_else(|| damaged("a bad label"))?.0));
             }
