@@ -5,7 +5,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{DatabaseId, TimeRange, Timestamp};
+use crate::{DatabaseId, KeyRange, TimeRange, Timestamp};
 
 /// Keeps a manifest's share, and an owner's answer, near a kilobyte.
 const MAX_STRETCHES: usize = 64;
@@ -132,7 +132,17 @@ pub struct Survey {
     /// The databases of earlier epochs have been deleted, with their [`Changes`].
     pub first_epoch: u32,
     pub databases: Vec<(DatabaseId, Changes)>,
+    /// What each of those databases may hold.
+    pub territories: Vec<Territory>,
     pub cutoffs: Cutoffs,
+}
+
+/// A database's keys, and its epoch's times.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Territory {
+    pub database: DatabaseId,
+    pub keys: KeyRange,
+    pub time: TimeRange,
 }
 
 /// Tells how a tenant's [`crate::Erased`] has changed, above its floor.

@@ -23,7 +23,8 @@ use crate::{
 };
 use treering_core::{
     Batch, Changes, Cutoffs, DatabaseId, Erased, Erasure, FileList, FileMeta, Key, KeyRange,
-    KeySet, Query, Refusals, Result, Selection, Sink, Survey, TimeRange, Timestamp, Workspace,
+    KeySet, Query, Refusals, Result, Selection, Sink, Survey, Territory, TimeRange, Timestamp,
+    Workspace,
 };
 use treering_files::{Cache, FileWriter, Files};
 
@@ -407,16 +408,20 @@ impl Databases for Local {
     }
 
     async fn changes(&self, _: &Query, scope: &Scope) -> Result<Option<Survey>> {
-        let databases = (self.databases().into_iter())
-            .filter(|(_, bounds)| {
-                scope.keys.overlaps(bounds.keys) && scope.time.overlaps(bounds.time)
-            })
-            .map(|(database, _)| (database.id, database.changes.lock().clone()));
+        let mut databases = Vec::new();
+        let mut territories = Vec::new();
+        for (database, Bounds { keys, time }) in self.databases() {
+            if scope.keys.overlaps(keys) && scope.time.overlaps(time) {
+                databases.push((database.id, database.changes.lock().clone()));
+                territories.push(Territory { database: database.id, keys, time });
+            }
+        }
         Ok(Some(Survey {
             floor: Timestamp::MIN,
             first_epoch: 0,
             cutoffs: Cutoffs { erased_by: self.hidden.lock().erasures.len() as u64, ends: vec![] },
-            databases: databases.collect(),
+            databases,
+            territories,
         }))
     }
 

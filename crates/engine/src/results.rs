@@ -6,11 +6,15 @@
 //!
 //! A run that was cut off is tried again in slices, each of which is kept, so retries add up to an answer.
 
+mod by_database;
 mod costs;
 mod known;
+mod page;
 mod spread;
+mod stamp;
 #[cfg(test)]
 mod tests;
+mod timeline;
 mod whole;
 
 use std::{
@@ -28,13 +32,16 @@ use futures::future::try_join_all;
 use parking_lot::Mutex;
 use quick_cache::{Weighter, sync::Cache};
 use serde::Serialize;
-use xxhash_rust::xxh3::xxh3_128;
 
 use crate::{Scope, Shard};
+pub use by_database::Lineage;
 pub use costs::Costs;
 pub use known::Known;
+pub use page::{Match, Page};
 pub use spread::Helpers;
-use treering_core::{Charge, Joint, Result, Signal, TimeRange, WeakJoint, wire};
+pub use stamp::Stamp;
+pub use timeline::{Claim, Stretch, Timed, Timeline};
+use treering_core::{Charge, Joint, Result, Signal, TimeRange, WeakJoint};
 use treering_files::Weigh;
 pub use whole::Whole;
 
@@ -396,15 +403,7 @@ impl Shard {
     pub fn question<T: Stepped>(&self, task: &T) -> Question {
         let steps = task.steps();
         let instant = (steps.end - steps.start == 1).then_some(steps.start);
-        let named = (
-            self.query.tenant(),
-            self.query.is_member(),
-            std::any::type_name::<T>(),
-            &self.keys,
-            instant,
-            task.at(0..1),
-        );
-        xxh3_128(&wire::encode(&named))
+        self.question_key(&(std::any::type_name::<T>(), instant, task.at(0..1)))
     }
 
     /// The task's reply. Where results are cached, it computes only the steps that are not known.

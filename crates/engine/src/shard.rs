@@ -89,7 +89,7 @@ pub trait Databases: Send + Sync + 'static {
         Ok(None)
     }
 
-    /// Where replies are cached, if this query may use them.
+    /// Where replies are cached, if this query may use them. Either all of its tasks may, or none.
     fn results(&self) -> Option<Arc<Results>> {
         None
     }

@@ -183,7 +183,8 @@ async fn range_aggregation(
         }
         Grouping::By(_) => {}
     }
-    let samples = Samples { range: range.clone(), grouping, grid, focus: None };
+    let samples =
+        Samples { range: range.clone(), grouping, grid, focus: None, is_of_lineage: false };
     if let RangeOp::Values(OverTime::Quantile(rank)) = range.op {
         return quantiles(source, samples, rank).await;
     }

@@ -74,6 +74,22 @@ impl Windows {
         [self.grid.start, step, self.width].iter().all(|nanos| nanos % unit_nanos == 0)
     }
 
+    /// The first instant of each window, and the one after its last.
+    pub fn edges(self) -> impl Iterator<Item = Timestamp> {
+        let ends = self.grid.times().map(|end| Timestamp(end).plus_nanos(1));
+        ends.flat_map(move |end| [end.plus_nanos(-self.width), end])
+    }
+
+    /// Cuts `time` into its parts in each pane and each gap between windows.
+    pub fn slots(self, mut time: TimeRange) -> impl Iterator<Item = (Option<Pane>, TimeRange)> {
+        std::iter::from_fn(move || {
+            let (pane, last) = (!time.is_empty()).then(|| self.locate(time.start))?;
+            let slot = time.intersect(TimeRange::inclusive(time.start, last));
+            time.start = slot.end;
+            Some((pane, slot))
+        })
+    }
+
     /// The pane that holds `time`, or `None` between windows, and how long that remains so.
     #[inline]
     pub fn locate(self, time: Timestamp) -> (Option<Pane>, Timestamp) {
@@ -178,6 +194,34 @@ impl Panes {
             Some(cell) => self.add_cell(pane, cell),
             None => self.samples.push((time.0, value)),
         }
+    }
+
+    /// Adds some of the numbers that [`Self::terms`] gave.
+    #[inline]
+    pub fn add_terms(&mut self, op: RangeOp, pane: Pane, values: impl Iterator<Item = f64>) {
+        let cells = values.filter_map(|value| Cell::new(op, 0, value));
+        let all = cells.reduce(|mut all, cell| {
+            all.merge(cell);
+            all
+        });
+        all.into_iter().for_each(|cell| self.add_cell(pane, cell));
+    }
+
+    /// Numbers that stand for the samples of a sum, a least or a greatest value, each after its pane's first step.
+    pub fn terms(&self) -> impl Iterator<Item = (usize, f64)> {
+        self.cells.iter().flat_map(|&(pane, cell)| {
+            let terms = match cell {
+                Cell::Sum(mut sum) => {
+                    // A later term may cancel the total, and leave only what its rounding lost.
+                    let total = sum.total();
+                    sum.add(-total);
+                    [Some(total), Some(sum.total()).filter(|lost| lost.is_normal())]
+                }
+                Cell::Min(value) | Cell::Max(value) => [Some(value), None],
+                _ => unreachable!("one number does not stand for such a cell"),
+            };
+            terms.into_iter().flatten().map(move |term| (pane.steps().start, term))
+        })
     }
 
     /// Adds a value for a quantile. `focus` is asked once for each pane.

@@ -4,7 +4,7 @@ use std::{cmp::Reverse, collections::VecDeque, sync::Arc};
 
 use futures::{TryStreamExt, stream::BoxStream};
 use hashbrown::HashMap;
-use treering_core::{Charge, Labels, Result, TimeRange, budget::give_way};
+use treering_core::{Charge, Labels, Result, TimeRange, Timestamp, budget::give_way};
 use treering_engine::Shard;
 use treering_files::Weigh;
 
@@ -90,6 +90,11 @@ impl Scans {
         }
         let share = self.survey.query.limits().memory_bytes / STAGES_IN_MEMORY;
         self.plan(share.min(STAGE_BYTES) as usize).await.map(Some)
+    }
+
+    /// The later stages have no entry from this time on.
+    pub fn unread_until(&self) -> Timestamp {
+        self.unread.iter().map(|candidate| candidate.time.end).max().unwrap_or(Timestamp::MIN)
     }
 
     /// About what share of the lines the stages so far have had.

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use treering_columns::{FieldNames, Strings, Verdict};
-use treering_core::{Result, TimeRange, Timestamp};
+use treering_core::{Result, TimeRange, TimeSet, Timestamp};
 
 use crate::{
     Block, Order, Run,
@@ -21,6 +21,8 @@ pub struct Unit {
     context: Arc<Context>,
     pub(crate) pieces: Vec<Piece>,
     pub(crate) time: TimeRange,
+    /// Times within `time` that are not wanted.
+    skipped: Option<Arc<TimeSet>>,
     projection: Projection,
     may_round: bool,
 }
@@ -39,7 +41,14 @@ impl Unit {
     pub(crate) fn new(context: Arc<Context>, pieces: Vec<Piece>, within: TimeRange) -> Self {
         let time = pieces.iter().map(Piece::time).fold(TimeRange::EMPTY, TimeRange::hull);
         let projection = Projection::of(&context.search.select);
-        Self { context, pieces, time: time.intersect(within), projection, may_round: false }
+        Self {
+            context,
+            pieces,
+            time: time.intersect(within),
+            skipped: None,
+            projection,
+            may_round: false,
+        }
     }
 
     /// Covers every entry of the unit.
@@ -51,6 +60,12 @@ impl Unit {
     pub fn narrow(&mut self, time: TimeRange) {
         self.time = self.time.intersect(time);
         self.pieces.retain(|piece| piece.time().overlaps(self.time));
+    }
+
+    /// Leaves out the entries in `times`, and the blocks that have no others.
+    pub fn skip(&mut self, times: Arc<TimeSet>) {
+        self.pieces.retain(|piece| times.gaps(piece.time().intersect(self.time)).next().is_some());
+        self.skipped = Some(times);
     }
 
     /// Leaves out the lines unless `lines`, and all metadata but `names` if those are given. It
@@ -99,11 +114,13 @@ impl Unit {
                 let is_cut = summed.as_ref().is_some_and(|summed| {
                     summed.of(source.index.stream_of(run)).overlaps(run.time())
                 });
-                !(!pick.contested
-                    && !is_cut
-                    && self.time.covers(run.time())
-                    && all_pass()
-                    && take(&tally))
+                let is_skipped = |times: &Arc<TimeSet>| times.within(run.time()).next().is_some();
+                pick.contested
+                    || is_cut
+                    || self.skipped.as_ref().is_some_and(is_skipped)
+                    || !self.time.covers(run.time())
+                    || !all_pass()
+                    || !take(&tally)
             });
         }
         self.pieces.retain(|piece| !piece.picks.is_empty());
@@ -137,6 +154,7 @@ impl Unit {
                 && (end >= piece_time.end || is_between_seconds(end))
         };
         let rounded = self.may_round
+            && self.skipped.is_none()
             && self.pieces.iter().all(|piece| is_cut_well(piece) && !piece.is_contested());
         Columns { rounded, levels: !slots.is_empty() || !leaves.is_empty(), ..Columns::TIMES }
     }
@@ -144,8 +162,8 @@ impl Unit {
     pub async fn read(self) -> Result<Blocks> {
         let opened = overlap::open(&self.pieces.iter().collect::<Vec<_>>(), self.columns()).await?;
         let pieces: Vec<_> = self.pieces.into_iter().zip(opened).collect();
-        let Self { context, time, projection, .. } = self;
-        Ok(Blocks { context, pieces: pieces.into_iter(), time, projection })
+        let Self { context, time, skipped, projection, .. } = self;
+        Ok(Blocks { context, pieces: pieces.into_iter(), time, skipped, projection })
     }
 }
 
@@ -154,6 +172,7 @@ pub struct Blocks {
     context: Arc<Context>,
     pieces: std::vec::IntoIter<(Piece, Opened)>,
     time: TimeRange,
+    skipped: Option<Arc<TimeSet>>,
     projection: Projection,
 }
 
@@ -255,7 +274,7 @@ impl Blocks {
         let leaves = test.leaves.iter().filter(|_| scanned > 0);
         let verdicts = leaves.map(|leaf| leaf.search(&index.blocks[piece.block], rows));
         let verdicts = verdicts.collect::<Result<Vec<_>>>()?;
-        let pick_rows = |time| Self::pick_rows(piece, opened, (test, &verdicts), time);
+        let pick_rows = |time| self.pick_rows(piece, opened, (test, &verdicts), time);
         let all = pick_rows(self.time);
         let Some(limit) =
             search.select.limit.filter(|&limit| limit.max(1) < all.rows.len() - all.doubts.len())
@@ -280,6 +299,7 @@ impl Blocks {
     }
 
     fn pick_rows<'a>(
+        &self,
         piece: &Piece,
         Opened { rows, repeats }: &Opened,
         (test, verdicts): (&'a Test, &[Vec<Verdict>]),
@@ -288,16 +308,25 @@ impl Blocks {
         let mut runs = Vec::new();
         let mut kept = Vec::new();
         let mut doubts = Vec::new();
-        let spans = piece.picks.iter().flat_map(|pick| {
-            let all = rows.within(piece.run(pick), time);
-            let summed = piece.summed_of(piece.run(pick));
-            let skipped = match summed.overlaps(time) {
-                true => rows.within(piece.run(pick), summed.intersect(time)),
-                false => all.end..all.end,
+        let mut spans = Vec::with_capacity(piece.picks.len());
+        for pick in &piece.picks {
+            let run = piece.run(pick);
+            let summed = piece.summed_of(run);
+            let mut add = |time: TimeRange| {
+                if summed.overlaps(time) {
+                    let before = TimeRange::new(time.start, summed.start.max(time.start));
+                    let after = TimeRange::new(summed.end.min(time.end), time.end);
+                    spans.extend([before, after].map(|time| (pick, rows.within(run, time))));
+                } else {
+                    spans.push((pick, rows.within(run, time)));
+                }
             };
-            [(pick, all.start..skipped.start), (pick, skipped.end..all.end)]
-        });
-        for (pick, span) in spans.filter(|(_, span)| !span.is_empty()) {
+            match &self.skipped {
+                Some(skipped) => skipped.gaps(time.intersect(run.time())).for_each(add),
+                None => add(time),
+            }
+        }
+        for (pick, span) in spans.into_iter().filter(|(_, span)| !span.is_empty()) {
             let test =
                 test.for_stream(&piece.source.index.stream_of(piece.run(pick)).labels.iter());
             let start = kept.len();

@@ -2,7 +2,9 @@
 
 use std::ops::Range;
 
-use treering_core::{Cutoffs, DatabaseId, Revision, Stats, Survey, TimeRange, Timestamp};
+use treering_core::{Stats, Survey, TimeRange, Timestamp};
+
+use super::Stamp;
 
 /// Each gap that is computed apart pays for finding its series again.
 const MAX_GAPS: usize = 3;
@@ -12,11 +14,8 @@ const MAX_GAPS: usize = 3;
 pub struct Known {
     first_step: i64,
     is_true: Vec<bool>,
-    /// The true steps have every write up to these.
-    revisions: Vec<(DatabaseId, Revision)>,
-    /// Retention: the results hold no record from before its start, and every one from its end on.
-    floors: TimeRange,
-    cutoffs: Cutoffs,
+    /// What the true steps have seen, once there has been a survey.
+    stamp: Option<Stamp>,
     /// How far outside its own time a write can change a step.
     pub margin_nanos: i64,
 }
@@ -24,16 +23,7 @@ pub struct Known {
 impl Known {
     pub fn none(steps: Range<i64>) -> Self {
         let is_true = vec![false; (steps.end - steps.start) as usize];
-        let revisions = Vec::new();
-        let floors = TimeRange::new(Timestamp::MIN, Timestamp::MIN);
-        Self {
-            first_step: steps.start,
-            is_true,
-            revisions,
-            floors,
-            cutoffs: Cutoffs::default(),
-            margin_nanos: 0,
-        }
+        Self { first_step: steps.start, is_true, stamp: None, margin_nanos: 0 }
     }
 
     pub fn steps(&self) -> Range<i64> {
@@ -41,7 +31,7 @@ impl Known {
     }
 
     pub fn heap_bytes(&self) -> usize {
-        self.is_true.len() + size_of_val(&*self.revisions) + size_of_val(&*self.cutoffs.ends)
+        self.is_true.len() + self.stamp.as_ref().map_or(0, Stamp::heap_bytes)
     }
 
     pub fn has(&self, steps: &Range<i64>) -> bool {
@@ -66,13 +56,7 @@ impl Known {
         let length = (self.is_true.len() as i64).max(wanted.end - wanted.start);
         let first_step = self.first_step.clamp(wanted.end - length, wanted.start);
         let is_true = (first_step..first_step + length).map(|step| self.get(step)).collect();
-        Self {
-            first_step,
-            is_true,
-            revisions: self.revisions.clone(),
-            cutoffs: self.cutoffs.clone(),
-            ..*self
-        }
+        Self { first_step, is_true, stamp: self.stamp.clone(), ..*self }
     }
 
     /// Forgets every other step, and all that is known of these.
@@ -83,39 +67,19 @@ impl Known {
 
     /// Forgets the steps that have changed. The first one reads `first_time`.
     pub fn update(&mut self, survey: Option<&Survey>, first_time: TimeRange, step_nanos: i64) {
-        let Some(Survey { floor, first_epoch, databases, cutoffs }) = survey else {
-            return self.is_true.fill(false);
-        };
-        let then = std::mem::take(&mut self.revisions);
-        // The floor may have passed an epoch and fallen again, unseen.
-        if then.first().is_some_and(|(oldest, _)| oldest.epoch < *first_epoch) {
-            self.is_true.fill(false);
-        }
-        let written = databases.iter().flat_map(|(id, changes)| {
-            let seen = then.binary_search_by_key(id, |(id, _)| *id).map(|index| then[index].1);
-            changes.since(seen.unwrap_or_default())
-        });
-        let expired = self.floors_with(*floor, *floor);
-        let erased = std::mem::replace(&mut self.cutoffs, cutoffs.clone()).differences(cutoffs);
+        let then = std::mem::replace(&mut self.stamp, survey.map(Stamp::of));
+        let Some((then, survey)) = then.zip(survey) else { return self.is_true.fill(false) };
         let read = first_time.widened(self.margin_nanos);
         let step_nanos = step_nanos.max(1);
         let steps_between = |from: Timestamp, to: Timestamp| {
             let steps = (i128::from(to.0) - i128::from(from.0)).div_euclid(step_nanos.into());
             steps.clamp(-1, 1 << 32) as i64
         };
-        for changed in written.chain([expired]).chain(erased).filter(|changed| !changed.is_empty())
-        {
+        for changed in then.changed(survey) {
             let first = steps_between(read.end, changed.start) + 1;
             let last = steps_between(read.start, changed.end.plus_nanos(-1));
             self.set(self.first_step + first..self.first_step + last + 1, false);
         }
-        self.revisions = databases.iter().map(|(id, changes)| (*id, changes.revision())).collect();
-        self.revisions.sort_unstable();
-        self.floors = TimeRange::new(*floor, *floor);
-    }
-
-    fn floors_with(&self, lowest: Timestamp, highest: Timestamp) -> TimeRange {
-        TimeRange::new(self.floors.start.min(lowest), self.floors.end.max(highest))
     }
 
     /// The stretches of `wanted` to compute. It forgets the true steps that they take in.
@@ -152,8 +116,6 @@ impl Known {
     pub fn learn(&mut self, steps: Range<i64>, stats: &Stats) {
         self.set(steps, true);
         self.margin_nanos = self.margin_nanos.max(stats.margin_nanos);
-        if let Some((lowest, highest)) = stats.floors {
-            self.floors = self.floors_with(lowest, highest);
-        }
+        self.stamp.iter_mut().for_each(|stamp| stamp.note(stats));
     }
 }

@@ -114,7 +114,9 @@ impl Shard {
         Ok(())
     }
 
-    fn for_task(&self) -> Self {
+    /// The same shard, with memory that is freed once the last clone of it is dropped.
+    #[must_use]
+    pub fn for_task(&self) -> Self {
         Self { query: self.query.for_task(), ..self.clone() }
     }
 }

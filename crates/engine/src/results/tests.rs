@@ -6,7 +6,7 @@ use rand::{Rng, SeedableRng, rngs::StdRng};
 use super::*;
 use crate::{Databases, Snapshot};
 use treering_core::{
-    Changes, DatabaseId, Error, Key, KeySet, Query, Selection, Survey, Tenant, Timestamp,
+    Changes, DatabaseId, Error, Key, KeySet, Query, Selection, Survey, Tenant, Timestamp, wire,
 };
 
 const STEP: i64 = 10;
@@ -86,6 +86,7 @@ impl Databases for Node {
             floor: Timestamp(world.floor),
             first_epoch: world.first_epoch,
             databases: databases.collect(),
+            territories: Vec::new(),
         }))
     }
 

@@ -44,6 +44,8 @@ pub struct Pipeline {
     wanted_as_text: Wanted,
     /// Whether one line may take long.
     is_timed: bool,
+    /// Whether any stage is a line filter that some line may fail.
+    filters_line: bool,
 }
 
 impl Pipeline {
@@ -61,6 +63,8 @@ impl Pipeline {
         };
         let all: Vec<_> = stages.iter().map(Step::new).try_collect().map_err(Error::Invalid)?;
         let is_wide = all.iter().map(Step::width).sum::<usize>() > MAX_UNTIMED_WIDTH;
+        let filters_line =
+            all.iter().any(|step| matches!(step, Step::Line(test) if !test.is_trivial()));
         for step in all {
             match step {
                 Step::Line(test) if test.is_trivial() => {}
@@ -93,6 +97,7 @@ impl Pipeline {
             wanted,
             wanted_as_text,
             is_timed,
+            filters_line,
         })
     }
 
@@ -174,6 +179,11 @@ impl Pipeline {
         self.steps
             .iter()
             .any(|step| matches!(step, Step::Filter(test) if test.asks_for_failure(kind)))
+    }
+
+    /// Whether anything, in storage or here, looks at a line's text.
+    pub fn reads_line(&self) -> bool {
+        self.filters_line || self.steps_use_line()
     }
 
     pub fn tests_line(&self) -> bool {

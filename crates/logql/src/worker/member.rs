@@ -1,6 +1,6 @@
 //! Storage's reads, with the label of the tenant where a query spans several.
 
-use treering_core::{Labels, Matcher, Query, Result, TimeRange};
+use treering_core::{Labels, Matcher, Query, Result, TimeRange, Timestamp};
 use treering_engine::Shard;
 use treering_logs::{Order, Scan, Select, StreamVolume, Totals};
 
@@ -42,6 +42,10 @@ impl Scans {
             },
         );
         Ok(Self(scans.await?, query.clone()))
+    }
+
+    pub fn unread_until(&self) -> Timestamp {
+        self.0.unread_until()
     }
 
     pub fn share_planned(&self) -> f64 {

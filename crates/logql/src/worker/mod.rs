@@ -7,6 +7,7 @@ mod member;
 mod partials;
 mod reuse;
 mod samples;
+mod seconds;
 
 use std::ops::RangeInclusive;
 

@@ -87,6 +87,14 @@ impl Partials {
         query.release(std::mem::take(&mut self.bytes[1]));
     }
 
+    pub fn held_bytes(&self) -> usize {
+        self.bytes[0]
+    }
+
+    pub fn groups(&self) -> &Groups<Panes> {
+        &self.groups
+    }
+
     pub fn into_groups(self) -> Groups<Panes> {
         self.groups
     }

@@ -10,9 +10,11 @@ mod measured;
 use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
 use bumpalo::Bump;
+use futures::TryFutureExt;
 use serde::{Deserialize, Serialize};
 use treering_core::{
-    Error, Labels, LabelsRef, Progress, Query, Result, TimeRange, Timestamp, budget::give_way,
+    Error, Labels, LabelsRef, Progress, Query, Result, TimeRange, TimeSet, Timestamp,
+    budget::give_way,
 };
 use treering_engine::Shard;
 use treering_eval::{Grid, Grouping, OverTime, distribution::Bracket};
@@ -40,6 +42,14 @@ pub struct Samples {
     pub grid: Grid,
     /// For a quantile that is read again: by packed labels, the values that matter at each step.
     pub focus: Option<BTreeMap<String, Vec<Bracket>>>,
+    /// Whether it reads only some epochs, which sets its kept steps apart from those of a whole shard.
+    pub is_of_lineage: bool,
+}
+
+/// The lines that one scan reads, among those of the windows.
+pub(super) struct Part {
+    pub time: TimeRange,
+    pub skipped: Option<Arc<TimeSet>>,
 }
 
 impl Samples {
@@ -55,7 +65,17 @@ impl Samples {
     }
 
     pub(super) async fn run(self, shard: &Shard) -> Result<Partials> {
-        let Self { range, mut grouping, grid, focus } = self;
+        self.run_part(shard, Part { time: TimeRange::ALL, skipped: None }, |_, _| Ok(())).await
+    }
+
+    /// After each unit, `show` sees the results so far, and the time from which they have every line.
+    pub(super) async fn run_part(
+        self,
+        shard: &Shard,
+        Part { time, skipped }: Part,
+        mut show: impl FnMut(&Partials, Timestamp) -> Result<()>,
+    ) -> Result<Partials> {
+        let Self { range, mut grouping, grid, focus, .. } = self;
         let output = match &mut grouping {
             Grouping::By(names) => {
                 names.sort();
@@ -77,7 +97,8 @@ impl Samples {
         let prefilter = pipeline.prefilter();
         let is_required = |name: &str| matchers.iter().any(|m| m.name() == name && !m.matches(""));
         let metadata = pipeline.wanted().metadata(is_required);
-        let select = Select { prefilter, lines, metadata, ..Select::all(matchers, windows.time()) };
+        let time = time.intersect(windows.time());
+        let select = Select { prefilter, lines, metadata, ..Select::all(matchers, time) };
         let by_labels = !uses_line && measure != Measure::Value;
         let is_quantile = matches!(range.op, RangeOp::Values(OverTime::Quantile(_)));
         let [mut room_bytes, unit_room_bytes] =
@@ -95,10 +116,10 @@ impl Samples {
         });
         let pipeline = &plan.pipeline;
         let mut total = Partials::default();
-        let mut scans = if by_labels && !pipeline.tests_line() {
+        let mut scans = if by_labels && !pipeline.tests_line() && skipped.is_none() {
             plan.take_totals(shard, select, &mut total).await?
         } else {
-            Scans::new(shard, select, Order::OldestFirst).await?
+            Scans::new(shard, select, Order::NewestFirst).await?
         };
         let fields = pipeline.fields_read().filter(|_| uses_line && measure != Measure::Bytes);
         let measured = pipeline.unwrapped();
@@ -108,6 +129,7 @@ impl Samples {
             let in_all = |name: &str| streams.iter().all(|labels| labels.get(name).is_some());
             let metadata = pipeline.wanted().metadata(in_all);
             for unit in &mut units {
+                skipped.iter().for_each(|times| unit.skip(times.clone()));
                 unit.project(lines, metadata.as_deref());
                 fields.iter().for_each(|names| unit.abridge(names, measured.as_deref()));
                 if by_labels && windows.are_whole(SECOND) {
@@ -115,14 +137,22 @@ impl Samples {
                 }
             }
             let streams = Arc::new(plan.settle(streams).await);
-            let start = |unit| Some(plan.clone().read(streams.clone(), unit));
+            let start = |unit: Unit| {
+                let end = unit.time().end;
+                Some(plan.clone().read(streams.clone(), unit).map_ok(move |part| (part, end)))
+            };
             let of_unit = (scans.share_planned() - share) / units.len() as f64;
-            let merge = |part: Partials| {
+            let mut unread_ends = Vec::from_iter(units.iter().map(|unit| unit.time().end));
+            unread_ends.push(scans.unread_until());
+            unread_ends.sort_unstable();
+            let merge = |(part, end): (Partials, Timestamp)| {
+                unread_ends.remove(unread_ends.partition_point(|&other| other <= end) - 1);
                 share += of_unit;
                 progress.check(share + of_unit * MAX_PARALLEL_UNITS as f64)?;
                 total.merge(part, &shard.query)?;
                 total.fit(&mut room_bytes);
-                total.charge(&shard.query)
+                total.charge(&shard.query)?;
+                show(&total, unread_ends[unread_ends.len() - 1])
             };
             let width = if is_quantile { MAX_PARALLEL_UNITS / 4 } else { MAX_PARALLEL_UNITS };
             each_unit(units, width..=width, start, merge).await?;

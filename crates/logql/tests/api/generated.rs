@@ -12,7 +12,7 @@ use crate::{
 
 type Answer = Result<Value, (u16, String)>;
 
-fn agree(a: &Answer, b: &Answer) -> bool {
+pub fn agree(a: &Answer, b: &Answer) -> bool {
     match (a, b) {
         (Ok(a), Ok(b)) => same(a, b),
         // Which failing line is met first may differ.

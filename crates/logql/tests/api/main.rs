@@ -5,6 +5,7 @@ mod failures;
 mod generate;
 mod generated;
 mod grafana;
+mod kept;
 mod limits;
 mod logcli;
 mod peer;

@@ -18,7 +18,7 @@ use treering_context::{Context, Lane};
 use treering_coordinator::Candidate;
 use treering_core::{
     Changes, Cutoffs, DatabaseId, Erased, Error, Extent, FileList, Query, Result, Selection,
-    Signal, Survey, TimeRange, Timestamp, wire,
+    Signal, Survey, Territory, TimeRange, Timestamp, wire,
 };
 use treering_database::manifest::{Delta, Manifest, Stored, TableEntry, distrusting_old_indexes};
 use treering_engine::{Bounds, Scope, Snapshot};
@@ -151,7 +151,16 @@ impl Reader {
         let floor = floor.max(unconfirmed::expired_below(&map, age));
         let ends = erasures.iter().map(|erasure| erasure.time.end).collect();
         let cutoffs = Cutoffs { erased_by: policy.terms(query.tenant()).erased_by, ends };
+        let epochs = map.epochs_within(scope.time);
+        let territories = epochs.flat_map(|index| map.databases_with(index, &scope.keys)).map(
+            |Placement { id, bounds, .. }| Territory {
+                database: id,
+                keys: bounds.keys,
+                time: bounds.time,
+            },
+        );
         Ok(Survey {
+            territories: territories.collect(),
             floor: self.cx.retained_from(&map).max(floor),
             first_epoch,
             databases,

@@ -131,8 +131,12 @@ async fn main() -> Result<()> {
         |at: usize, default| args.get(at).and_then(|text| text.parse().ok()).unwrap_or(default);
     let incident_ns = START_NS + number(1, 3000) * SECOND_NS;
     let end_ns = incident_ns + number(2, 600) * SECOND_NS;
-    let surge =
-        Surge { ramp_ns: incident_ns..incident_ns + 120 * SECOND_NS, factor: 3, fall_ns: None };
+    let surge = Surge {
+        ramp_ns: incident_ns..incident_ns + 120 * SECOND_NS,
+        factor: 3,
+        fall_ns: None,
+        bursts: None,
+    };
     let spec =
         Spec { seed: number(3, 105) as u64, surge: Some(surge), ..Spec::larkspur(1.0, START_NS) };
     let world = World::new(spec);

@@ -1,4 +1,4 @@
-//! Lets a worker use again the steps of a metrics query that it has computed before.
+//! Lets a worker use again the matches of a search, and the steps of a metrics query.
 
 use std::ops::Range;
 
@@ -26,10 +26,12 @@ pub fn work(shard: Shard, task: Bytes) -> BoxFuture<'static, Result<Bytes>> {
             Task::Measure(measure) => measure,
             Task::Find(find) => {
                 let program = Program::matching(&find.pipeline)?;
-                let time = if program.projection.whole_traces { TimeRange::ALL } else { find.time };
+                if !program.projection.whole_traces {
+                    return Ok(wire::encode(&find.run_keeping(&shard).await?));
+                }
                 // Each helper would join the trace indexes of all times.
                 let compute = if program.least_trace_nanos > 0 { compute } else { find_with_help };
-                return shard.reusing(Whole { compute, ..whole(time) }).await;
+                return shard.reusing(Whole { compute, ..whole(TimeRange::ALL) }).await;
             }
             _ => return compute(shard, task).await,
         };

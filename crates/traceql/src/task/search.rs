@@ -11,8 +11,12 @@ use bytes::Bytes;
 use foldhash::HashMap;
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
-use treering_core::{KeySet, Result, TimeRange, Timestamp, wire};
-use treering_engine::Shard;
+use treering_core::{KeySet, Result, Signal, TimeRange, Timestamp, wire};
+use treering_engine::{
+    Shard,
+    results::{Match, Page},
+};
+use treering_files::Weigh;
 use treering_traces::{Reader, TraceId};
 
 use super::{Querier, Task, compute};
@@ -32,7 +36,7 @@ const SPANS_PER_TRACE: usize = 4;
 #[derive(Serialize, Deserialize)]
 pub struct Find {
     pub(super) pipeline: Vec<Stage>,
-    pub(super) time: TimeRange,
+    time: TimeRange,
     limit: usize,
     /// Whether each shard looks only for its likely share of the winners.
     is_shared: bool,
@@ -40,7 +44,7 @@ pub struct Find {
 
 #[derive(Serialize, Deserialize)]
 pub struct Found {
-    /// The traces found, in rising order.
+    /// The traces found, in rising order. A trace may be there for several of its spans.
     ranked: Vec<Ranked>,
     /// The shard's keys, if it stopped at its share.
     cut_short: KeySet,
@@ -147,11 +151,13 @@ struct Newest {
     limit: usize,
     ranked: BTreeSet<Ranked>,
     ranks: HashMap<TraceId, Timestamp>,
+    /// Every offer that is no older than the worst of them.
+    offers: BTreeSet<Ranked>,
 }
 
 impl Newest {
     fn new(limit: usize) -> Self {
-        Self { limit, ranked: BTreeSet::new(), ranks: HashMap::default() }
+        Self { limit, ranked: BTreeSet::new(), ranks: HashMap::default(), offers: BTreeSet::new() }
     }
 
     fn threshold(&self) -> Option<&Ranked> {
@@ -159,9 +165,10 @@ impl Newest {
     }
 
     fn offer(&mut self, (time, id): Ranked) {
-        if self.threshold().is_some_and(|&worst| (time, id) <= worst) {
+        if !self.wanted().contains(time) {
             return;
         }
+        self.offers.insert((time, id));
         let rank = self.ranks.entry(id).or_insert(time);
         self.ranked.remove(&(*rank, id));
         *rank = time.max(*rank);
@@ -170,6 +177,9 @@ impl Newest {
             && let Some((_, worst)) = self.ranked.pop_first()
         {
             self.ranks.remove(&worst);
+        }
+        while self.offers.first().is_some_and(|&(oldest, _)| oldest < self.wanted().start) {
+            self.offers.pop_first();
         }
     }
 }
@@ -202,41 +212,93 @@ impl Find {
         if self.is_shared { self.share(&shard.keys) } else { self.limit }
     }
 
+    /// Like [`Self::run`], but keeps what it finds. Whether a span matches must depend on no other span.
+    pub async fn run_keeping(&self, shard: &Shard) -> Result<Found> {
+        let limit = self.limit_in(shard);
+        let search = |time| async move {
+            let task = Self { time, pipeline: self.pipeline.clone(), ..*self };
+            let newest = match shard.databases.helpers() {
+                Some(_) => task.newest_with_help(shard).await?,
+                None => task.newest(shard).await?,
+            };
+            let complete_from = newest.wanted().start;
+            Ok(Page { matches: newest.offers.into_iter().map(Matched).collect(), complete_from })
+        };
+        let reply = |found: Vec<&Matched>| {
+            let mut newest = Newest::new(limit);
+            found.into_iter().rev().for_each(|span| newest.offer(span.0));
+            newest.offers = newest.ranked.clone();
+            self.found(newest, shard)
+        };
+        shard.newest((Signal::Traces, self.time), (&self.pipeline, limit), search, reply).await
+    }
+
     /// Like [`Self::run`], but other nodes may search stretches of its time.
     pub async fn run_with_help(self, shard: &Shard) -> Result<Found> {
+        Ok(self.found(self.newest_with_help(shard).await?, shard))
+    }
+
+    async fn newest_with_help(&self, shard: &Shard) -> Result<Newest> {
         let mut newest = Newest::new(self.limit_in(shard));
         let within = |time| {
-            wire::encode(&Task::Find(Self { time, pipeline: self.pipeline.clone(), ..self }))
+            wire::encode(&Task::Find(Self { time, pipeline: self.pipeline.clone(), ..*self }))
         };
         let take = |reply: Bytes| {
             newest.add(wire::decode::<Found>(&reply)?.ranked)?;
             Ok(newest.threshold().is_some())
         };
         shard.search((self.time, true), compute, within, take).await?;
-        Ok(self.found(newest, shard))
+        Ok(newest)
     }
 
     fn found(&self, newest: Newest, shard: &Shard) -> Found {
         let is_cut_short = newest.limit < self.limit && newest.threshold().is_some();
         let cut_short = if is_cut_short { shard.keys.clone() } else { KeySet::default() };
-        Found { ranked: newest.ranked.into_iter().collect(), cut_short }
+        Found { ranked: newest.offers.into_iter().collect(), cut_short }
     }
 
     pub async fn run(self, shard: &Shard) -> Result<Found> {
+        Ok(self.found(self.newest(shard).await?, shard))
+    }
+
+    async fn newest(&self, shard: &Shard) -> Result<Newest> {
         let limit = self.limit_in(shard);
+        let program = Program::matching(&self.pipeline)?;
+        // A kept result may be cut at any time, so it needs a trace's older matches too.
+        let spans_per_piece = if program.projection.whole_traces { 1 } else { usize::MAX };
         let digest = move |frame: &Frame, rows: Vec<Row>| {
             let pieces = rows.chunk_by(|&a, &b| frame.trace_of(a) == frame.trace_of(b));
             // A trace may stand in a batch many times, and must take only one of the places.
             let mut newest = Newest::new(limit);
-            for &row in pieces.filter_map(<[Row]>::last) {
+            for &row in pieces.rev().flat_map(|piece| piece.iter().rev().take(spans_per_piece)) {
                 let id = frame.spans.traces[frame.trace_of(row)].0;
                 newest.offer((frame.spans.starts[row as usize], id));
             }
-            Ok(newest.ranked.into_iter().collect())
+            Ok(newest.offers.into_iter().collect())
         };
         let mut newest = Newest::new(limit);
-        scan(shard, Program::matching(&self.pipeline)?, self.time, digest, &mut newest).await?;
-        Ok(self.found(newest, shard))
+        scan(shard, program, self.time, digest, &mut newest).await?;
+        Ok(newest)
+    }
+}
+
+/// A matching span's start and trace.
+#[derive(Clone)]
+struct Matched(Ranked);
+
+impl Weigh for Matched {
+    fn weight_bytes(&self) -> usize {
+        size_of::<Self>()
+    }
+}
+
+impl Match for Matched {
+    fn time(&self) -> Timestamp {
+        self.0.0
+    }
+
+    fn subject(&self) -> Option<u128> {
+        Some(u128::from_be_bytes(self.0.1))
     }
 }
 

@@ -1,7 +1,11 @@
 //! Generated queries mean what they should, and get the same reply however the spans are stored.
 
+use std::sync::Arc;
+
+use axum::{body::Body, http::Request};
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::SliceRandom};
-use treering_core::Timestamp;
+use tower::ServiceExt;
+use treering_core::{Query, Timestamp};
 use treering_engine::Phase;
 
 use crate::{
@@ -125,4 +129,53 @@ async fn kept_results_change_no_answer() {
             );
         }
     }
+}
+
+/// A window's end may cut a trace, whose older spans then rank it.
+#[tokio::test(flavor = "multi_thread")]
+async fn kept_searches_change_no_answer_and_scan_less() {
+    let rng = &mut StdRng::seed_from_u64(9);
+    let mut rounds = vec![Vec::new(); 10];
+    for span in generate::traces(rng, 300, T0).concat() {
+        let due = (span.start_nanos / SECOND).saturating_sub(T0 + 50).min(45) / 5;
+        let late = if rng.random_ratio(1, 100) { rng.random_range(0..10) } else { 0 };
+        rounds[due.max(late) as usize].push(span);
+    }
+    let plain = Server::new().await;
+    plain.local.scale(Timestamp::MIN, 3).await.unwrap();
+    let keeping = Server { local: plain.local.reusing_results(), ..plain.clone() };
+    let helped = Server { local: keeping.local.helped(), ..plain.clone() };
+    let mut texts = Vec::from_iter((0..40).map(|index| generate::query(rng, index % 2).0));
+    texts.push("{}".into());
+    for (spans, round) in rounds.iter().zip(0..) {
+        plain.write(spans).await;
+        if round % 3 == 0 {
+            plain.local.flush().await.unwrap();
+        }
+        for text in texts.iter().flat_map(|text| [text; 3]) {
+            let end = T0 + 55 + 5 * round - rng.random_range(0..8);
+            let [start, end] = [end - rng.random_range(1..45), end].map(|time| time.to_string());
+            let limit = ["1", "12"][rng.random_range(0..2)];
+            let params = [("q", &**text), ("start", &start), ("end", &end), ("limit", limit)];
+            let server = [&keeping, &helped][round as usize % 2];
+            let expected = plain.json("/api/search", &params).await;
+            assert_eq!(
+                server.json("/api/search", &params).await["traces"],
+                expected["traces"],
+                "{params:?}"
+            );
+        }
+    }
+    plain.local.flush().await.unwrap();
+    let scanned = async |start: u64| {
+        let query = Query::default();
+        let target =
+            format!("/api/search?q=%7Bduration*2=7%7D&start={}&end={}", T0 + start, T0 + 100);
+        let request = Request::get(target).extension(query.clone()).body(Body::empty()).unwrap();
+        let router = treering_traceql::router(Arc::new(keeping.local.clone()));
+        assert!(router.oneshot(request).await.unwrap().status().is_success());
+        query.stats().records_scanned
+    };
+    assert!(scanned(0).await > 300);
+    assert_eq!(scanned(7).await, 0);
 }

@@ -1,0 +1,334 @@
+//! A question's results by stretches of record time, for answers that are put together from those of any stretches.
+//!
+//! Unlike a [`Stepped`](super::Stepped) reply, a stretch serves every window that overlaps it. Tasks claim the
+//! stretches that they compute, so that others wait for a long one instead of computing it too.
+
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use serde::Serialize;
+use tokio::sync::watch;
+use treering_core::{Query, Survey, TimeRange, TimeSet, wire};
+use treering_files::Weigh;
+use xxhash_rust::xxh3::xxh3_128;
+
+use super::{Results, Stamp, count_hit};
+use crate::Shard;
+
+/// More values than this are joined, which copies them. Until then each may hold times that are void.
+const MAX_VALUES: usize = 6;
+
+/// A result whose parts each come from the records of one time.
+pub trait Timed: Weigh + Sized {
+    /// What the stretches hold within their times, which rise.
+    fn join(stretches: &[Stretch<Self>]) -> Self;
+
+    /// The least time around `time` at whose ends a result can be cut.
+    fn grains(time: TimeRange) -> TimeRange {
+        time
+    }
+}
+
+pub struct Stretch<T> {
+    pub time: TimeRange,
+    /// True within `time`. What it holds of other times must be ignored.
+    pub value: Arc<T>,
+}
+
+/// They rise, and share no time.
+struct Stretches<T>(Vec<Stretch<T>>);
+
+impl<T> Stretches<T> {
+    fn times(&self) -> impl Iterator<Item = TimeRange> {
+        self.0.iter().map(|stretch| stretch.time)
+    }
+
+    /// The parts that lie within `time` and outside `void`.
+    fn cut(&self, time: TimeRange, void: &TimeSet) -> Self {
+        let parts = self.0.iter().flat_map(|stretch| {
+            let times = void.gaps(stretch.time.intersect(time));
+            times.map(|time| Stretch { time, value: stretch.value.clone() })
+        });
+        Self(parts.collect())
+    }
+
+    /// Takes the parts of `other` for whose times it has nothing.
+    fn fill_from(&mut self, other: &Self) {
+        let mut more = other.cut(TimeRange::ALL, &self.times().collect());
+        self.0.append(&mut more.0);
+        self.0.sort_unstable_by_key(|stretch| stretch.time.start);
+    }
+
+    fn values(&self) -> Vec<&Arc<T>> {
+        let mut values = Vec::from_iter(self.0.iter().map(|stretch| &stretch.value));
+        values.sort_unstable_by_key(|value| Arc::as_ptr(value));
+        values.dedup_by_key(|value| Arc::as_ptr(value));
+        values
+    }
+}
+
+/// What the result cache holds of one question.
+struct Shared<T> {
+    state: Mutex<State<T>>,
+    /// Rings when a claim ends or shrinks.
+    bell: watch::Sender<()>,
+}
+
+struct State<T> {
+    stretches: Stretches<T>,
+    stamp: Stamp,
+    /// The longest time that has been asked for. Little more is kept.
+    longest_nanos: i64,
+    /// The times that tasks are computing, each with the stamp that its result will have.
+    claims: Vec<(TimeRange, Arc<Stamp>)>,
+}
+
+impl<T: Timed> Weigh for Shared<T> {
+    fn weight_bytes(&self) -> usize {
+        let State { stretches, stamp, .. } = &*self.state.lock();
+        let values: usize = stretches.values().iter().map(|value| value.weight_bytes()).sum();
+        4 * size_of::<Self>() + size_of_val(&*stretches.0) + stamp.heap_bytes() + values
+    }
+}
+
+/// One task's view of a question's results. All that it shows is true as of the task's survey.
+pub struct Timeline<'a, T> {
+    results: Arc<Results>,
+    key: u128,
+    shared: Arc<Shared<T>>,
+    query: &'a Query,
+    survey: &'a Survey,
+    wanted: TimeRange,
+    known: Stretches<T>,
+}
+
+/// Times that one task computes. Dropping it leaves them to the others.
+pub struct Claim<T> {
+    pub times: Vec<TimeRange>,
+    /// Its address tells this claim from the others.
+    stamp: Arc<Stamp>,
+    shared: Arc<Shared<T>>,
+}
+
+impl<T> Drop for Claim<T> {
+    fn drop(&mut self) {
+        self.shared.state.lock().claims.retain(|(_, stamp)| !Arc::ptr_eq(stamp, &self.stamp));
+        self.shared.bell.send_replace(());
+    }
+}
+
+impl<'a, T: Timed> Timeline<'a, T> {
+    /// `question` is all that the results depend on, besides the tenant and the shard's keys. The
+    /// survey must cover `wanted`.
+    pub fn open(
+        results: Arc<Results>,
+        shard: &'a Shard,
+        question: &impl Serialize,
+        survey: &'a Survey,
+        wanted: TimeRange,
+    ) -> Self {
+        let query = &shard.query;
+        let key = shard.question_key(question);
+        let shared = results.kept_or(key, || Shared {
+            state: Mutex::new(State {
+                stretches: Stretches(Vec::new()),
+                stamp: Stamp::of(survey),
+                longest_nanos: 0,
+                claims: Vec::new(),
+            }),
+            bell: watch::Sender::new(()),
+        });
+        let known = shared.state.lock().true_within(wanted, survey);
+        if !known.0.is_empty() {
+            count_hit();
+        }
+        Self { results, key, shared, query, survey, wanted, known }
+    }
+
+    /// What it knows of the wanted time, rising.
+    pub fn stretches(&self) -> &[Stretch<T>] {
+        &self.known.0
+    }
+
+    /// The rest of the wanted time.
+    pub fn gaps(&self) -> TimeSet {
+        TimeSet::from_iter(self.known.times()).gaps(self.wanted).collect()
+    }
+
+    /// Claims the gaps that no other task is computing in a way that serves this one, as at most `count` times.
+    /// If there are none it waits for news instead, and the gaps must be looked at again.
+    pub async fn claim(&mut self, count: usize) -> Option<Claim<T>> {
+        self.claim_among(|free| free.hulls(count)).await
+    }
+
+    /// Claims only the last of the times that [`Self::claim`] would, and only if no later gap is left.
+    pub async fn claim_newest(&mut self, count: usize) -> Option<Claim<T>> {
+        let end = self.gaps().ranges().last()?.end;
+        self.claim_among(|free| {
+            Vec::from_iter(free.hulls(count).pop().filter(|time| time.end == end))
+        })
+        .await
+    }
+
+    async fn claim_among(
+        &mut self,
+        pick: impl FnOnce(TimeSet) -> Vec<TimeRange>,
+    ) -> Option<Claim<T>> {
+        let mut bell = self.shared.bell.subscribe();
+        {
+            let gaps = self.gaps();
+            let mut state = self.shared.state.lock();
+            let had = self.known.0.len();
+            self.known.fill_from(&state.true_within(self.wanted, self.survey));
+            if self.known.0.len() > had {
+                return None;
+            }
+            let mut awaited = Vec::new();
+            for (time, stamp) in &state.claims {
+                awaited.extend(void::<T>(stamp, self.survey).gaps(*time));
+            }
+            let awaited = TimeSet::from_iter(awaited);
+            let times = pick(gaps.ranges().iter().flat_map(|&gap| awaited.gaps(gap)).collect());
+            if !times.is_empty() {
+                let stamp = Arc::new(Stamp::of(self.survey));
+                state.claims.extend(times.iter().map(|&time| (time, stamp.clone())));
+                return Some(Claim { times, stamp, shared: self.shared.clone() });
+            }
+        }
+        // `shared` holds the sender, so this cannot fail.
+        _ = bell.changed().await;
+        None
+    }
+
+    /// Adds what was computed of a time since the survey, here and for other tasks.
+    pub fn add(&mut self, time: TimeRange, value: Arc<T>) {
+        let fresh = Stretches(vec![Stretch { time, value }]);
+        self.known.fill_from(&fresh);
+        {
+            let mut state = self.shared.state.lock();
+            let length = self.wanted.end.0.saturating_sub(self.wanted.start.0);
+            state.longest_nanos = state.longest_nanos.max(length);
+            // Windows of any length that end near the present lose nothing to each other.
+            let margin = (state.longest_nanos - length).saturating_add(state.longest_nanos / 8);
+            let kept = T::grains(self.wanted.widened(margin));
+            let mut stretches = fresh;
+            stretches.fill_from(&state.true_within(kept, self.survey));
+            if stretches.values().len() > MAX_VALUES {
+                let value = Arc::new(T::join(&stretches.0));
+                let times = TimeSet::from_iter(stretches.times());
+                let joined =
+                    times.ranges().iter().map(|&time| Stretch { time, value: value.clone() });
+                stretches = Stretches(joined.collect());
+            }
+            state.stretches = stretches;
+            state.stamp.advance(self.survey);
+            state.stamp.note(&self.query.stats());
+        }
+        self.results.keep(self.key, self.shared.clone());
+        self.shared.bell.send_replace(());
+    }
+
+    /// Keeps only `time` for later tasks.
+    pub fn keep_only(&self, time: TimeRange) {
+        let mut state = self.shared.state.lock();
+        state.stretches = state.stretches.cut(time, &TimeSet::default());
+    }
+}
+
+impl<T: Timed> State<T> {
+    fn true_within(&self, time: TimeRange, survey: &Survey) -> Stretches<T> {
+        self.stretches.cut(time, &void::<T>(&self.stamp, survey))
+    }
+}
+
+/// The times at which a result with this stamp may be wrong.
+fn void<T: Timed>(stamp: &Stamp, survey: &Survey) -> TimeSet {
+    stamp.changed(survey).into_iter().map(T::grains).collect()
+}
+
+impl Shard {
+    /// Names a question about this shard's records in the result cache.
+    pub fn question_key(&self, question: &impl Serialize) -> u128 {
+        xxh3_128(&wire::encode(&(
+            self.query.tenant(),
+            self.query.is_member(),
+            &self.keys,
+            question,
+        )))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+    use treering_core::{Changes, DatabaseId, KeySet, Result, Selection, Timestamp};
+
+    use super::*;
+    use crate::{Databases, Snapshot};
+
+    struct Nothing;
+
+    impl Weigh for Nothing {
+        fn weight_bytes(&self) -> usize {
+            0
+        }
+    }
+
+    impl Timed for Nothing {
+        fn join(_: &[Stretch<Self>]) -> Self {
+            Self
+        }
+    }
+
+    #[async_trait::async_trait]
+    impl Databases for Nothing {
+        async fn snapshots(&self, _: &Query, _: Selection) -> Result<Vec<Snapshot>> {
+            Ok(Vec::new())
+        }
+    }
+
+    fn time(start: i64, end: i64) -> TimeRange {
+        TimeRange::new(Timestamp(start), Timestamp(end))
+    }
+
+    /// As taken after these writes.
+    fn survey(writes: &[TimeRange]) -> Survey {
+        let mut changes = Changes::default();
+        writes.iter().for_each(|&time| changes.mark(1, time));
+        changes.publish();
+        let databases = vec![(DatabaseId { epoch: 0, range: 0 }, changes)];
+        Survey {
+            floor: Timestamp::MIN,
+            first_epoch: 0,
+            databases,
+            territories: Vec::new(),
+            cutoffs: Default::default(),
+        }
+    }
+
+    #[tokio::test]
+    async fn a_task_waits_only_for_what_will_be_true_for_it_and_resumes_a_cancelled_one() {
+        let results = Arc::new(Results::new(1 << 20));
+        let shard =
+            Shard { query: Query::default(), keys: KeySet::all(), databases: Arc::new(Nothing) };
+        let surveys = [survey(&[time(0, 100)]), survey(&[time(0, 100), time(90, 110)])];
+        let [mut first, mut second] = surveys
+            .each_ref()
+            .map(|survey| Timeline::open(results.clone(), &shard, &(), survey, time(0, 110)));
+        let long = first.claim(3).await.unwrap();
+        assert_eq!(long.times, [time(0, 110)]);
+
+        assert_eq!(second.claim(3).await.unwrap().times, [time(90, 110)]);
+        second.add(time(90, 110), Arc::new(Nothing));
+        assert!(second.claim(3).now_or_never().is_none());
+
+        // The first shows its newer half, under its older stamp, and is cancelled.
+        first.add(time(50, 110), Arc::new(Nothing));
+        drop(long);
+        assert!(second.claim(3).await.is_none());
+        assert_eq!(second.claim(3).await.unwrap().times, [time(0, 50)]);
+        let third =
+            Timeline::<Nothing>::open(results.clone(), &shard, &(), &surveys[1], time(0, 110));
+        assert_eq!(third.gaps().ranges(), [time(0, 50), time(90, 110)]);
+    }
+}
