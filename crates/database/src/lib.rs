@@ -26,7 +26,7 @@ pub use gc::collect::{
     keep_collecting_logs, keep_unpinning, seal_abandoned_logs, seal_dropped_logs,
 };
 use manifest::{Backup, Manifest, Position, Stored};
-pub use memory::budget::Budget;
+pub use memory::budget::{Admitted, Budget};
 pub use memory::relief::relieve_memory;
 pub use open::claim::{Opening, explain};
 pub(crate) use open::fill::is_sequential;
@@ -38,6 +38,7 @@ pub use repair::{
 };
 pub use serve::compaction::Compactor;
 use serve::state::{State, TableState};
+pub use serve::write::Offered;
 use tokio_util::sync::CancellationToken;
 use treering_context::{Context, Lane, watched::Watched};
 use treering_core::{Changes, Error, Rate, Result, Signal};

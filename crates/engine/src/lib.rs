@@ -7,6 +7,7 @@
 
 #[cfg(feature = "local")]
 pub mod local;
+pub mod mixed;
 pub mod results;
 mod shard;
 mod table;
@@ -14,5 +15,6 @@ pub mod tiers;
 
 pub use shard::{Backend, Databases, Scope, Shard, Snapshot, Worker};
 pub use table::{
-    Bounds, Engine, ErasedOf, Job, Log, Outcome, Phase, Replay, Seeds, Table, View, with_flushed,
+    Bounds, Engine, ErasedOf, Fate, Job, Log, Outcome, Phase, Replay, Seeds, Table, Together, View,
+    with_flushed,
 };

@@ -7,7 +7,10 @@ use std::{any::Any, sync::Arc};
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use futures::{future::BoxFuture, stream::BoxStream};
+use futures::{
+    future::{BoxFuture, OptionFuture},
+    stream::BoxStream,
+};
 use serde::{Deserialize, Serialize};
 
 use treering_core::{
@@ -217,6 +220,12 @@ pub trait Table: Send + Sync + 'static {
         record.len()
     }
 
+    /// Checks parts of any tenants, and appends as one record those that need wait for nothing but the
+    /// log. Each has a fate of its own, and learns nothing of another's.
+    fn write_together<'a>(&'a self, parts: &[Bytes], _: Bounds, _: &dyn Log) -> Together<'a> {
+        Together { applied: None, fates: parts.iter().map(|_| Fate::Alone).collect() }
+    }
+
     /// Makes a durable log record visible, live or in replay.
     fn apply(&self, record: Bytes) -> Result<()>;
 
@@ -372,6 +381,35 @@ pub trait Log: Send + Sync {
     }
 }
 
+/// What [`Table::write_together`] did.
+pub struct Together<'a> {
+    /// From [`Log::append`], if there was a record.
+    pub applied: Option<BoxFuture<'a, Result<()>>>,
+    /// By part.
+    pub fates: Vec<Fate<'a>>,
+}
+
+pub enum Fate<'a> {
+    /// An error or an incomplete outcome holds at once, and any other once the record is applied.
+    Decided(Result<Outcome>),
+    /// The part is in the record. Once that is applied, this gives its outcome.
+    Checked(BoxFuture<'a, Result<Outcome>>),
+    /// The part would keep the others waiting. Nothing of it was taken, and it is for [`Table::write`].
+    Alone,
+}
+
+impl Together<'_> {
+    /// Makes a [`Table::write`] of one part, for a table that leaves none alone.
+    pub async fn only_outcome(mut self) -> Result<Outcome> {
+        OptionFuture::from(self.applied).await.transpose()?;
+        match self.fates.pop() {
+            Some(Fate::Decided(outcome)) => outcome,
+            Some(Fate::Checked(check)) => check.await,
+            Some(Fate::Alone) | None => unreachable!("the table decides every part"),
+        }
+    }
+}
+
 /// What became of a part.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Outcome {
@@ -386,9 +424,17 @@ pub struct Outcome {
 }
 
 impl Outcome {
+    /// Whether every row was simply stored.
+    pub fn is_usual(&self) -> bool {
+        self.refusals.is_empty() && self.incomplete.is_empty()
+    }
+
     /// The share of one of the parts that were joined.
     #[must_use]
     pub fn within(&self, rows: std::ops::Range<u32>) -> Self {
+        if self.is_usual() {
+            return Self::default();
+        }
         let in_rows = self.incomplete.iter().filter(|row| rows.contains(row));
         let incomplete = in_rows.map(|row| row - rows.start).collect();
         Self { refusals: self.refusals.within(rows), incomplete, rest: None }

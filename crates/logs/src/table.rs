@@ -11,9 +11,10 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use treering_core::{
-    Error, Extent, FileList, FileMeta, Query, Refusals, Result, Selection, Timestamp, wire,
+    Error, Extent, FileList, FileMeta, Query, Refusals, Result, Selection, TimeRange, Timestamp,
+    wire,
 };
-use treering_engine::{Bounds, Log, Outcome, Table, View};
+use treering_engine::{Bounds, Fate, Log, Outcome, Table, Together, View, mixed};
 use treering_files::{FileWriter, Files, Weigh};
 use xxhash_rust::xxh3::xxh3_128;
 
@@ -126,23 +127,48 @@ impl LogTable {
 #[async_trait]
 impl Table for LogTable {
     async fn write(&self, part: Bytes, bounds: Bounds, log: &dyn Log) -> Result<Outcome> {
-        let Admitted { record, time, mut refusals, first_rows } =
-            admit(part, bounds, log.now(), &self.active, &self.tenure)?;
-        if !time.is_empty() {
-            log.append(record.clone(), time).await?;
-            self.name_repeats(&record, &first_rows, &mut refusals).await?;
-        }
-        Ok(Outcome { refusals, ..Outcome::default() })
+        self.write_together(&[part], bounds, log).only_outcome().await
+    }
+
+    fn write_together<'a>(
+        &'a self,
+        parts: &[Bytes],
+        bounds: Bounds,
+        log: &dyn Log,
+    ) -> Together<'a> {
+        let now = log.now();
+        let mut records = Vec::with_capacity(parts.len());
+        let mut whole_time = TimeRange::EMPTY;
+        let mut take = |part: &Bytes| {
+            let Admitted { record, time, mut refusals, first_rows } =
+                admit(part.clone(), bounds, now, &self.active, &self.tenure)?;
+            if time.is_empty() {
+                return Ok(Fate::Decided(Ok(Outcome { refusals, ..Outcome::default() })));
+            }
+            records.push(record.clone());
+            whole_time = whole_time.hull(time);
+            Ok(Fate::Checked(Box::pin(async move {
+                self.name_repeats(&record, &first_rows, &mut refusals).await?;
+                Ok(Outcome { refusals, ..Outcome::default() })
+            })))
+        };
+        let fate = |part| take(part).unwrap_or_else(|error| Fate::Decided(Err(error)));
+        let fates = parts.iter().map(fate).collect();
+        let applied = (!records.is_empty()).then(|| log.append(mixed::join(&records), whole_time));
+        Together { applied, fates }
     }
 
     fn apply(&self, record: Bytes) -> Result<()> {
-        self.remember(&record)?;
-        self.head.lock().push(record);
+        for part in mixed::split(&record)? {
+            self.stored.lock().0.note(Part::parse(&part)?)?;
+            self.head.lock().push(part);
+        }
         Ok(())
     }
 
     fn remember(&self, record: &Bytes) -> Result<()> {
-        self.stored.lock().0.note(Part::parse(record)?)
+        let note = |part: &Bytes| self.stored.lock().0.note(Part::parse(part)?);
+        mixed::split(record)?.iter().try_for_each(note)
     }
 
     fn freeze(&self) {

@@ -9,7 +9,7 @@ use std::{fmt, time::Duration};
 
 use bytes::Bytes;
 use serde::{
-    Deserialize, Deserializer, Serialize,
+    Deserialize, Deserializer, Serialize, Serializer,
     de::{DeserializeOwned, EnumAccess, Visitor},
 };
 use treering_core::{
@@ -27,10 +27,10 @@ const PREFIX_BYTES: usize = 5;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Request {
-    /// Parts, and the pieces of each in turn. The parts' bytes follow, in order. Gives [`Written`].
-    Write(Vec<PartHead>, Vec<Piece>),
+    /// The parts' bytes follow, in order. Gives [`Written`].
+    Write(Waybill),
     /// A write whose parts are in the bucket.
-    WriteStaged(Vec<PartHead>, Vec<Piece>, Staged),
+    WriteStaged(Waybill, Staged),
     /// Asks for more of a write's outcomes. Gives [`Written`].
     Await { ticket: u64 },
     /// Gives [`Listed`], and the unflushed records after it. What is `known` to the reader may
@@ -194,30 +194,61 @@ impl Target {
     }
 }
 
+/// What a message of writes holds: parts, the shares of each in turn, and the pieces of each of those.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Waybill {
+    pub heads: Vec<PartHead>,
+    #[serde(with = "compact")]
+    pub shares: Vec<Share>,
+    #[serde(with = "compact")]
+    pub pieces: Vec<Piece>,
+}
+
+/// Lists that may be long go without the names of their fields.
+mod compact {
+    use super::*;
+
+    pub fn serialize<T: Serialize, S: Serializer>(list: &T, out: S) -> Result<S::Ok, S::Error> {
+        out.serialize_bytes(&wire::encode(list))
+    }
+
+    pub fn deserialize<'a, T: DeserializeOwned, D: Deserializer<'a>>(
+        input: D,
+    ) -> Result<T, D::Error> {
+        wire::decode(&Bytes::deserialize(input)?).map_err(serde::de::Error::custom)
+    }
+}
+
+/// What one departure has of one signal for one database.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct PartHead {
     pub target: Target,
     pub signal: Signal,
-    /// The tenant's seed, by which a full writer tells a storm from its neighbours.
-    pub tenant: u64,
     /// The newest record's time. A writer whose horizon is not past it reads the map again.
     pub newest: Timestamp,
-    /// For how much longer its request waits for it.
+    /// For how much longer any of its requests waits for it.
     pub millis_left: u32,
-    pub pieces: u32,
+    pub shares: u32,
     pub length: u64,
     pub is_compressed: bool,
-    /// Exemplars and metadata are stored as lines, but a request of samples fails without them.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub is_internal: bool,
-    /// More of its flow waits at the gateway.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub is_backlog: bool,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub fence: Option<treering_core::Fence>,
 }
 
-/// One request's rows, in a part that may be joined from several.
+/// One tenant's rows in a part.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Share {
+    /// The tenant's seed, by which a full writer tells a storm from its neighbours.
+    pub tenant: u64,
+    pub pieces: u32,
+    pub plain_bytes: u64,
+    /// Exemplars and metadata are stored as lines, but a request of samples fails without them.
+    pub is_internal: bool,
+    /// More of its flow waits at the gateway.
+    pub is_backlog: bool,
+}
+
+/// One request's rows, in a share.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Piece {
     pub rows: u32,
@@ -441,7 +472,7 @@ mod tests {
         for (request, kind) in [
             (Request::Ping, "Ping"),
             (Request::EndEpoch(3), "EndEpoch"),
-            (Request::Write(Vec::new(), Vec::new()), "Write"),
+            (Request::Write(Waybill::default()), "Write"),
             (Request::Await { ticket: 7 }, "Await"),
         ] {
             assert_eq!(kind_of(head(&request)).unwrap(), kind);

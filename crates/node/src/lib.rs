@@ -250,10 +250,10 @@ impl Parts {
             writer.catch_up(target.database, known).await;
         }
         match request {
-            Request::Write(heads, pieces) => reply(writer.write_all(heads, &pieces, tail).await),
-            Request::WriteStaged(heads, pieces, staged) => {
+            Request::Write(waybill) => reply(writer.write_all(waybill, tail).await),
+            Request::WriteStaged(waybill, staged) => {
                 match gateway::fetch_staged(&self.cx, staged).await {
-                    Ok(parts) => reply(writer.write_all(heads, &pieces, parts).await),
+                    Ok(parts) => reply(writer.write_all(waybill, parts).await),
                     Err(error) => reply::<()>(Err(error)),
                 }
             }

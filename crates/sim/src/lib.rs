@@ -20,6 +20,7 @@ mod confirmations;
 mod copies;
 mod cpu;
 mod damage;
+mod departures;
 mod drops;
 mod erasure;
 mod failover;

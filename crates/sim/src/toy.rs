@@ -16,7 +16,9 @@ use treering_core::{
     Batch, Erased, Fence, FileBuilder, FileList, FileMeta, Key, Result, Selection, Signal, Tenant,
     TimeRange, Timestamp, Workspace, wire,
 };
-use treering_engine::{Bounds, Engine, ErasedOf, Job, Log, Outcome, Phase, Snapshot, Table};
+use treering_engine::{
+    Bounds, Engine, ErasedOf, Fate, Job, Log, Outcome, Phase, Snapshot, Table, Together, mixed,
+};
 use treering_files::{FileWriter, Files};
 use treering_map::safeguard::{self, Safeguard};
 
@@ -49,6 +51,12 @@ thread_local! {
     pub static WRITING_TASKS: RefCell<Option<Vec<tokio::task::Id>>> = const { RefCell::new(None) };
     /// How many times the writing of a file makes way for other tasks.
     pub static YIELDS_PER_FILE: Cell<u32> = const { Cell::new(0) };
+    /// How many rows all tables have applied, repeats included.
+    pub static APPLIED_ROWS: Cell<u64> = const { Cell::new(0) };
+    /// How many records have had the rows of several shares.
+    pub static MIXED_RECORDS: Cell<u64> = const { Cell::new(0) };
+    /// How long a part that its table leaves alone searches files.
+    pub static SEARCH_SECONDS: Cell<u64> = const { Cell::new(0) };
     /// Whether parts of metrics are joined too. Each must then have one record.
     pub static JOINS_METRICS: Cell<bool> = const { Cell::new(false) };
 }
@@ -321,10 +329,23 @@ struct Head {
     was_read: bool,
 }
 
-#[async_trait]
-impl Table for ToyTable {
-    async fn write(&self, part: Bytes, bounds: Bounds, log: &dyn Log) -> Result<Outcome> {
-        let rows: Vec<(Record, bool)> = wire::decode(&part)?;
+/// Rows, each with whether it came complete.
+type Rows = Vec<(Record, bool)>;
+
+/// A part whose first record's number is a multiple of this stands for one that needs a search of files.
+pub const ALONE_ONE_IN: u64 = 16;
+
+fn rows_of(record: &Bytes) -> Result<Rows> {
+    let parts = mixed::split(record)?.into_iter().map(|part| wire::decode::<Rows>(&part));
+    Ok(parts.collect::<Result<Vec<_>>>()?.concat())
+}
+
+impl ToyTable {
+    fn has_applied(&self, rows: &Rows) -> bool {
+        rows.iter().all(|row| self.0.lock().applied.contains(row))
+    }
+
+    fn judge(&self, rows: &Rows, bounds: Bounds) -> Result<Outcome> {
         Work::Admit(rows.len()).charge();
         WRITING_TASKS.with_borrow_mut(|all| all.as_mut().map(|all| all.push(tokio::task::id())));
         let mut incomplete = Vec::new();
@@ -334,27 +355,74 @@ impl Table for ToyTable {
                 incomplete.push(at);
             }
         }
-        let is_applied = || rows.iter().all(|row| self.0.lock().applied.contains(row));
-        let is_repeat = SKIPS_REPEATS.get() && is_applied();
-        if incomplete.is_empty() && !is_repeat {
-            let time = TimeRange::around(rows.iter().map(|(record, _)| record.time));
-            let applied = log.append(part.clone(), time);
-            KNOWN_REPEATS.set(KNOWN_REPEATS.get() + u64::from(is_applied()));
-            applied.await?;
-            assert!(is_applied(), "a write waits for its own apply");
-        }
         let rest = rows.iter().zip(0..).filter(|(_, at)| !incomplete.contains(at));
         let rest = Vec::from_iter(rest.map(|(row, _)| row));
         let goes_on = JOINS_METRICS.get() && !incomplete.is_empty() && !rest.is_empty();
         Ok(Outcome { incomplete, rest: goes_on.then(|| wire::encode(&rest)), ..Outcome::default() })
     }
 
+    fn take(&self, parts: &[Bytes], bounds: Bounds, log: &dyn Log, is_alone: bool) -> Together<'_> {
+        let mut taken = Vec::new();
+        let mut taken_rows = Rows::new();
+        let mut take = |part: &Bytes| {
+            let rows = rows_of(part).unwrap();
+            if !is_alone && rows.first().is_some_and(|(first, _)| first.number % ALONE_ONE_IN == 0)
+            {
+                return Fate::Alone;
+            }
+            let outcome = self.judge(&rows, bounds);
+            let is_repeat = self.has_applied(&rows);
+            let is_complete = outcome.as_ref().is_ok_and(|outcome| outcome.incomplete.is_empty());
+            if is_complete && !(is_repeat && SKIPS_REPEATS.get()) {
+                taken.push((part.clone(), rows.clone()));
+                taken_rows.extend(rows);
+            }
+            Fate::Decided(outcome)
+        };
+        let fates = parts.iter().map(&mut take).collect();
+        let (parts, each): (Vec<_>, Vec<_>) = taken.into_iter().unzip();
+        if parts.is_empty() {
+            return Together { applied: None, fates };
+        }
+        MIXED_RECORDS.set(MIXED_RECORDS.get() + u64::from(parts.len() > 1));
+        let time = TimeRange::around(taken_rows.iter().map(|(record, _)| record.time));
+        let appended = log.append(mixed::join(&parts), time);
+        let repeats = each.iter().filter(|rows| self.has_applied(rows)).count();
+        KNOWN_REPEATS.set(KNOWN_REPEATS.get() + repeats as u64);
+        let applied = async move {
+            appended.await?;
+            assert!(self.has_applied(&taken_rows), "a write waits for its own apply");
+            Ok(())
+        };
+        Together { applied: Some(Box::pin(applied)), fates }
+    }
+}
+
+#[async_trait]
+impl Table for ToyTable {
+    async fn write(&self, part: Bytes, bounds: Bounds, log: &dyn Log) -> Result<Outcome> {
+        if SEARCH_SECONDS.get() > 0 {
+            tokio::time::sleep(Duration::from_secs(SEARCH_SECONDS.get())).await;
+        }
+        self.take(&[part], bounds, log, true).only_outcome().await
+    }
+
+    fn write_together<'a>(
+        &'a self,
+        parts: &[Bytes],
+        bounds: Bounds,
+        log: &dyn Log,
+    ) -> Together<'a> {
+        self.take(parts, bounds, log, false)
+    }
+
     fn apply(&self, record: Bytes) -> Result<()> {
         super::replays::measure();
         let mut head = self.0.lock();
-        for row @ (record, _) in wire::decode::<Vec<(Record, bool)>>(&record)? {
+        for row @ (record, _) in rows_of(&record)? {
             head.applied.insert(row);
             Work::Apply(1).charge();
+            APPLIED_ROWS.set(APPLIED_ROWS.get() + 1);
             head.known.insert(record.key);
             head.open.push(record);
         }
@@ -366,7 +434,7 @@ impl Table for ToyTable {
     }
 
     fn remember(&self, record: &Bytes) -> Result<()> {
-        self.0.lock().applied.extend(wire::decode::<Vec<(Record, bool)>>(record)?);
+        self.0.lock().applied.extend(rows_of(record)?);
         Ok(())
     }
 

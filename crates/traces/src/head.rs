@@ -13,8 +13,8 @@ pub(crate) use answer::{Answer, Subject, Wanted, ask};
 use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::Mutex;
-use treering_core::{FileList, FileMeta, Query, Result, Selection, wire};
-use treering_engine::{Bounds, Log, Outcome, Table, View};
+use treering_core::{FileList, FileMeta, Query, Result, Selection, TimeRange, wire};
+use treering_engine::{Bounds, Fate, Log, Outcome, Table, Together, View, mixed};
 use treering_files::FileWriter;
 
 use self::chunk::{Chunk, ReadFields};
@@ -87,18 +87,16 @@ pub(crate) struct Head {
     hints: Mutex<Option<Bytes>>,
 }
 
-#[async_trait]
-impl Table for Head {
-    async fn write(&self, record: Bytes, bounds: Bounds, log: &dyn Log) -> Result<Outcome> {
-        let part = Part::open(&record)?;
-        part.places().try_for_each(|(key, time)| bounds.check(key, time))?;
-        part.check()?;
-        let time = part.time();
-        log.append(record, time).await?;
-        Ok(Outcome::default())
-    }
+/// Once in the log, a part must flush, so all of it is checked first. Gives its time.
+fn check(part: &Bytes, bounds: Bounds) -> Result<TimeRange> {
+    let part = Part::open(part)?;
+    part.places().try_for_each(|(key, time)| bounds.check(key, time))?;
+    part.check()?;
+    Ok(part.time())
+}
 
-    fn apply(&self, record: Bytes) -> Result<()> {
+impl Head {
+    fn push(&self, record: Bytes) -> Result<()> {
         let part = Part::open(&record)?;
         let spans = part.len();
         let time = part.time();
@@ -113,6 +111,35 @@ impl Table for Head {
             drop(chunks);
         }
         Ok(())
+    }
+}
+
+#[async_trait]
+impl Table for Head {
+    async fn write(&self, part: Bytes, bounds: Bounds, log: &dyn Log) -> Result<Outcome> {
+        self.write_together(&[part], bounds, log).only_outcome().await
+    }
+
+    fn write_together<'a>(
+        &'a self,
+        parts: &[Bytes],
+        bounds: Bounds,
+        log: &dyn Log,
+    ) -> Together<'a> {
+        let mut records = Vec::with_capacity(parts.len());
+        let mut time = TimeRange::EMPTY;
+        let mut take = |part: &Bytes| {
+            time = time.hull(check(part, bounds)?);
+            records.push(part.clone());
+            Ok(Outcome::default())
+        };
+        let fates = parts.iter().map(|part| Fate::Decided(take(part))).collect();
+        let applied = (!records.is_empty()).then(|| log.append(mixed::join(&records), time));
+        Together { applied, fates }
+    }
+
+    fn apply(&self, record: Bytes) -> Result<()> {
+        mixed::split(&record)?.into_iter().try_for_each(|part| self.push(part))
     }
 
     async fn tidy(&self) -> Result<()> {

@@ -20,7 +20,7 @@ use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use treering_context::{Context, Lane};
 use treering_core::{FileList, FileMeta, Query, Result, Selection, TimeRange};
-use treering_engine::{Bounds, Log, Outcome, Table, View};
+use treering_engine::{Bounds, Log, Outcome, Table, Together, View};
 use treering_files::FileWriter;
 use treering_wal::{Packed, Record};
 
@@ -153,6 +153,18 @@ impl Table for Deferred {
         match self.0.is_unpacked() {
             true => self.0.table.write(part, bounds, log).await,
             false => self.0.table.write(part, bounds, &Remembering(&self.0, log)).await,
+        }
+    }
+
+    fn write_together<'a>(
+        &'a self,
+        parts: &[Bytes],
+        bounds: Bounds,
+        log: &dyn Log,
+    ) -> Together<'a> {
+        match self.0.is_unpacked() {
+            true => self.0.table.write_together(parts, bounds, log),
+            false => self.0.table.write_together(parts, bounds, &Remembering(&self.0, log)),
         }
     }
 

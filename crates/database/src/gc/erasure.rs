@@ -10,7 +10,7 @@ use treering_context::Lane;
 use treering_core::{Error, FileMeta, Result, Signal, TimeRange, Timestamp, policy::Policy};
 use treering_map::{
     Map, layout,
-    message::PartHead,
+    message::{PartHead, Share},
     policy::{PolicyRequest, Purged},
     timers::WRITE_DEADLINE,
 };
@@ -45,7 +45,7 @@ impl Passes {
 
 impl Database {
     /// Checks a part's fence. What it returns must be held until the part is applied.
-    pub async fn pass(&self, head: &PartHead) -> Result<Arc<()>> {
+    pub async fn pass(&self, head: &PartHead, shares: &[Share]) -> Result<Arc<()>> {
         let pass = self.passes.current.lock().clone();
         let map = self.cx.view.map();
         let fence = head.fence.unwrap_or_default();
@@ -59,11 +59,10 @@ impl Database {
         }
         // A seed has no record.
         let has_records = head.newest > Timestamp::MIN;
-        if has_records
-            && map.policy.id.version > 0
-            && fence.policy < self.cx.policy_fence(&map, head.tenant).await?
-        {
-            return Err(Error::Invalid("its tenant's policy has changed meanwhile".into()));
+        for share in shares.iter().filter(|_| has_records && map.policy.id.version > 0) {
+            if fence.policy < self.cx.policy_fence(&map, share.tenant).await? {
+                return Err(Error::Invalid("its tenant's policy has changed meanwhile".into()));
+            }
         }
         Ok(pass)
     }

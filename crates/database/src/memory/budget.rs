@@ -14,11 +14,13 @@ use std::{
 
 use parking_lot::Mutex;
 use treering_core::{Error, Headroom, Rate, Result, Signal};
+use treering_map::message::Share;
 
 /// A part on its way to the log is held as it came, as a record, and in the HTTP client.
 const PART_COPIES: u64 = 2;
-/// A part of a backlog stands for so many more that wait at the gateways.
-const BACKLOG_FACTOR: u64 = 7;
+/// A part of a backlog counts so many times, since more wait at the gateways. A storm that is being held
+/// back would otherwise look no busier than its neighbours.
+const BACKLOG_FACTOR: u64 = 8;
 /// Tenants that have gone quiet are forgotten this often.
 const FORGET_EVERY: Duration = Duration::from_secs(60);
 /// Followers leave this part of the limit in the headroom.
@@ -62,9 +64,10 @@ pub struct Admitted {
 }
 
 impl Tenants {
-    fn leeway(&self, seed: u64, now: Duration) -> f64 {
-        let tenant_rate = self.by_seed.get(&seed).map_or(0.0, |rate| rate.decayed(now));
-        1.0 - (tenant_rate / self.highest.decayed(now).max(f64::MIN_POSITIVE)).min(1.0)
+    fn leeway(&self, shares: &[Share], now: Duration) -> f64 {
+        let rates = shares.iter().filter_map(|share| self.by_seed.get(&share.tenant));
+        let busiest = rates.map(|rate| rate.decayed(now)).fold(0.0, f64::max);
+        1.0 - (busiest / self.highest.decayed(now).max(f64::MIN_POSITIVE)).min(1.0)
     }
 
     fn add(&mut self, seed: u64, bytes: u64, now: Duration) {
@@ -96,16 +99,16 @@ impl Budget {
     /// refused at three quarters full, which leaves the rest for the metrics that alerts need, and
     /// their internal tenants.
     /// A tenant may go up to an eighth further, the less it sends beside the busiest.
+    /// The tenants of one part have the room of the busiest among them.
     pub fn admit(
         self: &Arc<Self>,
         signal: Signal,
-        is_internal: bool,
-        tenant: u64,
-        part_bytes: usize,
+        shares: &[Share],
         now: Duration,
     ) -> Result<Admitted> {
         let mut tenants = self.tenants[signal as usize].lock();
-        let leeway = tenants.leeway(tenant, now);
+        let leeway = tenants.leeway(shares, now);
+        let is_internal = shares.iter().all(|share| share.is_internal);
         let mut held = self.held_bytes.lock();
         let counted = self.counted(*held);
         let total = counted.iter().sum::<u64>();
@@ -127,15 +130,14 @@ impl Budget {
                 signal.as_str()
             )));
         }
-        let bytes = part_bytes as u64 * PART_COPIES;
+        let bytes = PART_COPIES * shares.iter().map(|share| share.plain_bytes).sum::<u64>();
         held[signal as usize] += bytes;
-        tenants.add(tenant, bytes, now);
+        drop(held);
+        for share in shares {
+            let factor = if share.is_backlog { BACKLOG_FACTOR } else { 1 };
+            tenants.add(share.tenant, share.plain_bytes * PART_COPIES * factor, now);
+        }
         Ok(Admitted { budget: self.clone(), signal, bytes, leeway })
-    }
-
-    /// A storm that is being held back would otherwise look no busier than its neighbours.
-    pub fn note_backlog(&self, part: &Admitted, tenant: u64, now: Duration) {
-        self.tenants[part.signal as usize].lock().add(tenant, part.bytes * BACKLOG_FACTOR, now);
     }
 
     /// The limit, or less if the process has no room to reach it.
@@ -233,8 +235,12 @@ impl Drop for Admitted {
 mod tests {
     use super::*;
 
+    fn share(tenant: u64, plain_bytes: u64) -> Share {
+        Share { tenant, plain_bytes, ..Share::default() }
+    }
+
     fn fill(budget: &Arc<Budget>, signal: Signal, tenant: u64) -> Vec<Admitted> {
-        std::iter::from_fn(|| budget.admit(signal, false, tenant, 50, Duration::ZERO).ok())
+        std::iter::from_fn(|| budget.admit(signal, &[share(tenant, 50)], Duration::ZERO).ok())
             .collect()
     }
 
@@ -311,10 +317,12 @@ mod tests {
     fn so_does_one_that_is_held_to_its_neighbours_rate() {
         let budget = Arc::new(Budget::new(80_000, Headroom::default()));
         let now = Duration::ZERO;
-        let admit = |tenant| budget.admit(Signal::Logs, false, tenant, 50, now).ok();
-        let pair = || {
-            Some((admit(1).inspect(|admitted| budget.note_backlog(admitted, 1, now))?, admit(2)?))
+        let admit = |tenant| {
+            budget
+                .admit(Signal::Logs, &[Share { is_backlog: tenant == 1, ..share(tenant, 50) }], now)
+                .ok()
         };
+        let pair = || Some((admit(1)?, admit(2)?));
         let _held = Vec::from_iter(std::iter::from_fn(pair));
         assert!(fill(&budget, Signal::Logs, 2).len() > 80);
     }
@@ -322,7 +330,7 @@ mod tests {
     #[test]
     fn a_process_with_no_memory_left_refuses_quiet_tenants_too() {
         let budget = Arc::new(Budget::new(80_000, Headroom::default()));
-        let _busiest = budget.admit(Signal::Metrics, false, 1, 5000, Duration::ZERO).unwrap();
+        let _busiest = budget.admit(Signal::Metrics, &[share(1, 5000)], Duration::ZERO).unwrap();
         budget.headroom.set(0);
         assert_eq!(Signal::ALL.map(|signal| fill(&budget, signal, 2).len()), [0; 3]);
     }

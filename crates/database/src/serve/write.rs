@@ -9,14 +9,14 @@ use std::{
 };
 
 use bytes::Bytes;
-use futures::future::BoxFuture;
+use futures::future::{BoxFuture, OptionFuture};
 use treering_core::{Changes, Error, Result, Signal, TimeRange, Timestamp};
-use treering_engine::{Bounds, Log, Outcome};
+use treering_engine::{Bounds, Fate, Log, Outcome, Together, mixed};
 use treering_map::{
     Token,
-    message::{Piece, load_of},
+    message::{Piece, Share, load_of},
 };
-use treering_wal::{Landing, Landings, Packed};
+use treering_wal::{Landing, Landings, Packed, is_text};
 
 use crate::{Database, open::fill::is_sequential};
 
@@ -40,12 +40,22 @@ struct Appender<'a> {
     has_logged: AtomicBool,
 }
 
+/// A part whose shares its table has looked at.
+pub struct Offered<'a> {
+    /// Each share's bytes and fate.
+    pub shares: Vec<Bytes>,
+    pub fates: Vec<Fate<'a>>,
+    /// Ends when the fates that wait for the record hold.
+    pub durable: BoxFuture<'a, Result<()>>,
+}
+
 impl Log for Appender<'_> {
     fn append(&self, record: Bytes, time: TimeRange) -> BoxFuture<'static, Result<()>> {
-        let is_as_it_came = std::ptr::eq(&*record, &*self.part);
-        let packed = match self.packed.is_compressed {
-            true => is_as_it_came.then(|| self.packed.clone()),
-            false => Some(Packed::plain(record.clone())),
+        let is_as_it_came = std::ptr::eq(&*record, &*self.part) || record == self.part;
+        let rows = self.pieces.iter().map(|piece| piece.rows as usize).sum();
+        let packed = match is_as_it_came && self.packed.is_compressed {
+            true => Some(self.packed.clone()),
+            false => (!is_text(&record, rows)).then(|| Packed::plain(record.clone())),
         };
         self.has_logged.store(true, Ordering::Relaxed);
         let digests = || self.pieces.iter().map(|piece| piece.digest).collect();
@@ -87,6 +97,11 @@ fn load_of_part(signal: Signal, bytes: usize, pieces: &[Piece]) -> u64 {
     load_of(signal, dense) + (bytes - dense) as u64
 }
 
+/// What the log remembers these pieces by.
+fn names(pieces: &[Piece], salt: u128) -> impl Iterator<Item = u128> {
+    pieces.iter().filter_map(move |piece| Some(piece.digest? ^ salt))
+}
+
 /// Marks ranges that overlap together, but a late record's apart from the live ones'.
 pub(crate) fn mark(changes: &mut Changes, token: Token, mut times: Vec<TimeRange>) {
     times.retain(|time| !time.is_empty());
@@ -117,30 +132,28 @@ impl Database {
         }
     }
 
-    /// The positions of the pieces that were lately stored whole, and need only a [`Self::barrier`].
-    /// A table of samples would have to read its files to tell. For the others a repeat costs no more.
+    /// The positions of the pieces that have lately come before. Those of samples were stored whole, and
+    /// need only a [`Self::barrier`]. The log leaves out a record of lines or spans that has no others.
     pub fn repeats_among(&self, signal: Signal, pieces: &[Piece]) -> Vec<usize> {
-        self.names_of(signal, pieces)
-            .map(|names| self.stream.recall(signal, names))
-            .unwrap_or_default()
-    }
-
-    /// Digests that change whenever records are taken away.
-    fn names_of(&self, signal: Signal, pieces: &[Piece]) -> Option<impl Iterator<Item = u128>> {
-        if !is_sequential(signal) || pieces.iter().any(|piece| piece.digest.is_none()) {
-            return None;
+        if pieces.iter().any(|piece| piece.digest.is_none()) {
+            return Vec::new();
         }
-        let salt = u128::from(self.changes[signal as usize].lock().last_removal());
-        Some(pieces.iter().filter_map(move |piece| Some(piece.digest? ^ salt)))
+        self.stream.recall(signal, names(pieces, self.salt(signal)))
     }
 
-    pub async fn write(
-        &self,
+    /// Changes the digests of samples whenever any are taken away.
+    fn salt(&self, signal: Signal) -> u128 {
+        let last_removal = || self.changes[signal as usize].lock().last_removal();
+        if is_sequential(signal) { last_removal().into() } else { 0 }
+    }
+
+    /// Opens a part, and counts its load.
+    fn appender<'a>(
+        &'a self,
         signal: Signal,
-        (packed, pieces): (Packed, &[Piece]),
-        bounds: Bounds,
-    ) -> Result<Outcome> {
-        let index = signal as usize;
+        packed: Packed,
+        pieces: &'a [Piece],
+    ) -> Result<Appender<'a>> {
         let now = self.cx.now();
         if let Err(moved @ Error::Stale(_)) = self.stream.check_room(now) {
             return Err(moved);
@@ -148,22 +161,75 @@ impl Database {
         let part = packed.open()?;
         self.load.lock().add(part.len() as u64, now);
         self.weighted_load.lock().add(load_of_part(signal, part.len(), pieces), now);
-        let has_logged = AtomicBool::new(false);
-        let log =
-            Appender { database: self, signal, part: part.clone(), packed, pieces, has_logged };
-        let names = self.names_of(signal, pieces);
-        let outcome = self.tables[index].write(part, bounds, &log).await?;
-        if outcome.incomplete.is_empty() {
-            self.confirmed().await?;
-            if !log.has_logged.into_inner() {
-                // A new owner may have deleted what it repeats.
-                self.barrier().await?;
+        Ok(Appender { database: self, signal, part, packed, pieces, has_logged: false.into() })
+    }
+
+    /// Takes all of a part's shares as far as the log's queue, in one record, but for those that must
+    /// go through [`Self::write`].
+    pub fn write_together<'a>(
+        &'a self,
+        signal: Signal,
+        (packed, shares, mut pieces): (Packed, &[Share], &[Piece]),
+        bounds: Bounds,
+    ) -> Result<Offered<'a>> {
+        let log = self.appender(signal, packed, pieces)?;
+        let parts = mixed::split(&log.part)?;
+        if parts.len() != shares.len() {
+            return Err(Error::Corrupt("a part has other shares than its message lists".into()));
+        }
+        let salt = self.salt(signal);
+        let Together { applied, fates } =
+            self.tables[signal as usize].write_together(&parts, bounds, &log);
+        let mut is_awaited = applied.is_some();
+        let mut stored_whole = Vec::new();
+        for (share, fate) in shares.iter().zip(&fates) {
+            let of_share = pieces.split_off(..share.pieces as usize).unwrap_or_default();
+            if let Fate::Decided(Ok(outcome)) = fate
+                && outcome.incomplete.is_empty()
+            {
+                is_awaited = true;
+                if is_sequential(signal) && outcome.refusals.is_empty() {
+                    stored_whole.extend(names(of_share, salt));
+                }
             }
-            if let Some(names) = names.filter(|_| outcome.refusals.is_empty()) {
-                self.stream.remember(signal, names);
+        }
+        let durable = Box::pin(async move {
+            let has_logged = OptionFuture::from(applied).await.transpose()?.is_some();
+            if is_awaited {
+                self.confirm_write(has_logged).await?;
+            }
+            if !stored_whole.is_empty() {
+                self.stream.remember(signal, stored_whole.into_iter());
+            }
+            Ok(())
+        });
+        Ok(Offered { shares: parts, fates, durable })
+    }
+
+    /// Writes one tenant's part, for which its table may have to read files.
+    pub async fn write(
+        &self,
+        signal: Signal,
+        (packed, pieces): (Packed, &[Piece]),
+        bounds: Bounds,
+    ) -> Result<Outcome> {
+        let log = self.appender(signal, packed, pieces)?;
+        let salt = self.salt(signal);
+        let outcome = self.tables[signal as usize].write(log.part.clone(), bounds, &log).await?;
+        if outcome.incomplete.is_empty() {
+            self.confirm_write(log.has_logged.into_inner()).await?;
+            if is_sequential(signal) && outcome.refusals.is_empty() {
+                self.stream.remember(signal, names(pieces, salt));
             }
         }
         Ok(outcome)
+    }
+
+    /// Ends when a write whose record, if any, is applied may be acknowledged.
+    async fn confirm_write(&self, has_logged: bool) -> Result<()> {
+        self.confirmed().await?;
+        // A new owner may have deleted what it repeats.
+        if has_logged { Ok(()) } else { self.barrier().await }
     }
 
     /// Ends once a slot that is sent after this call has been stored. No later token had then served

@@ -48,7 +48,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use treering_core::{DatabaseId, Error, FileList, FileMeta, Query, Result, Selection, TimeRange};
-use treering_engine::{Bounds, Log, Outcome, Replay, Seeds, Table, View};
+use treering_engine::{Bounds, Log, Outcome, Replay, Seeds, Table, Together, View};
 use treering_files::{FileWriter, Files};
 
 use crate::{row::Sample, samples::Millis, stored::FetchBudget};
@@ -191,6 +191,15 @@ impl Table for SampleTable {
 
     fn weight(&self, record: &[u8]) -> usize {
         record::weight(record)
+    }
+
+    fn write_together<'a>(
+        &'a self,
+        parts: &[Bytes],
+        bounds: Bounds,
+        log: &dyn Log,
+    ) -> Together<'a> {
+        self.write_all(parts, bounds, log)
     }
 
     fn apply(&self, record: Bytes) -> Result<()> {

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use tokio::time::timeout;
 use treering_core::{Error, Result, TimeRange};
-use treering_engine::{Bounds, Log, Outcome};
+use treering_engine::{Bounds, Fate, Log, Outcome, Together};
 
 use super::{
     SampleTable, Staged, State,
@@ -99,6 +99,33 @@ impl Draft {
 type Applied = BoxFuture<'static, Result<()>>;
 
 impl SampleTable {
+    /// Writes as one record the parts that need no file.
+    pub(super) fn write_all(&self, parts: &[Bytes], bounds: Bounds, log: &dyn Log) -> Together<'_> {
+        let mut offers = Vec::with_capacity(parts.len());
+        let mut fates = Vec::from_iter(parts.iter().map(|bytes| match Offer::new(bytes, bounds) {
+            Ok(offer) => {
+                offers.push(offer);
+                Fate::Alone
+            }
+            Err(error) => Fate::Decided(Err(error)),
+        }));
+        let offered = fates.iter_mut().filter(|fate| matches!(fate, Fate::Alone));
+        match self.try_write(&mut offers, None, bounds, log) {
+            Ok((progress, applied)) => {
+                for (fate, progress) in offered.zip(progress) {
+                    if let Progress::Done(outcome) = progress {
+                        *fate = Fate::Decided(Ok(outcome));
+                    }
+                }
+                Together { applied, fates }
+            }
+            Err(error) => {
+                offered.for_each(|fate| *fate = Fate::Decided(Err(error.clone())));
+                Together { applied: None, fates }
+            }
+        }
+    }
+
     /// Writes one part, and reads whatever files it must be compared with.
     pub(super) async fn write_alone(
         &self,

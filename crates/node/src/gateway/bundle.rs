@@ -1,60 +1,102 @@
-//! Turns the parcels that leave together into the parts of one message.
+//! Turns the parcels that leave together into one message, with one part for each database and signal.
 //!
-//! A small part compresses slowly and badly, and repeats its neighbours' labels and layouts. So
-//! the small parts of one flow are joined first, where their signal can do that.
+//! Each part costs its writer an admission, a turn and a record, and a small one compresses slowly and
+//! badly. So one tenant's parcels are joined into a share, and the small shares of all into a part.
 
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use tokio::time::Instant;
 use treering_context::Context;
-use treering_core::{Batch, Error, Result, Timestamp, nanos};
-use treering_engine::Outcome;
-use treering_map::message::{PartHead, Piece, Staged, Target};
+use treering_core::{Batch, Error, Fence, Result, Signal, Timestamp, nanos};
+use treering_engine::{Outcome, mixed};
+use treering_map::message::{PartHead, Piece, Share, Staged, Target, Waybill, load_of};
 use treering_wal::Packed;
 
 use super::{Part, ack_times::RoundTrip, tally::Tally};
 
-/// A larger part gains little from company.
-const LOOSE_BYTES: usize = 16 << 10;
+/// A larger part gains little from company. A share with this much load takes its own tenant's turns.
+pub(super) const LOOSE_BYTES: usize = 16 << 10;
 const LATE_AFTER: Duration = Duration::from_secs(30);
 /// A flow whose requests wait this long to be decoded offers more than is taken.
 const BACKLOG_AFTER: Duration = Duration::from_millis(500);
 
-pub(super) struct Parcel {
-    pub head: PartHead,
-    pub part: Bytes,
-    pub piece: Piece,
-    /// It is not yet packed, and may be joined with others.
-    pub is_loose: bool,
+/// What all parcels of a request have in common.
+#[derive(Clone, Copy)]
+pub(super) struct Sender {
+    pub signal: Signal,
+    /// The tenant's seed.
+    pub tenant: u64,
+    pub fence: Option<Fence>,
     pub deadline: Instant,
-    pub waiter: Option<Waiter>,
+    is_internal: bool,
+    is_backlog: bool,
+}
+
+impl Sender {
+    pub fn of(batch: &dyn Batch, deadline: Instant) -> Self {
+        Self {
+            signal: batch.signal(),
+            tenant: batch.tenant().seed(),
+            fence: batch.fence(),
+            deadline,
+            is_internal: batch.tenant().is_internal(),
+            is_backlog: batch.decoding_times().queue > BACKLOG_AFTER,
+        }
+    }
+}
+
+/// One request's rows for one database, on their way to its owner.
+pub(super) struct Parcel {
+    pub target: Target,
+    pub packed: Packed,
+    pub piece: Piece,
+    newest: Timestamp,
+    /// Rises with each doubling of the newest row's age. A record voids the cached results of all times
+    /// that it spans, so late parcels stay apart.
+    lateness: u32,
+    pub waiter: Waiter,
+}
+
+/// A request's tally, and a part's number in it.
+#[derive(Clone)]
+pub(super) struct Waiter {
+    pub tally: Arc<Tally>,
+    pub part: usize,
+}
+
+impl Waiter {
+    pub fn settle(&self, outcome: Result<Outcome>, trip: Option<RoundTrip>) {
+        self.tally.settle(self.part, outcome, trip);
+    }
 }
 
 impl Parcel {
-    pub fn new(
-        target: Target,
-        batch: &dyn Batch,
-        Part { rows, newest, encoded, digest, .. }: &Part,
-        deadline: Instant,
-        waiter: Option<Waiter>,
-    ) -> Self {
-        let head = PartHead {
+    pub fn new(target: Target, part: &Part, now: Timestamp, waiter: Waiter) -> Self {
+        let age = now.0.saturating_sub(part.newest.0).max(0);
+        Self {
             target,
-            signal: batch.signal(),
-            tenant: batch.tenant().seed(),
-            newest: *newest,
-            millis_left: 0,
-            pieces: 1,
-            length: encoded.bytes.len() as u64,
-            is_compressed: encoded.is_compressed,
-            is_internal: batch.tenant().is_internal(),
-            is_backlog: batch.decoding_times().queue > BACKLOG_AFTER,
-            fence: batch.fence(),
-        };
-        let piece = Piece { rows: rows.len() as u32, digest: *digest };
-        let is_loose = !encoded.is_compressed && *newest > Timestamp::MIN;
-        Self { head, part: encoded.bytes.clone(), piece, is_loose, deadline, waiter }
+            packed: part.encoded.clone(),
+            piece: Piece { rows: part.rows.len() as u32, digest: part.digest },
+            newest: part.newest,
+            lateness: (age / nanos(LATE_AFTER) + 1).ilog2(),
+            waiter,
+        }
+    }
+
+    pub fn sender(&self) -> &Sender {
+        &self.waiter.tally.sender
+    }
+
+    /// Whether it may be joined with others: it is neither packed yet nor a part of seeds.
+    pub fn is_loose(&self) -> bool {
+        !self.packed.is_compressed && self.newest > Timestamp::MIN
+    }
+
+    /// What the parcels of one part have in common.
+    fn kind(&self) -> impl Ord {
+        let Sender { signal, fence, .. } = self.sender();
+        (self.target, *signal, self.is_loose(), self.lateness, fence)
     }
 }
 
@@ -63,72 +105,116 @@ pub(super) fn pack(plain: Bytes, rows: usize) -> Packed {
     if plain.len() < LOOSE_BYTES { Packed::plain(plain) } else { Packed::of_rows(plain, rows) }
 }
 
-/// A tally, and a part's number in it.
-pub(super) type Waiter = (Arc<Tally>, usize);
-
 #[derive(Default)]
 pub(super) struct Bundle {
-    pub heads: Vec<PartHead>,
+    pub waybill: Waybill,
     pub parts: Vec<Bytes>,
-    pub pieces: Vec<Piece>,
     /// In place of `parts`, once they are in the bucket.
     pub staged: Option<Staged>,
     /// By piece.
     waiters: Vec<Option<Waiter>>,
 }
 
+/// The shares of a part that is being made: the bytes of each, and the parcels that they were joined from.
+#[derive(Default)]
+struct Shares<'a> {
+    bytes: Vec<Bytes>,
+    parcels: Vec<&'a [&'a Parcel]>,
+}
+
 impl Bundle {
-    pub fn new(cx: &Context, mut parcels: Vec<Parcel>) -> Self {
-        let now = cx.view.map().time;
-        let flow = |Parcel { head, is_loose, .. }: &Parcel| {
-            // A record voids the cached results of all times that it spans, so late parts stay apart.
-            let age = (now.0.saturating_sub(head.newest.0).max(0) / nanos(LATE_AFTER) + 1).ilog2();
-            (head.signal, head.target, head.tenant, head.fence, *is_loose, age)
-        };
-        parcels.sort_by_key(flow);
+    pub fn new(cx: &Context, parcels: &[Parcel]) -> Self {
+        let mut sorted = Vec::from_iter(parcels);
+        // Each request has added a run that is in order already.
+        sorted.sort_by_key(|&parcel| (parcel.kind(), parcel.sender().tenant));
+        let now = Instant::now();
         let mut bundle = Self::default();
-        for alike in parcels.chunk_by_mut(|a, b| flow(a) == flow(b)) {
-            let may_join = alike.len() > 1 && alike[0].is_loose;
-            let mut parts = alike.iter().map(|parcel| &parcel.part);
-            match may_join.then(|| cx.engine(alike[0].head.signal).join(&mut parts)).flatten() {
-                Some(joined) => bundle.push(joined, alike),
-                None => {
-                    alike.chunks_mut(1).for_each(|one| bundle.push(one[0].part.clone(), one));
+        bundle.waiters.reserve(parcels.len());
+        bundle.waybill.pieces.reserve(parcels.len());
+        let mut small = Shares::default();
+        for alike in sorted.chunk_by(|a, b| a.kind() == b.kind()) {
+            if !alike[0].is_loose() {
+                for one in alike.chunks(1) {
+                    bundle.push(one[0].packed.clone(), &[(one[0].packed.plain_length(), one)], now);
                 }
+                continue;
+            }
+            let signal = alike[0].sender().signal;
+            let mut add = |bytes: Bytes, parcels| {
+                if load_of(signal, bytes.len()) >= LOOSE_BYTES as u64 {
+                    return bundle.push_loose(&[bytes], &[parcels], now);
+                }
+                small.bytes.push(bytes);
+                small.parcels.push(parcels);
+            };
+            for of_tenant in alike.chunk_by(|a, b| a.sender().tenant == b.sender().tenant) {
+                let mut parts = of_tenant.iter().map(|parcel| &parcel.packed.bytes);
+                match (of_tenant.len() > 1).then(|| cx.engine(signal).join(&mut parts)).flatten() {
+                    Some(joined) => add(joined, of_tenant),
+                    None => {
+                        of_tenant.chunks(1).for_each(|one| add(one[0].packed.bytes.clone(), one))
+                    }
+                }
+            }
+            if !small.bytes.is_empty() {
+                bundle.push_loose(&small.bytes, &small.parcels, now);
+                small.bytes.clear();
+                small.parcels.clear();
             }
         }
         bundle
     }
 
-    fn push(&mut self, part: Bytes, sources: &mut [Parcel]) {
-        let head @ PartHead { newest, is_compressed, .. } = sources[0].head;
-        let newest = sources.iter().fold(newest, |newest, parcel| newest.max(parcel.head.newest));
-        let packed = match sources[0].is_loose {
-            true => {
-                Packed::of_rows(part, sources.iter().map(|source| source.piece.rows as usize).sum())
+    fn push_loose(&mut self, bytes: &[Bytes], parcels: &[&[&Parcel]], now: Instant) {
+        let rows = parcels.iter().copied().flatten().map(|parcel| parcel.piece.rows as usize);
+        let shares = Vec::from_iter(bytes.iter().map(Bytes::len).zip(parcels.iter().copied()));
+        self.push(Packed::of_rows(mixed::join(bytes), rows.sum()), &shares, now);
+    }
+
+    /// Adds a part, given each share's plain length and parcels.
+    fn push(&mut self, packed: Packed, shares: &[(usize, &[&Parcel])], now: Instant) {
+        let mut newest = Timestamp::MIN;
+        let mut deadline = now;
+        for &(plain_bytes, parcels) in shares {
+            let Sender { tenant, is_internal, is_backlog, .. } = *parcels[0].sender();
+            let pieces = parcels.len() as u32;
+            let plain_bytes = plain_bytes as u64;
+            self.waybill.shares.push(Share {
+                tenant,
+                pieces,
+                plain_bytes,
+                is_internal,
+                is_backlog,
+            });
+            for parcel in parcels {
+                newest = newest.max(parcel.newest);
+                deadline = deadline.max(parcel.sender().deadline);
+                self.waybill.pieces.push(parcel.piece);
+                self.waiters.push(Some(parcel.waiter.clone()));
             }
-            false => Packed { bytes: part, is_compressed },
-        };
-        let length = packed.bytes.len() as u64;
-        let is_compressed = packed.is_compressed;
-        let deadline =
-            sources.iter().fold(sources[0].deadline, |last, source| last.max(source.deadline));
-        let millis_left = (deadline - Instant::now()).as_millis() as u32;
-        let pieces = sources.len() as u32;
-        self.heads.push(PartHead { newest, pieces, millis_left, length, is_compressed, ..head });
+        }
+        let (_, first_parcels) = shares[0];
+        let first = first_parcels[0];
+        self.waybill.heads.push(PartHead {
+            target: first.target,
+            signal: first.sender().signal,
+            newest,
+            millis_left: (deadline - now).as_millis() as u32,
+            shares: shares.len() as u32,
+            length: packed.bytes.len() as u64,
+            is_compressed: packed.is_compressed,
+            fence: first.sender().fence,
+        });
         self.parts.push(packed.bytes);
-        self.pieces.extend(sources.iter().map(|parcel| parcel.piece));
-        self.waiters.extend(sources.iter_mut().map(|parcel| parcel.waiter.take()));
     }
 
     pub fn settle(&mut self, piece: u32, outcome: Result<Outcome>, trip: RoundTrip) {
-        if let Some((tally, part)) = self.waiters.get_mut(piece as usize).and_then(Option::take) {
-            tally.settle(part, outcome, Some(trip));
+        if let Some(waiter) = self.waiters.get_mut(piece as usize).and_then(Option::take) {
+            waiter.settle(outcome, Some(trip));
         }
     }
 
     pub fn fail_rest(self, error: impl Fn() -> Error) {
-        let waiters = self.waiters.into_iter().flatten();
-        waiters.for_each(|(tally, part)| tally.settle(part, Err(error()), None));
+        self.waiters.into_iter().flatten().for_each(|waiter| waiter.settle(Err(error()), None));
     }
 }

@@ -17,7 +17,7 @@ use std::{sync::Arc, time::Duration};
 
 pub use ack_times::{AckTimes, Awaited};
 use ack_times::{RoundTrip, Timeline};
-use bundle::{Parcel, pack};
+use bundle::{Parcel, Sender, Waiter, pack};
 use credit::{Credits, PART_COST};
 use damage::Sightings;
 use futures::{StreamExt, TryFutureExt, stream::FuturesUnordered};
@@ -28,7 +28,7 @@ use sampler::Sampler;
 pub(crate) use staging::fetch as fetch_staged;
 use tally::Tally;
 use tokio::time::{Instant, sleep_until, timeout, timeout_at};
-use treering_context::{Context, within};
+use treering_context::{Context, view::Seen, within};
 use treering_core::{
     Batch, DatabaseId, Error, Reason, Refusals, Result, Signal, Tenant, TimeRange, Timestamp,
     nanos, quota::DEAL_EVERY,
@@ -62,15 +62,20 @@ struct Part {
 }
 
 impl Part {
-    fn new(batch: &dyn Batch, database: DatabaseId, rows: Vec<u32>) -> Result<Self> {
+    fn new(
+        batch: &dyn Batch,
+        sender: &Sender,
+        database: DatabaseId,
+        rows: Vec<u32>,
+    ) -> Result<Self> {
         let places = batch.places();
         let times = rows.iter().map(|&row| places[row as usize].1);
         let (oldest, newest) =
             times.fold((Timestamp::MAX, Timestamp::MIN), |a, t| (a.0.min(t), a.1.max(t)));
         let plain = batch.encode(&rows, &[]);
         // A rule that gives an earlier result again may be revising a later one.
-        let is_of_rule = batch.fence().is_some_and(|fence| fence.queriers.is_some());
-        let digest = (!is_of_rule).then(|| xxh3_128(&plain) ^ u128::from(batch.tenant().seed()));
+        let is_of_rule = sender.fence.is_some_and(|fence| fence.queriers.is_some());
+        let digest = (!is_of_rule).then(|| xxh3_128(&plain) ^ u128::from(sender.tenant));
         let encoded = pack(plain, rows.len());
         batch.hold(encoded.bytes.len())?;
         Ok(Self { database, rows, oldest, newest, encoded, digest })
@@ -127,9 +132,12 @@ impl Gateway {
         let awaited = "a map that can route these timestamps: is a coordinator running?";
         let (map, writable) = within(WRITE_DEADLINE, awaited, self.deciding_map(batch)).await??;
         let mut refusals = Refusals::default();
-        let routed = route::route(&map, writable, batch.places(), &mut refusals).into_iter();
-        let parts = routed.map(|(id, rows)| Part::new(batch, id, rows));
-        let parts = parts.collect::<Result<Vec<_>>>()?;
+        let routed = route::route(&map, writable, batch.places(), &mut refusals);
+        let sender = Sender::of(batch, deadline);
+        let mut parts = Vec::with_capacity(routed.len());
+        for (database, rows) in routed {
+            parts.push(Part::new(batch, &sender, database, rows)?);
+        }
         self.note_load(batch, &parts);
         let posted_at = self.cx.now();
         let note_times = |last: Option<&Part>, trip| {
@@ -146,9 +154,10 @@ impl Gateway {
             return refusals.unless_deferred();
         }
 
-        let flow = (batch.tenant().seed(), batch.signal());
-        let cost =
-            parts.iter().map(|part| load_of(flow.1, part.encoded.plain_length()) + PART_COST);
+        let flow = (sender.tenant, sender.signal);
+        let cost = parts
+            .iter()
+            .map(|part| load_of(sender.signal, part.encoded.plain_length()) + PART_COST);
         // A database that has been dormant may take minutes to open. If its requests held credit
         // meanwhile, they would stop the live ones. Only memory bounds them.
         let open_since = map.time.plus_nanos(-nanos(self.cx.config.turn()));
@@ -160,7 +169,7 @@ impl Gateway {
         };
         let claim =
             parts.first().filter(has_stayed_open).map(|_| self.credits.claim(flow, cost.sum()));
-        let tally = Arc::new(Tally::new(parts.len(), claim));
+        let tally = Arc::new(Tally::new(sender, parts.len(), claim));
         let written = self.write_parts(&map, batch, &parts, &tally, deadline).await;
         tally.end(written.as_ref().err());
         let (refused, last, trip) = written?;
@@ -181,9 +190,9 @@ impl Gateway {
         // Nearly every part is stored at its first attempt, and needs no future of its own.
         let mut refusals = Refusals::default();
         let mut further = FuturesUnordered::new();
-        let targets = self.post(map, batch, parts, tally, deadline);
+        let targets = self.post(map, parts, tally);
         let mut is_counting = true;
-        let mut standing = targets.clone();
+        let mut replacements = std::pin::pin!(self.settle_replaced(targets.clone(), tally));
         let mut last_retried = None;
         let mut late = std::pin::pin!(sleep_until(deadline));
         while is_counting || !further.is_empty() {
@@ -202,11 +211,7 @@ impl Gateway {
                     refusals.merge(refused);
                     last_retried = (!is_counting).then_some(at);
                 }
-                // A paused owner never answers.
-                (at, target) = self.cx.view.find(|seen| {
-                    let is_replaced = |target: &mut Target| seen.is_replaced(*target);
-                    standing.iter_mut().enumerate().find_map(|(at, awaited)| Some((at, awaited.take_if(is_replaced)?)))
-                }), if is_counting => tally.settle(at, Err(target.moved()), None),
+                () = &mut replacements, if is_counting => {}
                 () = &mut late => {
                     let cause = match parts.iter().any(|part| part.is_dormant(map)) {
                         true => WAKING,
@@ -223,6 +228,19 @@ impl Gateway {
         let (last, trip) = tally.last();
         let at = last_retried.unwrap_or(last);
         Ok((refusals, at, trip.filter(|_| at == last)))
+    }
+
+    /// Keeps giving up on the parts whose owners are replaced, since a paused owner never answers.
+    async fn settle_replaced(&self, mut targets: Vec<Option<Target>>, tally: &Tally) {
+        let settle = |seen: &Seen| {
+            for (at, target) in targets.iter_mut().enumerate() {
+                if let Some(replaced) = target.take_if(|target| seen.is_replaced(*target)) {
+                    tally.settle(at, Err(replaced.moved()), None);
+                }
+            }
+            None
+        };
+        self.cx.view.find(settle).await
     }
 
     /// Delivers the parts that no earlier attempt at the request has stored.
@@ -274,22 +292,16 @@ impl Gateway {
         let mut sampler = self.sampler.lock();
         let places = batch.places();
         let now = self.cx.now();
+        let signal = batch.signal();
         for Part { rows, encoded, .. } in parts {
             let key = |position: usize| places[rows[position] as usize].0;
-            sampler.add(now, load_of(batch.signal(), encoded.plain_length()), rows.len(), key);
+            sampler.add(now, load_of(signal, encoded.plain_length()), rows.len(), key);
         }
     }
 
     /// Posts each part whose database has an owner, and returns where each went. The
     /// others count as unusual at once.
-    fn post(
-        &self,
-        map: &Map,
-        batch: &dyn Batch,
-        parts: &[Part],
-        tally: &Arc<Tally>,
-        deadline: Instant,
-    ) -> Vec<Option<Target>> {
+    fn post(&self, map: &Map, parts: &[Part], tally: &Arc<Tally>) -> Vec<Option<Target>> {
         let mut parcels = Vec::with_capacity(parts.len());
         let target = |(at, part @ &Part { database, .. }): (usize, &Part)| {
             let Some(lease) = self.cx.view.owner(database) else {
@@ -297,8 +309,8 @@ impl Gateway {
                 return None;
             };
             let target = Target { database, token: lease.token };
-            let parcel = Parcel::new(target, batch, part, deadline, Some((tally.clone(), at)));
-            parcels.push((lease.member, parcel));
+            let waiter = Waiter { tally: tally.clone(), part: at };
+            parcels.push((lease.member, Parcel::new(target, part, map.time, waiter)));
             Some(target)
         };
         let targets = parts.iter().enumerate().map(target).collect();
@@ -364,6 +376,7 @@ impl Gateway {
     ) -> Result<Refusals> {
         let places = batch.places();
         let signal = batch.signal();
+        let sender = Sender::of(batch, deadline);
         let mut part = part.clone();
         let time = |row: &u32| places[*row as usize].1;
 
@@ -386,7 +399,7 @@ impl Gateway {
                     return Ok(refusals);
                 }
                 complete.clear();
-                part = Part::new(batch, database, part.rows)?;
+                part = Part::new(batch, &sender, database, part.rows)?;
             }
             if let Some(Holding::Dormant(_)) = map.holding(database) {
                 self.membership.ask_to_wake(database);
@@ -396,8 +409,9 @@ impl Gateway {
                 if let Some(outcome) = known {
                     return outcome;
                 }
-                let tally = Arc::new(Tally::new(1, None));
-                let parcel = Parcel::new(target, batch, &part, deadline, Some((tally.clone(), 0)));
+                let tally = Arc::new(Tally::new(sender, 1, None));
+                let waiter = Waiter { tally: tally.clone(), part: 0 };
+                let parcel = Parcel::new(target, &part, map.time, waiter);
                 self.outbox.post_again(&map, lease.member, parcel);
                 tally.next_unusual().await.map_or(Ok(Outcome::default()), |(_, outcome)| outcome)
             };

@@ -20,13 +20,13 @@ use treering_map::{
 
 use super::{
     ack_times::RoundTrip,
-    bundle::{Bundle, Parcel},
+    bundle::{Bundle, LOOSE_BYTES, Parcel},
     staging::{self, Staging},
     timetable::{Moment, Timetable},
 };
 use crate::writer::Writer;
 
-/// A message leaves at once when it is this full, or has its share of the bytes below.
+/// A message leaves at once when it is this full and its parts are large, or has its share of the bytes below.
 const FULL_MESSAGE_BYTES: usize = 128 << 10;
 /// The most that is held for all writers, and so has to be sent and checked just before a tick.
 const HELD_BYTES: usize = 2 << 20;
@@ -114,28 +114,30 @@ impl Outbox {
         parcels: impl IntoIterator<Item = (MemberId, Parcel)>,
         has_waited: bool,
     ) {
-        let members = map.members.len();
+        let members = map.members.len().max(1);
+        let ranges = map.epochs.last().map_or(0, |epoch| epoch.firsts.len());
+        let full_bytes = FULL_MESSAGE_BYTES.max(LOOSE_BYTES * ranges / members);
+        let full_bytes = full_bytes.min(HELD_BYTES / members);
         let tick = self.cx.tick();
         let mut ready = Vec::new();
-        let full_bytes = FULL_MESSAGE_BYTES.min(HELD_BYTES / members.max(1));
         let mut guard = self.queues.lock();
         let Queues { by_writer, next_look } = &mut *guard;
         let now = self.now();
         for (writer, parcel) in parcels {
             let Some(address) = map.address(writer) else {
-                let outcome = Err(parcel.head.target.moved());
-                parcel
-                    .waiter
-                    .into_iter()
-                    .for_each(|(tally, at)| tally.settle(at, outcome.clone(), None));
+                parcel.waiter.settle(Err(parcel.target.moved()), None);
                 continue;
             };
             let new = || Queue { address: address.into(), ..Queue::default() };
             let queue = by_writer.entry(writer).or_insert_with(new);
             queue.bytes += weight(&parcel);
             queue.parcels.push(parcel);
-            let departure = queue.timetable.departure(now, tick, has_waited);
-            let due_at = *queue.due_at.insert(departure.min(queue.due_at.unwrap_or(departure)));
+            let departure = || queue.timetable.departure(now, tick, has_waited);
+            let due_at = match queue.due_at {
+                Some(due_at) if has_waited => due_at.min(departure()),
+                due_at => due_at.unwrap_or_else(departure),
+            };
+            queue.due_at = Some(due_at);
             if due_at <= now.monotonic || queue.bytes >= full_bytes {
                 ready.push(writer);
             } else if next_look.is_none_or(|next_look| due_at < next_look) {
@@ -151,7 +153,7 @@ impl Outbox {
         let ready = Vec::from_iter(ready.into_iter().filter_map(take));
         drop(guard);
         // Under heavy load most messages leave from here, which keeps packing off the sockets' lane.
-        let bundle = |(trip, parcels)| (trip, Bundle::new(&self.cx, parcels));
+        let bundle = |(trip, parcels): (_, Vec<_>)| (trip, Bundle::new(&self.cx, &parcels));
         for (trip, bundle) in Vec::from_iter(ready.into_iter().map(bundle)) {
             self.cx.spawn(Lane::Ingest, self.clone().deliver(trip, bundle));
         }
@@ -176,7 +178,7 @@ impl Outbox {
     async fn stage(self: Arc<Self>, held: BTreeMap<MemberId, Vec<Parcel>>) {
         let cx = &self.cx;
         let object = self.cx.random();
-        let bundle = |(writer, parcels)| (writer, Bundle::new(cx, parcels));
+        let bundle = |(writer, parcels): (_, Vec<_>)| (writer, Bundle::new(cx, &parcels));
         let (writers, mut bundles): (Vec<_>, Vec<_>) = held.into_iter().map(bundle).unzip();
         staging::store(cx, object, &mut bundles).await;
         let map = cx.view.map();
@@ -200,7 +202,8 @@ impl Outbox {
                 let outbox = self.clone();
                 let (trip, parcels) = queue.take(writer, now);
                 self.cx.spawn(Lane::Ingest, async move {
-                    let bundle = Bundle::new(&outbox.cx, parcels);
+                    let bundle = Bundle::new(&outbox.cx, &parcels);
+                    drop(parcels);
                     outbox.deliver(trip, bundle).await;
                 });
             }
@@ -255,18 +258,14 @@ impl Outbox {
     }
 
     async fn write(&self, trip: &Trip, bundle: &mut Bundle) -> Result<Written> {
-        let heads = take(&mut bundle.heads);
+        let waybill = take(&mut bundle.waybill);
         let parts = take(&mut bundle.parts);
-        let pieces = take(&mut bundle.pieces);
         if trip.writer == self.cx.id {
-            return self
-                .own_writer
-                .write_parts(heads.into_iter().zip(parts).collect(), &pieces)
-                .await;
+            return self.own_writer.write_parts(waybill, parts).await;
         }
         let request = match bundle.staged.take() {
-            Some(staged) => Request::WriteStaged(heads, pieces, staged),
-            None => Request::Write(heads, pieces),
+            Some(staged) => Request::WriteStaged(waybill, staged),
+            None => Request::Write(waybill),
         };
         self.exchange(trip, request, parts).await
     }
@@ -294,14 +293,14 @@ impl Outbox {
 
 /// About what a parcel adds to its message, weighted by the work that its writer has with it.
 fn weight(parcel: &Parcel) -> usize {
-    load_of(parcel.head.signal, parcel.packed_length()) as usize
+    load_of(parcel.sender().signal, parcel.packed_length()) as usize
 }
 
 impl Parcel {
     /// A guess, if it is not yet packed.
     pub fn packed_length(&self) -> usize {
-        let will_shrink =
-            self.is_loose && treering_wal::is_text(&self.part, self.piece.rows as usize);
-        self.part.len() / if will_shrink { TEXT_SHRINKAGE } else { 1 }
+        let bytes = &self.packed.bytes;
+        let will_shrink = self.is_loose() && treering_wal::is_text(bytes, self.piece.rows as usize);
+        bytes.len() / if will_shrink { TEXT_SHRINKAGE } else { 1 }
     }
 }

@@ -7,9 +7,12 @@ use treering_context::watched::Watched;
 use treering_core::{Error, Result};
 use treering_engine::Outcome;
 
-use super::{ack_times::RoundTrip, credit::Claim};
+use super::{ack_times::RoundTrip, bundle::Sender, credit::Claim};
 
-pub(super) struct Tally(Watched<State>);
+pub(super) struct Tally {
+    pub sender: Sender,
+    state: Watched<State>,
+}
 
 struct State {
     is_awaited: Vec<bool>,
@@ -39,26 +42,27 @@ impl Drop for State {
 }
 
 impl Tally {
-    pub fn new(parts: usize, claim: Option<Claim>) -> Self {
+    pub fn new(sender: Sender, parts: usize, claim: Option<Claim>) -> Self {
         let is_awaited = vec![true; parts];
-        Self(Watched::new(State {
+        let state = Watched::new(State {
             is_awaited,
             awaited: parts,
             last: (0, None),
             unusual: Vec::new(),
             claim,
-        }))
+        });
+        Self { sender, state }
     }
 
     /// Only a part's first outcome counts.
     pub fn settle(&self, part: usize, outcome: Result<Outcome>, trip: Option<RoundTrip>) {
-        self.0.update_quietly_unless(|state| {
+        self.state.update_quietly_unless(|state| {
             if !std::mem::take(&mut state.is_awaited[part]) {
                 return false;
             }
             state.awaited -= 1;
             state.last = (part, trip);
-            if outcome != Ok(Outcome::default()) {
+            if !outcome.as_ref().is_ok_and(Outcome::is_usual) {
                 state.unusual.push((part, outcome));
             }
             state.awaited == 0 || !state.unusual.is_empty()
@@ -66,20 +70,20 @@ impl Tally {
     }
 
     pub fn end(&self, failure: Option<&Error>) {
-        self.0.update(|state| state.end(failure.cloned()));
+        self.state.update(|state| state.end(failure.cloned()));
     }
 
     pub fn awaited(&self) -> usize {
-        self.0.read(|state| state.awaited)
+        self.state.read(|state| state.awaited)
     }
 
     pub fn last(&self) -> (usize, Option<RoundTrip>) {
-        self.0.read(|state| state.last)
+        self.state.read(|state| state.last)
     }
 
     /// Waits for a part that was not simply stored. Gives `None` once there can be no other.
     pub async fn next_unusual(&self) -> Option<(usize, Result<Outcome>)> {
-        self.0.until(|state| state.awaited == 0 || !state.unusual.is_empty()).await;
-        self.0.update(|state| state.unusual.pop())
+        self.state.until(|state| state.awaited == 0 || !state.unusual.is_empty()).await;
+        self.state.update(|state| state.unusual.pop())
     }
 }

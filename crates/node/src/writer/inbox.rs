@@ -13,12 +13,12 @@ use treering_context::{Lane, watched::Watched, within};
 use treering_core::{Error, Result, Signal};
 use treering_engine::Outcome;
 use treering_map::{
-    message::{PartHead, Piece, Receipt, WriterTimes, Written},
+    message::{PartHead, Receipt, Waybill, WriterTimes, Written},
     timers::WRITE_DEADLINE,
 };
 use treering_wal::Packed;
 
-use super::{Writer, intake::Incoming};
+use super::{Writer, incoming::Incoming};
 
 /// Parts in one slot finish together, give or take the scheduler.
 const GATHER_FOR: Duration = Duration::from_millis(3);
@@ -59,14 +59,9 @@ pub(super) type Pending = Arc<Watched<Progress>>;
 pub(super) struct Inbox(Mutex<BTreeMap<u64, (Duration, Pending)>>);
 
 impl Writer {
-    pub async fn write_all(
-        self: &Arc<Self>,
-        heads: Vec<PartHead>,
-        pieces: &[Piece],
-        mut tail: Bytes,
-    ) -> Result<Written> {
-        let mut parts = Vec::with_capacity(heads.len());
-        for head in heads {
+    pub async fn write_all(self: &Arc<Self>, waybill: Waybill, mut tail: Bytes) -> Result<Written> {
+        let mut parts = Vec::with_capacity(waybill.heads.len());
+        for head in &waybill.heads {
             if head.length > tail.len() as u64 {
                 return Err(Error::Unavailable("a write from another node is cut short".into()));
             }
@@ -76,16 +71,16 @@ impl Writer {
                 // message alive until they are flushed.
                 part = Bytes::copy_from_slice(&part);
             }
-            parts.push((head, part));
+            parts.push(part);
         }
-        self.write_parts(parts, pieces).await
+        self.write_parts(waybill, parts).await
     }
 
     /// The parts are written to the end, even if this future is dropped.
     pub async fn write_parts(
         self: &Arc<Self>,
-        parts: Vec<(PartHead, Bytes)>,
-        pieces: &[Piece],
+        Waybill { heads, shares, pieces }: Waybill,
+        parts: Vec<Bytes>,
     ) -> Result<Written> {
         let unfinished = pieces.len();
         let arrived_at = self.cx.now();
@@ -96,25 +91,25 @@ impl Writer {
             arrived_at,
             ..Progress::default()
         }));
-        let mut pieces = (0..).zip(pieces.iter().copied());
+        let mut shares = shares.into_iter();
+        let mut pieces = (0..).zip(pieces);
         let now = Instant::now();
         let write = |(head, bytes): (PartHead, Bytes)| {
-            let (numbers, pieces) = pieces.by_ref().take(head.pieces as usize).unzip();
-            let deadline = now + Duration::from_millis(head.millis_left.into());
-            let packed = Packed { bytes, is_compressed: head.is_compressed };
-            let pending = pending.clone();
-            let taken_at = arrived_at;
+            let shares = Vec::from_iter(shares.by_ref().take(head.shares as usize));
+            let count = shares.iter().map(|share| share.pieces as usize).sum();
+            let (numbers, pieces) = pieces.by_ref().take(count).unzip();
             self.clone().write(Incoming {
                 head,
-                packed,
+                packed: Packed { bytes, is_compressed: head.is_compressed },
+                shares,
                 numbers,
                 pieces,
-                deadline,
-                pending,
-                taken_at,
+                deadline: now + Duration::from_millis(head.millis_left.into()),
+                pending: pending.clone(),
+                taken_at: arrived_at,
             })
         };
-        let writes = parts.into_iter().map(write);
+        let writes = heads.into_iter().zip(parts).map(write);
         // One task is cheaper. But its parts would wait side by side, get all turns, and run on one core.
         match self.intake.turns.are_taken() {
             true => writes.for_each(|write| self.spawn_writes([write], &pending)),
@@ -156,7 +151,7 @@ impl Writer {
         part.pending.update_quietly_unless(|progress| {
             let had_none = progress.outcomes.is_empty();
             for (number, outcome) in outcomes {
-                let is_usual = outcome == Ok(Outcome::default());
+                let is_usual = outcome.as_ref().is_ok_and(Outcome::is_usual);
                 progress.outcomes.push((number, (!is_usual).then(|| Box::new(outcome))));
                 progress.unfinished -= 1;
             }

@@ -2,6 +2,7 @@
 
 mod feed;
 mod inbox;
+mod incoming;
 mod intake;
 mod peers;
 mod proof;
