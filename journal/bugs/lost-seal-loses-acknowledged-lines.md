@@ -9,9 +9,9 @@
 **Fix** (`log/fence.rs`). A sealer also writes `sealed/LOG`. Each attempt to PUT a slot goes with [a second proof](../../docs/internals/log.md#takeover): the standbys' word, or else a GET that finds no mark. Either ends the wait.
 
 **Tests.** `sim::lost_seals` has a writer that is paused, frozen, or replaced by its standby unnoticed. The first two were an expected failure. Others there hold that an owner with a standby makes no GET, and that an unreadable mark delays no write.
-The model `lost_seals` has the mark and the standby's word, but not the limit of 225 ms.
+The model `lost_seals` has the mark, and the word of the standby and of the map.
 
-**Cost.** One small call to each standby for each slot, and one PUT for each seal. A slot with a database that has no standby takes a GET, which is $5 a month beside a busy log's $65, and waits for it for up to 225 ms.
+**Cost.** One small call to each standby for each slot, and one PUT for each seal. A slot with a database that has no standby takes a GET, which is $5 a month beside a busy log's $65, and waits for it, or for [the map](#a-look-that-came-too-late).
 
 ## A mark that is lost too
 
@@ -23,12 +23,32 @@ A lost mark costs its writer a new log. `a_writer_that_wakes_after_its_seals_and
 - Writers of earlier releases stop at any mark, so the same overwrite fences them. Their logs need no mark to be replayed.
 - A writer that dies before its first claim leaves only a mark, so the collector lists `sealed/` too: one more listing a round.
 
+## A look that came too late
+
+A writer with no standby gave its look 225 ms, and then acknowledged if its clock said that it had lately been in touch. That is no proof: after a freeze, the clock says so wrongly.
+Writing the test for it showed a second hole, which needs no freeze. A standby takes over unnoticed, dies, and is dismissed. The map still grants the owner its lease, so the owner acknowledged after 225 ms.
+
+Now no proof rests on the clock. Without a standby, a successor needs a new lease first, so a read of the map that began after the PUT will do in place of the look. After a dismissal nothing but one look will do.
+
+| Option | Verdict |
+| --- | --- |
+| Always wait for the look | Undone before, in the table below |
+| Compare the reply's `Date` with the writer's clock | Reasoned. It has whole seconds, so it only turns the hole into one for short freezes |
+| Rewrite the mark with `If-Match` | Reasoned. It works whenever slots do. But GCS and R2 take one such write a second, and MinIO creates a mark that is missing |
+| List the marks in place of reading the map | Reasoned. The same proof, but at twelve times a GET's price for most slots of a slow store. It is kept for a mark that cannot be read for 500 ms, or one dismissal would stop such a writer for good |
+| Take the map's word as soon as it comes | Built, and two tests failed. They seal a log with no new lease, which only the look can show. So the look keeps its 225 ms |
+| **Read the map after 80 ms, and take its word after 225** | Built. `a_mark_that_cannot_be_read_holds_no_write_for_over_500_ms` passes unchanged |
+
+**Cost.** A look of over 80 ms adds a conditional GET of the map. A database with no standby now takes no writes while the store answers none of the three reads, where it used to go on while the coordinator was in touch.
+
+**Tests.** `a_writer_that_was_alone_and_cannot_read_the_mark_acknowledges_nothing_if_its_clock_stood_still` and `a_writer_whose_standby_took_over_and_was_dismissed_acknowledges_nothing` failed before. The model fails without either rule.
+
 ## What is left
 
 [The manual](../../docs/repair.md#losses-that-go-unnoticed) states these.
 
 - The store can lose the seals and put the mark back to `open`, which undoes all that the sealer wrote.
-- A writer whose clock stood still does not know that it was away. It still acknowledges if that happened in the middle of one upload, or if it has no standby and its look takes over 225 ms.
+- A writer whose clock stood still does not know that it was away. It still acknowledges if that happened in the middle of one upload.
 - The slot that the woken writer stores stays in the seal's place, unacknowledged. [No later replay reads it](slot-in-lost-seals-place.md).
 
 The recorded place of a seal does not help the first case. It binds readers, and there the writer has acknowledged. Replaying that slot is no cure either, since the successor has given out the same series ids.

@@ -22,6 +22,10 @@ enum Safeguard {
     /// Without it, the model is that of a machine whose clock stops in the middle of a PUT.
     LookAfterSlowPut,
     OnlyFollowerVouches,
+    /// A writer with no standby reads the map again, however new its copy seems by its clock.
+    NewMap,
+    /// The map proves nothing after a standby's dismissal, until a look has found the mark open.
+    LookAfterDismissal,
     /// `Manifest::seals`.
     RecordedPlace,
     /// `Footer::seals`.
@@ -48,6 +52,18 @@ enum Mark {
     Lost,
 }
 
+/// What the map says of the successor.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+enum Role {
+    #[default]
+    None,
+    /// It may take over with no change to the map.
+    Standby,
+    /// It was a standby, and serves only if it had taken over by then.
+    Dismissed,
+    Owner,
+}
+
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 struct Attempt {
     is_proven: bool,
@@ -60,6 +76,8 @@ struct Attempt {
 struct State {
     places: [Place; SLOTS + 1],
     mark: Mark,
+    successor: Role,
+    has_looked_since_dismissal: bool,
     has_lost_seals: bool,
     has_lost_backup: bool,
     /// The successor's log has a slot, whose records build on what it has replayed.
@@ -78,6 +96,11 @@ enum Step {
     Look,
     /// The successor's word, which does as well as a look.
     Ask,
+    /// The map's word, for a writer that has no standby.
+    ReadMap,
+    Appoint,
+    Dismiss,
+    Grant,
     Put,
     Acknowledge,
     /// `Scanner::seal` sends these two together.
@@ -114,7 +137,7 @@ impl Model for LostSeals {
     fn actions(&self, _: &State, actions: &mut Vec<Step>) {
         use Step::*;
         actions.extend([Send, Look, Ask, Put, Acknowledge, Seal, Mark, SuccessorLogs, ReplayLater]);
-        actions.extend([LoseSeals, LoseMark, LoseBackup]);
+        actions.extend([LoseSeals, LoseMark, LoseBackup, ReadMap, Appoint, Dismiss, Grant]);
     }
 
     fn next_state(&self, last: &State, step: Step) -> Option<State> {
@@ -123,6 +146,7 @@ impl Model for LostSeals {
         let serves = last.replayed().is_some();
         let seems_open = last.mark == Mark::Open
             || last.mark == Mark::Lost && !self.holds(Safeguard::LookNeedsOpenMark);
+        let may_take_over = matches!(last.successor, Role::Standby | Role::Owner);
         match step {
             Step::Send if next < SLOTS => {
                 let earlier = last.attempt.filter(|_| !self.holds(Safeguard::LookWithEachAttempt));
@@ -132,7 +156,24 @@ impl Model for LostSeals {
                     ..Attempt::default()
                 });
             }
-            Step::Look if seems_open => state.attempt.as_mut()?.is_proven = true,
+            Step::Look if seems_open => {
+                state.attempt.as_mut()?.is_proven = true;
+                state.has_looked_since_dismissal = last.successor == Role::Dismissed;
+            }
+            Step::ReadMap => {
+                state.attempt.as_mut()?.is_proven |= match last.successor {
+                    Role::None => true,
+                    Role::Standby => false,
+                    Role::Dismissed => {
+                        last.has_looked_since_dismissal
+                            || !self.holds(Safeguard::LookAfterDismissal)
+                    }
+                    Role::Owner => !self.holds(Safeguard::NewMap),
+                };
+            }
+            Step::Appoint if last.successor == Role::None => state.successor = Role::Standby,
+            Step::Dismiss if last.successor == Role::Standby => state.successor = Role::Dismissed,
+            Step::Grant => state.successor = Role::Owner,
             Step::Ask
                 if last.sealed_at.is_none() && !last.has_marked
                     || !self.holds(Safeguard::OnlyFollowerVouches) =>
@@ -149,7 +190,7 @@ impl Model for LostSeals {
                 state.attempt.take_if(|attempt| attempt.is_stored && attempt.is_proven)?;
                 state.acknowledged += 1;
             }
-            Step::Seal if last.sealed_at.is_none() => {
+            Step::Seal if may_take_over && last.sealed_at.is_none() => {
                 let end = last.places.iter().position(|&place| place == Place::Free)?;
                 state.places[end] = Place::Seal;
                 state.sealed_at = Some(end);
@@ -157,7 +198,7 @@ impl Model for LostSeals {
                     state.places = last.places;
                 }
             }
-            Step::Mark if !last.has_marked => {
+            Step::Mark if may_take_over && !last.has_marked => {
                 state.has_marked = true;
                 if self.holds(Safeguard::Mark) {
                     state.mark = Mark::Sealed;
@@ -218,6 +259,9 @@ fn each_safeguard_against_lost_seals_is_needed() {
     for safeguard in
         [Seal, Mark, LookNeedsOpenMark, LookWithEachAttempt, LookAfterSlowPut, OnlyFollowerVouches]
     {
+        refute(safeguard, LostSeals { removed: Some(safeguard) }, SEEN);
+    }
+    for safeguard in [NewMap, LookAfterDismissal] {
         refute(safeguard, LostSeals { removed: Some(safeguard) }, SEEN);
     }
     for safeguard in [RecordedPlace, RepeatedPlace] {

@@ -32,6 +32,7 @@ impl Cluster {
         self.lose_all_seals();
         world.store.faults.lock().cut_off.insert((OWNER, true));
         world.store.faults.lock().unreadable = Some("sealed/".into());
+        world.store.faults.lock().cannot_list.insert(OWNER);
         let owner = world.hosts()[OWNER].clone();
         let records = clients.records(5, 64, world.now());
         clients.expect(Signal::Logs, &records);
@@ -200,17 +201,51 @@ fn the_place_of_a_seal_shows_that_the_slots_before_it_are_lost() {
     }
 }
 
-#[test]
-fn nor_one_that_was_alone_and_cannot_read_the_mark() {
+fn replace_a_lone_writer(pause: fn(&Host)) {
     for seed in 0..8 {
         simulate(async {
             let cluster = Cluster::start(seed, 1, Config::new("")).await;
             cluster.send_now(Signal::Logs, 2).await;
-            cluster.world.hosts()[OWNER].pause();
+            pause(&cluster.world.hosts()[OWNER]);
             cluster.world.add_machines(1);
             cluster.world.isolate(OWNER);
             sleep(seconds(20)).await;
             cluster.write_past_the_seals().await;
+        });
+    }
+}
+
+#[test]
+fn a_writer_that_was_alone_and_cannot_read_the_mark_acknowledges_nothing_after_a_pause() {
+    replace_a_lone_writer(Host::pause);
+}
+
+#[test]
+fn a_writer_that_was_alone_and_cannot_read_the_mark_acknowledges_nothing_if_its_clock_stood_still()
+{
+    replace_a_lone_writer(Host::freeze);
+}
+
+/// The map still grants the owner its leases, so only the mark shows that it has been replaced.
+#[test]
+fn a_writer_whose_standby_took_over_and_was_dismissed_acknowledges_nothing() {
+    for seed in 0..8 {
+        simulate(async {
+            let cluster = trio(seed).await;
+            let world = &cluster.world;
+            cluster.send_now(Signal::Logs, 8).await;
+            world.store.faults.lock().unwritable = Some("map");
+            cluster.promote_unnoticed().await;
+            world.hosts()[STANDBY].kill();
+            cluster.lose_all_seals();
+            world.store.faults.lock().unreadable = Some("sealed/".into());
+            // Or the owner would open the database again, and rightly acknowledge.
+            world.store.faults.lock().unwritable = Some("manifest");
+            world.until_map(|map| map.databases().all(|db| db.holding.standby().is_none())).await;
+            let records = cluster.clients.records(5, 64, world.now());
+            let owner = world.hosts()[OWNER].clone();
+            let reply = cluster.clients.try_send(&owner, Signal::Logs, &records).await;
+            assert!(reply.is_err(), "seed {seed}: it acknowledged in a seal's place");
         });
     }
 }

@@ -1,13 +1,16 @@
 //! How a writer learns that its log has been sealed.
 //!
 //! A seal takes the place of the next slot, which it no longer does once the store has lost it. So each PUT of
-//! a slot comes with a second proof: the standbys' word, or else a look at the log's mark. Either will do, so
-//! neither can hold a writer up. The mark lies outside the log's folder. The writer creates it as open, and a
+//! a slot comes with a second proof: the word of the standbys, and of the map where there is none, or else a
+//! look at the log's mark. Either will do, so neither can hold a writer up. Each is asked for anew, since a
+//! writer whose clock has stood still cannot tell how old its knowledge is.
+//!
+//! The mark lies outside the log's folder. The writer creates it as open, and a
 //! sealer overwrites it, so a mark that is lost proves nothing, and stops the writer as a seal does.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    sync::{Arc, atomic::Ordering},
+    sync::Arc,
     time::Duration,
 };
 
@@ -32,15 +35,19 @@ use super::{Log, LogId, slot};
 const SLOW_PUT: Duration = SILENCE.saturating_add(SIGN_OF_LIFE_EVERY);
 /// Standbys usually answer within this, which saves the look.
 const LOOK_AFTER: Duration = Duration::from_millis(10);
-/// A writer that has no reason to doubt its leases gives the store this long to show the mark.
+/// A look also shows a seal that came with no new lease, so the map's word counts only after this.
 const LOOK_WITHIN: Duration = Duration::from_millis(225);
+/// Most looks are answered within this, which saves reading the map too.
+const READ_MAP_AFTER: Duration = Duration::from_millis(80);
+/// A mark that cannot be read for this long is sought in a listing, where its size tells if it is open.
+const LIST_MARK_AFTER: Duration = Duration::from_millis(500);
 
 /// What a writer knows of its leases without a look.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Standing {
     Doubtful,
-    /// The leases hold, unless this node's clock has stood still.
-    Likely,
+    /// Any successor would first need a new lease, which a new read of the map would show.
+    AsMapSays,
     Vouched,
 }
 
@@ -109,11 +116,20 @@ impl Log {
         };
         let word = async {
             loop {
-                let is_look_late = cx.now() >= began + LOOK_WITHIN;
+                let is_map_new = cx.view.seen().confirmed_at > began;
                 match self.standing(&targets).await {
+                    Standing::Vouched => return Ok(()),
+                    Standing::AsMapSays if is_map_new => {
+                        cx.sleep_until(began + LOOK_WITHIN).await;
+                        return Ok(());
+                    }
+                    Standing::AsMapSays => {
+                        cx.sleep_until(began + READ_MAP_AFTER).await;
+                        if cx.view.poll(&cx.control, true).await.is_err() {
+                            sleep(SIGN_OF_LIFE_EVERY).await;
+                        }
+                    }
                     Standing::Doubtful => sleep(SIGN_OF_LIFE_EVERY).await,
-                    Standing::Likely if !is_look_late => cx.sleep_until(began + LOOK_WITHIN).await,
-                    Standing::Likely | Standing::Vouched => return Ok(()),
                 }
             }
         };
@@ -124,15 +140,40 @@ impl Log {
         }
     }
 
+    /// Fails unless the log's mark is there and open.
     async fn look(&self) -> Result<()> {
-        let generation = self.cx.view.map().generation;
-        match self.cx.data.for_slots().get(&self.id.mark()).await? {
-            Some(mark) if mark.bytes == OPEN => {}
-            Some(_) => return Err(self.sealed()),
-            None => return Err(Error::Stale(format!("object {} is missing", self.id.mark()))),
+        let map = self.cx.view.map();
+        let bucket = self.cx.data.for_slots();
+        let path = self.id.mark();
+        let by_listing = async {
+            sleep(LIST_MARK_AFTER).await;
+            let marks = bucket.list(&layout::seal_marks()).await?;
+            let mark = marks.iter().find(|mark| mark.location == path);
+            Result::<_>::Ok(mark.map(|mark| mark.size == OPEN.len() as u64))
+        };
+        let is_open = tokio::select! {
+            biased;
+            mark = bucket.get(&path) => mark?.map(|mark| mark.bytes == OPEN),
+            is_open = by_listing => is_open?,
+        };
+        match is_open {
+            Some(true) => {}
+            Some(false) => return Err(self.sealed()),
+            None => return Err(Error::Stale(format!("object {path} is missing"))),
         }
-        self.unmarked_at.fetch_max(generation, Ordering::Relaxed);
+        let mut open_as_of = self.open_as_of.lock();
+        if open_as_of.as_ref().is_none_or(|known| known.generation < map.generation) {
+            *open_as_of = Some(map);
+        }
         Ok(())
+    }
+
+    /// Whether a dismissed standby may have taken over before it left the map. It would have marked the
+    /// log by then, so one look rules that out. Neither the map nor a later standby can.
+    fn may_have_served(&self, target: Target, map: &Map) -> bool {
+        let dismissed = |map: &Map| map.holding(target.database).and_then(Holding::dismissed);
+        let cleared = self.open_as_of.lock().as_deref().and_then(dismissed);
+        dismissed(map) > cleared.max(Some(target.token))
     }
 
     fn witnesses(&self, map: &Map, targets: &[Target]) -> Witnesses {
@@ -140,7 +181,9 @@ impl Log {
         for &target in
             targets.iter().filter(|&&target| self.queue.read(|queue| queue.acknowledges(target)))
         {
-            if !(self.cx.view.is_in_touch() && map.grants(target.database, target.token)) {
+            let is_granted =
+                self.cx.view.is_in_touch() && map.grants(target.database, target.token);
+            if !is_granted || self.may_have_served(target, map) {
                 return (BTreeMap::new(), Standing::Doubtful);
             }
             let holding = map.holding(target.database);
@@ -148,12 +191,8 @@ impl Log {
             if let Some(standby) = standby {
                 let leases = [target, Target { token: standby.token, ..target }];
                 standbys.entry(standby.member).or_default().push(leases);
-            }
-            // A standby cannot speak for those before it.
-            let is_first = holding.and_then(Holding::dismissed) <= Some(target.token);
-            let unmarked_at = self.unmarked_at.load(Ordering::Relaxed);
-            if !standby.is_some_and(|standby| is_first || standby.token.0 <= unmarked_at) {
-                most = Standing::Likely;
+            } else {
+                most = Standing::AsMapSays;
             }
         }
         (standbys, most)
@@ -169,7 +208,7 @@ impl Log {
             let word: BTreeSet<Target> = word.unwrap_or_default();
             match [0, 1].map(|whose| leases.iter().all(|pair| word.contains(&pair[whose]))) {
                 [true, true] => Standing::Vouched,
-                [false, true] => Standing::Likely,
+                [false, true] => Standing::AsMapSays,
                 [_, false] => Standing::Doubtful,
             }
         };

@@ -3,14 +3,11 @@
 //! Records queue until the next tick, and then go out as one slot while earlier slots may still
 //! be in flight. Slots are handed to their databases strictly in order.
 
-use std::{
-    collections::BTreeMap,
-    sync::{Arc, atomic::AtomicU64},
-    time::Duration,
-};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use futures::{FutureExt, future::BoxFuture};
 use object_store::PutPayload;
+use parking_lot::Mutex;
 use tokio::{
     sync::mpsc,
     time::{sleep, timeout},
@@ -18,7 +15,7 @@ use tokio::{
 use treering_context::{Context, Lane, watched::Watched};
 use treering_core::{Result, Signal, TimeRange, Timestamp, nanos};
 use treering_map::{
-    layout,
+    Map, layout,
     message::Target,
     safeguard::{self, Safeguard},
 };
@@ -42,8 +39,8 @@ pub(super) struct Log {
     pub(super) cx: Arc<Context>,
     pub(super) id: LogId,
     pub queue: Watched<Queue>,
-    /// The generation of the map when the last look began that found the log open.
-    pub(super) unmarked_at: AtomicU64,
+    /// The newest map with which a look began that found the log open.
+    pub(super) open_as_of: Mutex<Option<Arc<Map>>>,
 }
 
 struct Flight {
@@ -65,7 +62,7 @@ impl Log {
             cx: cx.clone(),
             id,
             queue: Default::default(),
-            unmarked_at: Default::default(),
+            open_as_of: Default::default(),
         });
         let stream = log.queue.update(|queue| log.stream(queue, first));
         let writing = log.clone();
