@@ -35,7 +35,7 @@ needs `--relabel-older` before a backfill. That switch also serves a label that 
 - A series that gets other labels shows under both for five minutes, as it did before. Stale markers for the former labels were weighed and not built: under a rule against a flood they would go on making its series.
 - One sender with a fast clock delays the start for all tenants, by its lead.
 - Former rules stay in the policy for the retention, once for each named tenant. Their patterns are now compiled at first use.
-- An exemplar goes by its own time, so [the search covers lines too](bugs/resent-exemplar-shows-under-both-labels.md), unless the cluster has no samples.
+- An exemplar goes by its own time, so [the search covers lines too](bugs/resent-exemplar-shows-under-both-labels.md). In a cluster with no samples, an exemplar that may be a resend is refused.
 - If the map is lost in the second between a change and its backup, the restored map has the former rules again.
 
 ## Tests

@@ -6,7 +6,7 @@ use std::sync::OnceLock;
 
 use serde::{Deserialize, Serialize};
 
-pub use self::history::{Provisional, Relabelling};
+pub use self::history::{Ends, Provisional, Relabelling};
 use crate::{
     Error, Labels, Result,
     re2::{self, Regex},

@@ -355,8 +355,15 @@ impl<'a> Samples<'a> {
             self.refuse_exemplar((Reason::Unsupported, cause));
         } else if self.accepts(millis) {
             let owned = |labels: &LabelsRef<'_>| Labels::from_packed(labels.packed());
-            let series = self.context.relabelled(owned(series), Timestamp::from_millis(millis))?;
-            let series = series.unwrap_or_default();
+            let time = Timestamp::from_millis(millis);
+            let sent = series.packed();
+            let series = self.context.relabelled(owned(series), time)?.unwrap_or_default();
+            if self.context.relabel.may_double_exemplar(sent, &series, time) {
+                let cause = "an exemplar from before the tenant's relabelling was loaded may be \
+                             stored under its former labels. Later ones are accepted";
+                self.refuse_exemplar((Reason::TooOld, cause.into()));
+                return Ok(());
+            }
             let exemplar = Exemplar { series, labels: owned(labels), value };
             let stream = exemplar.stream();
             let line = exemplar.line();

@@ -20,6 +20,17 @@ pub struct Relabelling {
     /// In order of time.
     former: Vec<Former>,
     provisional: Option<Provisional>,
+    /// Rules under which no sample was stored, so that later ones took over their times. Lines were
+    /// stored until each one's end, and some may be exemplars.
+    without_samples: Vec<Former>,
+}
+
+/// Times after those of all stored records, of any tenant.
+#[derive(Clone, Copy)]
+pub struct Ends {
+    pub samples: Timestamp,
+    /// Exemplars are stored as lines, and a database's account of its changes does not tell them apart.
+    pub lines: Timestamp,
 }
 
 #[derive(Deserialize)]
@@ -31,6 +42,8 @@ enum Stored {
         current: Vec<Relabel>,
         former: Vec<Former>,
         provisional: Option<Provisional>,
+        #[serde(default)]
+        without_samples: Vec<Former>,
     },
 }
 
@@ -38,8 +51,8 @@ impl From<Stored> for Relabelling {
     fn from(stored: Stored) -> Self {
         match stored {
             Stored::ForAllTimes(current) => Self::for_all_times(current),
-            Stored::ByTime { current, former, provisional } => {
-                Self { current, former, provisional }
+            Stored::ByTime { current, former, provisional, without_samples } => {
+                Self { current, former, provisional, without_samples }
             }
         }
     }
@@ -124,6 +137,14 @@ impl Relabelling {
             && self.apply(sent.clone(), time) != apply_all(&self.current, sent.clone())
     }
 
+    /// Whether an exemplar that would now get the labels `stored` may already be stored under others.
+    pub fn may_double_exemplar(&self, sent: &str, stored: &Labels, time: Timestamp) -> bool {
+        let mut earlier = self.without_samples.iter().filter(|former| time < former.until);
+        earlier.any(|former| {
+            apply_all(&former.rules, Labels::from_packed(sent)).as_ref() != Some(stored)
+        })
+    }
+
     fn ended_by(&self, time: Timestamp) -> usize {
         self.former.partition_point(|former| former.until <= time)
     }
@@ -140,22 +161,28 @@ impl Relabelling {
     }
 
     /// Makes final the start of rules that came by the policy of version `drained`, or before it. No
-    /// sample from `end_of_samples` on may have been stored, or be on its way, by a policy before that.
+    /// record from `ends` on may have been stored, or be on its way, by a policy before that.
     /// No map later than `until` may take up this change.
-    pub fn settle(&mut self, drained: u64, end_of_samples: Timestamp, until: Timestamp) {
+    pub fn settle(&mut self, drained: u64, ends: Ends, until: Timestamp) {
         let settled = self.provisional.take_if(|provisional| provisional.version <= drained);
         if settled.is_some_and(|provisional| until <= provisional.lapses)
             && let Some(mut last) = self.former.pop()
-            && end_of_samples > self.start()
         {
-            last.until = last.until.min(end_of_samples);
-            self.former.push(last);
+            let end = ends.samples.max(ends.lines);
+            last.until = last.until.min(end);
+            // Where there are no samples, lines must not keep rules from a backfill.
+            if end > self.start() && ends.samples == Timestamp::MIN {
+                self.without_samples.push(last);
+            } else if end > self.start() {
+                self.former.push(last);
+            }
         }
     }
 
     /// Drops the rules that concern only samples before `floor`.
     pub fn forget_before(&mut self, floor: Timestamp) {
         self.former.retain(|former| former.until > floor);
+        self.without_samples.retain(|former| former.until > floor);
         self.provisional.take_if(|_| self.former.is_empty());
     }
 }
@@ -213,10 +240,29 @@ mod tests {
             assert_eq!(waits(&sent(), 199), is_in_time);
             assert!(!waits(&sent(), 200) && !waits(&Labels::from_sorted([("pod", "a")]), 199));
 
-            relabelling.settle(PROVISIONAL.version, Timestamp::from_secs(50), map_time);
+            let ends = Ends { samples: Timestamp::from_secs(50), lines: Timestamp::MIN };
+            relabelling.settle(PROVISIONAL.version, ends, map_time);
             let start_secs = if is_in_time { 50 } else { 200 };
             assert_eq!(relabelling.start(), Timestamp::from_secs(start_secs));
         }
+    }
+
+    #[test]
+    fn only_an_exemplar_before_the_last_line_whose_labels_have_changed_may_double() {
+        let mut relabelling = Relabelling::default();
+        replace(&mut relabelling, &[dropping("user")], 200);
+        let ends = Ends { samples: Timestamp::MIN, lines: Timestamp::from_secs(50) };
+        relabelling.settle(PROVISIONAL.version, ends, Timestamp::MIN);
+        assert_eq!(names_at(&relabelling, 1).unwrap(), "pod");
+
+        let relabelling: Relabelling =
+            wire::decode_tagged(&wire::encode_tagged(&relabelling)).unwrap();
+        let stored = Labels::from_sorted([("pod", "a")]);
+        let may_double = |sent: &Labels, seconds| {
+            relabelling.may_double_exemplar(sent.packed(), &stored, Timestamp::from_secs(seconds))
+        };
+        assert!(may_double(&sent(), 49));
+        assert!(!may_double(&sent(), 50) && !may_double(&stored, 49));
     }
 
     #[test]

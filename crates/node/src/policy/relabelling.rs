@@ -7,7 +7,7 @@ use treering_context::within;
 use treering_core::{
     Error, Result, Revision, Signal, TimeRange, Timestamp, nanos,
     policy::{Policy, Terms},
-    relabel::Provisional,
+    relabel::{Ends, Provisional},
 };
 use treering_map::{Map, Placement, version::FENCED_UPGRADE};
 
@@ -54,17 +54,17 @@ impl Node {
             let search = async {
                 self.drain_writes(TimeRange::ALL).await?;
                 is_drained = true;
-                self.end_of_samples_and_exemplars().await
+                self.ends().await
             };
             let found = within(SEARCH_WITHIN, "the newest sample", search).await.flatten();
-            let end = found.unwrap_or_else(|error| {
+            let ends = found.unwrap_or_else(|error| {
                 tracing::warn!(%error, "new relabelling starts at the horizon");
-                Timestamp::MAX
+                Ends { samples: Timestamp::MAX, lines: Timestamp::MAX }
             });
             let drained = policy.version;
             self.change_policy(move |Draft { policy, until, .. }| {
                 for terms in policy.tenants.values_mut().chain([&mut policy.defaults]) {
-                    terms.relabel.settle(drained, end, until);
+                    terms.relabel.settle(drained, ends, until);
                 }
                 Ok(())
             })
@@ -80,14 +80,11 @@ impl Node {
         })
     }
 
-    /// Exemplars are stored as lines, and a database's account of its changes does not tell them
-    /// from other lines. Where there are no samples, lines must not keep rules from a backfill.
-    async fn end_of_samples_and_exemplars(&self) -> Result<Timestamp> {
+    async fn ends(&self) -> Result<Ends> {
         let map = self.0.cx.current_map().await?;
-        match self.end_of(Signal::Metrics, &map).await? {
-            Timestamp::MIN => Ok(Timestamp::MIN),
-            end_of_samples => Ok(end_of_samples.max(self.end_of(Signal::Logs, &map).await?)),
-        }
+        let samples = self.end_of(Signal::Metrics, &map).await?;
+        let lines = self.end_of(Signal::Logs, &map).await?;
+        Ok(Ends { samples, lines })
     }
 
     /// A time after that of every stored record of a signal, of any tenant.

@@ -119,8 +119,7 @@ fn an_exemplar_that_is_dated_after_every_sample_keeps_its_labels_when_it_is_rese
 }
 
 #[test]
-#[should_panic = "the exemplar shows under both labels"]
-fn known_issue_a_resent_exemplar_keeps_its_labels_in_a_cluster_that_has_no_samples() {
+fn a_resent_exemplar_keeps_its_labels_in_a_cluster_that_has_no_samples() {
     // The point is refused as too old.
     resend_an_exemplar(10 * 365 * 86_400_000);
 }
