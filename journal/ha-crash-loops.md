@@ -38,15 +38,36 @@ Reading one replica for the whole window was rejected on paper. Where a replica 
 ## What is left
 
 - In the one window that still counts too much, the skew matches the rhythm of the restarts, so that the samples fit right clocks too. No rule can tell those apart.
-- A subquery has an extra reset in 6 of the 2,380 worlds, where it had 81, and its increase is over 100 s of growth too high in 2. Each step there decides alone, from a bounded history.
-  Four of the six scrape every 10 minutes. With right clocks 2 of 1,929 crash loops have that fault, as before. In the one that scrapes every 15 s, a selector went back to a reading 110 s old,
-  probably because a replica missed a restart in a gap, and so seemed to deny a fall. Ignoring gaps of over 200 s as witnesses changed nothing. Two tests named `known_issue_a_subquery_counts_each_restart_once_…` are expected to fail.
-- Remote reads, and range functions under a counter's subquery, read the fixed series of `merge.rs`, which was not changed.
+- A subquery has an extra reset in 2 of 4,001 crash loops, both under wrong clocks, after [the second attempt](#subqueries-again).
+  In seed 2171 the replicas take turns at most scrapes. Each step traces what was shown from a bounded history, so the verdict changes as that slides, and the selector goes back and forth between the last two readings.
+  A test named `known_issue_a_subquery_counts_each_restart_once_…` is expected to fail. Seed 3039 goes wrong in the fixed series, between two replicas that have no overlap near the end, and was not traced further.
+- A remote read has no function that says that a series is a counter. One that falls twice within minutes passes for a gauge, whose samples all show in the order of their dates.
+
+## Subqueries again
+
+The first attempt left an extra reset in 6 of 2,380 worlds for a subquery of a selector. Range functions under a counter's subquery read the fixed series of `merge.rs`, which it had not changed.
+Asking `resets(last_over_time(hits[2m])[…])` showed that those were far worse: 25 of 1,000 crash loops. Printing each step of the two known seeds gave two more causes.
+
+| Cause | Mend |
+| --- | --- |
+| Seed 558, with right clocks. A replica was away for 105 s and missed a restart, reading 6 and then 7. That denied the other's fall, so the dates were distrusted, and the least growth paired two lives that were 150 s apart | A step of over a minute is no witness against the clocks if the counter could have grown back in it. The first attempt had tried 200 s |
+| Seed 3265. Two replicas both missed a restart, and only the third saw the crash loop | All replicas' readings say whether there is a crash loop, and whether the dates are wrong |
+| The fixed series went by the least growth alone | The skew's bound applies there too |
+
+| The fixed series, over 1,000 crash loops with 11,909 restarts | Worlds with an extra reset | Restarts that show |
+| --- | --- | --- |
+| Without the bound | 25 | 10,426 |
+| The bound hides what follows a filler | 0 | 9,686 |
+| **The bound also drops a filler of a short hole** | 0 | 9,968 |
+
+So it costs 4% of the restarts, with their growth, in worlds of which half have wrong clocks. The figures are from trial builds, which differed in the rule for witnesses.
+Discounting witnesses of over a minute everywhere, and not only where the clocks are judged, broke two worlds that scrape once a minute.
 
 ## Tests
 
 `no_growth_counts_twice_however_the_clocks_differ` has lost its filter on restarts, and `no_growth_counts_twice_in_a_crash_loop_that_is_quicker_than_the_skew` was expected to fail. Both failed before.
 `a_crash_loop_counts_no_growth_twice_and_loses_little` has the second kind of world, whose seed 279 counted too much before, and bounds what is lost. `a_subquery_of_a_crash_loop_counts_each_restart_once_under_wrong_clocks` asks those with a skew, and scrapes of up to a minute.
 `a_switch_is_never_taken_for_a_reset` now bounds each window's resets by those of one Prometheus, and no longer by the true restarts.
+`a_range_function_under_a_subquery_counts_each_restart_of_a_crash_loop_once` fails without the bound, and the tests of seeds 558 and 3265 were expected failures.
 
 The cost was not timed. A switch in a crash loop tries up to 81 skews, once for all steps.

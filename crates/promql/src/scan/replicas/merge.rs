@@ -6,9 +6,12 @@
 
 use std::collections::HashMap;
 
+use itertools::Itertools;
+
 use super::{
     choose::{LOOKAHEAD_MS, MAX_HOLE_MS, Pick, Timelines},
     order::{CONTEXT_MS, MAX_SKEW_MS, Readings},
+    skew,
 };
 use crate::functions::Samples;
 
@@ -38,11 +41,23 @@ pub fn samples(
                 .entry((late, early))
                 .or_insert_with(|| is_misdated(replicas, late, early, &is_counter))
     };
+    let mut skews = HashMap::new();
+    // In a crash loop the least growth can pair the wrong lives, so the skew's bound decides too.
+    let mut may_be_older = |late: Pick, early: Pick| {
+        let most_ahead_ms = skews.entry((late.0, early)).or_insert_with(|| {
+            let readings =
+                skew::evidence(Readings { replicas, start: i64::MIN, end: i64::MAX }, early.1);
+            is_counter(readings).then(|| skew::most_ahead_ms(readings, late.0, early)).flatten()
+        });
+        most_ahead_ms.is_some_and(|ahead_ms| late.1 <= early.1 + ahead_ms)
+    };
     const { assert!(MAX_HOLE_MS + MAX_SKEW_MS <= LOOKAHEAD_MS) };
     let mut all = Vec::new();
     for (pick, next) in timelines.fillers(start - MAX_SKEW_MS, end, reach_ms) {
         // A reading from a clock that is behind would hide more samples than a short hole lacks.
-        if !next.is_some_and(|next| next.1 - pick.1 <= MAX_HOLE_MS && is_misdated(next, pick)) {
+        if !next.is_some_and(|next| {
+            next.1 - pick.1 <= MAX_HOLE_MS && (is_misdated(next, pick) || may_be_older(next, pick))
+        }) {
             all.push(pick);
         }
     }
@@ -59,6 +74,11 @@ pub fn samples(
             let recent = &all[all.partition_point(|other| other.1 < since_ms)..=at];
             let newer = |newest, next| if is_misdated(next, newest) { newest } else { next };
             recent.iter().copied().reduce(newer) == Some(pick)
+                && !recent
+                    .iter()
+                    .rev()
+                    .unique_by(|early| early.0)
+                    .any(|&early| early.0 != pick.0 && may_be_older(pick, early))
         };
         if pick.1 > start && (switched_ms < since_ms || is_newest()) {
             kept.push(pick);

@@ -5,6 +5,8 @@
 //! allows, this takes the one in which the counter grew least, as PromQL does between two samples.
 //! Dates are believed if they show no fall, or if the clocks are seen to agree.
 
+use std::cell::LazyCell;
+
 use itertools::Itertools;
 
 use super::choose::{MAX_HOLE_MS, Pick};
@@ -102,14 +104,36 @@ fn dated(replicas: [Samples<'_>; 2]) -> impl Iterator<Item = (i64, Value, usize)
     one.merge_by(other, |a, b| a.0 <= b.0)
 }
 
+/// The most that a counter grew in a millisecond, between two of one replica's samples.
+pub fn fastest_pace(samples: Samples<'_>) -> f64 {
+    let paces = samples.iter().tuple_windows().map(|(before, now)| {
+        let from = if falls(&before.1, &now.1) { 0.0 } else { size(&before.1) };
+        (size(&now.1) - from) / (now.0 - before.0) as f64
+    });
+    paces.fold(0.0, f64::max)
+}
+
+/// Whether a counter can have restarted and grown to `value` since the last scrape, so that no fall shows.
+pub fn may_be_regrown(value: &Value, step_ms: i64, fastest_pace: f64) -> bool {
+    size(value) <= 2.0 * fastest_pace * step_ms as f64
+}
+
 /// Whether their dates show a fall where one of them, by its own readings, saw none.
 pub fn deny_a_fall(replicas: [Samples<'_>; 2]) -> bool {
+    deny_a_fall_by(replicas, |_, _| true)
+}
+
+/// Like [`deny_a_fall`], but only some steps count, given their length and the value that they end at.
+fn deny_a_fall_by(replicas: [Samples<'_>; 2], is_witness: impl Fn(i64, &Value) -> bool) -> bool {
+    let shows_no_restart = |(from_ms, from): (i64, &Value), (to_ms, to): (i64, &Value)| {
+        !falls(from, to) && is_witness(to_ms - from_ms, to)
+    };
     dated(replicas).tuple_windows().any(|(before, now)| {
         let earlier = || replicas[now.2].between(i64::MIN, now.0 - 1).last();
         let later = || replicas[before.2].between(before.0, i64::MAX).first();
         falls(&before.1, &now.1)
-            && (earlier().is_some_and(|sample| !falls(&sample.1, &now.1))
-                || later().is_some_and(|sample| !falls(&before.1, &sample.1)))
+            && (earlier().is_some_and(|from| shows_no_restart((from.0, &from.1), (now.0, &now.1)))
+                || later().is_some_and(|to| shows_no_restart((before.0, &before.1), (to.0, &to.1))))
     })
 }
 
@@ -120,7 +144,11 @@ fn clocks_agree(replicas: [Samples<'_>; 2]) -> bool {
             four.array_windows().all(|[a, b]| a.2 != b.2 && !falls(&a.1, &b.1))
                 && size(&four[1].1) < size(&four[2].1)
         });
-    rise_together && !deny_a_fall(replicas)
+    let pace = LazyCell::new(|| fastest_pace(replicas[0]).max(fastest_pace(replicas[1])));
+    // A replica that was away may have missed a restart, which says nothing against its clock.
+    let is_witness =
+        |step_ms, to: &Value| step_ms <= MAX_HOLE_MS || !may_be_regrown(to, step_ms, *pace);
+    rise_together && !deny_a_fall_by(replicas, is_witness)
 }
 
 struct Landmark {

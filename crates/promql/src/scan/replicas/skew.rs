@@ -4,9 +4,14 @@
 //! with a different one of the other's. But a skew stays the same for minutes, and under a wrong
 //! one, some reading falls outside what the other replica read just before and after it.
 
+use itertools::Itertools;
+
 use super::{
     choose::{LOOKAHEAD_MS, Pick},
-    order::{CONTEXT_MS, MAX_SKEW_MS, Readings, count_steps, deny_a_fall, falls, size},
+    order::{
+        CONTEXT_MS, MAX_SKEW_MS, Readings, count_steps, deny_a_fall, falls, fastest_pace,
+        may_be_regrown,
+    },
 };
 use crate::{functions::Samples, values::Value};
 
@@ -21,12 +26,17 @@ pub fn evidence(readings: Readings<'_>, time: i64) -> Readings<'_> {
 /// The most that a replica's clock can be ahead of the one that dated another's reading. There is
 /// none unless the target restarts more than once near that reading, and the dates are seen to be wrong.
 pub fn most_ahead_ms(readings: Readings<'_>, replica: usize, (other, time): Pick) -> Option<i64> {
-    let both = [replica, other].map(|each| evidence(readings, time).of(each));
-    let is_crash_loop = both.iter().any(|&samples| count_steps(samples, falls) > 1);
-    if replica == other || !is_crash_loop || !deny_a_fall(both) {
+    let readings = evidence(readings, time);
+    // A third replica may have seen what these two missed.
+    let all = (0..readings.replicas.len()).map(|each| readings.of(each));
+    let is_crash_loop = all.clone().any(|samples| count_steps(samples, falls) > 1);
+    if replica == other
+        || !is_crash_loop
+        || !all.tuple_combinations().any(|(a, b)| deny_a_fall([a, b]))
+    {
         return None;
     }
-    let [replica, other] = both.map(Lives::of);
+    let [replica, other] = [replica, other].map(|each| Lives::of(readings.of(each)));
     let mut skews = (-MAX_SKEW_MS..=MAX_SKEW_MS).rev().step_by(TOLERANCE_MS as usize);
     let largest = skews.find(|&skew| replica.admit(&other, skew) && other.admit(&replica, -skew));
     Some(largest.map_or(MAX_SKEW_MS, |skew| MAX_SKEW_MS.min(skew + TOLERANCE_MS)))
@@ -46,18 +56,12 @@ impl Lives {
     fn of(samples: Samples<'_>) -> Self {
         let mut all =
             Vec::from_iter(samples.iter().map(|(time, value)| Reading { time, value, life: 0 }));
-        let paces = all.array_windows().map(|[before, now]| {
-            let from = if falls(&before.value, &now.value) { 0.0 } else { size(&before.value) };
-            (size(&now.value) - from) / (now.time - before.time) as f64
-        });
-        let fastest = paces.fold(0.0, f64::max);
+        let pace = fastest_pace(samples);
         for at in 1..all.len() {
             let [before, now] = [&all[at - 1], &all[at]];
-            // A restart shows no fall if the counter has grown back by the next scrape.
-            let may_be_regrown =
-                size(&now.value) <= 2.0 * fastest * (now.time - before.time) as f64;
-            all[at].life =
-                before.life + usize::from(may_be_regrown || falls(&before.value, &now.value));
+            let may_restart = falls(&before.value, &now.value)
+                || may_be_regrown(&now.value, now.time - before.time, pace);
+            all[at].life = before.life + usize::from(may_restart);
         }
         Self(all)
     }

@@ -134,15 +134,41 @@ async fn a_subquery_of_a_crash_loop_counts_each_restart_once_under_wrong_clocks(
 }
 
 #[tokio::test]
+async fn a_range_function_under_a_subquery_counts_each_restart_of_a_crash_loop_once() {
+    let mut wrong = Vec::new();
+    let mut shown = 0.0;
+    let mut seen = 0.0;
+    for (seed, world) in worlds(1000) {
+        let world = in_a_crash_loop(seed, world);
+        let window = -4 * MINUTE..world.end_ms + 4 * MINUTE;
+        let width_ms = window.end - window.start;
+        let text =
+            format!("resets(last_over_time(hits[2m])[{width_ms}ms:{}ms])", world.interval_ms);
+        let resets = number(&store(&world.data(), Layout::Head).await, &text, &window).await;
+        let truth = number(&one_prometheus(&world).await, "resets(hits$)", &window).await;
+        wrong.extend((resets > truth).then_some(seed));
+        shown += resets;
+        seen += truth;
+    }
+    assert!(wrong.is_empty(), "a restart counts twice for the seeds {wrong:?}");
+    assert!(shown > 0.8 * seen, "only {shown} of {seen} restarts show");
+}
+
+#[tokio::test]
 #[should_panic = "a restart counts twice"]
-async fn known_issue_a_subquery_counts_each_restart_once_where_three_clocks_differ() {
+async fn known_issue_a_subquery_counts_each_restart_once_where_replicas_switch_at_most_scrapes() {
+    let seed = 2171;
+    check_the_resets_of_a_subquery(&in_a_crash_loop(seed, World::generate(seed, 90_000))).await;
+}
+
+#[tokio::test]
+async fn a_subquery_counts_each_restart_once_where_three_clocks_differ() {
     let seed = 3265;
     check_the_resets_of_a_subquery(&in_a_crash_loop(seed, World::generate(seed, 90_000))).await;
 }
 
 #[tokio::test]
-#[should_panic = "a restart counts twice"]
-async fn known_issue_a_subquery_counts_each_restart_once_where_three_replicas_miss_some() {
+async fn a_subquery_counts_each_restart_once_where_three_replicas_miss_some() {
     let seed = 558;
     check_the_resets_of_a_subquery(&in_a_crash_loop(seed, World::generate(seed, 0))).await;
 }
