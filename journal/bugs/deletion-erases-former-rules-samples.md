@@ -24,4 +24,6 @@ The same measure had a second fault. A subquery reads only at multiples of its s
 to the deletion of one input sample, also as a current rule. The reach is now widened by the steps of the rule's nested subqueries, so a removal freezes up to that much more at each end.
 `samples_outlast_the_input_that_a_subquery_read_at_its_steps` fails without that.
 
-Which times a late record revises still goes by the widest reach that the evaluator has seen. By reading, that can be short by a step until it has run for one. That was not tested.
+Which times a late record revises still goes by the widest reach that the evaluator has seen. By reading, that can be short by a step until it has run for one.
+`a_late_record_revises_all_times_that_a_subquery_shows_it_at_just_after_a_restart` tries four moments of a step, with and without a negative offset, and passes with no change. The likely reason is that a revision is a write too, which has the times next to it checked in turn.
+A record that changes only the times past the short reach would start no such chain. That was not shown. Widening the reach by a step was written, and left out for want of a test that fails.

@@ -1,6 +1,6 @@
 # A source that is being refused can take its series at a cutover or takeover
 
-**Not fixed.** It needs [rules that give two series the same labels](dropped-label-merges-counters.md), so that one sender is getting `collision` already.
+**Not fixed,** and [stated in the manual](../../docs/tenants.md#dropping-and-relabelling), since Prometheus does the same at every scrape. It needs [rules that give two series the same labels](dropped-label-merges-counters.md), so that one sender is getting `collision` already.
 
 **How it shows.** One counter is stored at 7, and another at 900 is refused. After a cutover the second comes first: 901 is stored, and the first is refused from then on. The stored series has one false step, of 894.
 
@@ -20,6 +20,9 @@ Seeds are also sent only as far as there is room, so the hole would not close.
 **What would fix it.** Before a series' first sample from a new source, look for other sources' samples in the five minutes before it. After an opening, that is a read of the database's own files, as for a late sample.
 In an epoch's first five minutes, it is a question to the former epoch's owner, which no write asks today, and the write would wait while that owner is away.
 Or a query could treat a change of source as a gap in a counter, which would also mend the step between a pod and its successor.
+
+**Prometheus.** Version 2.42 scraped two targets every 2 s, with counters near 10 and 900 that each rose by 1, and `labeldrop` of `instance`. It stored 902, 10, 903, 11 and so on in one series, and logged no warning.
+`increase` over 12 s gave 4,868, where the two counters had grown by 12. So it also merges series that are too far apart in time to collide here.
 
 **Tests.** `known_issue_a_series_keeps_its_source_at_a_cutover` and `known_issue_a_series_keeps_its_source_at_a_takeover_that_misses_its_last_sample`.
 `a_series_keeps_its_source_at_a_takeover_that_meets_its_last_sample` has the table's first row.

@@ -13,6 +13,8 @@ It takes two deltas of one series in one millisecond, from the last minutes befo
 | Let no delta of those times move | One that had moved, and whose claims are gone, takes the first place and counts twice |
 | Copy the logs too | It would need a cut in which every claim is later than every value, and they share sections |
 | For those times, read the series first, and let a delta adopt an unclaimed place that has its value | It looks exact, but puts a read in the write path, and the copy would have to store its doubtful times. It was not built |
+| Refuse only moves at those times | A resend in the first order would lose the moved delta. And if the backup has only the moved value, that delta still takes the first place and counts twice |
+| Copy the logs up to one `Last-Modified` | Reasoned. A claim's slot is stored before its value's is sent, so that is such a cut. But the copy would have to outrun the trimming of every log, and hold logs that can be replayed |
 | Keep a claim in its value's database | A histogram's values lie in several |
 
 **Test.** `tests/known-issues/restored_delta_counts_twice.py` is expected to fail. It has the values' database flush first, and resends in reverse: 12 orders for 11, on a3b33d0d too.

@@ -497,6 +497,35 @@ async fn a_late_record_revises_rules_that_read_themselves() {
     }
 }
 
+/// How far back a subquery reads depends on the time, and a new evaluator has seen only a few times.
+#[tokio::test(start_paused = true)]
+async fn a_late_record_revises_all_times_that_a_subquery_shows_it_at_just_after_a_restart() {
+    const STEP_MS: i64 = 600_000;
+    let first_step_ms = (START_MS / STEP_MS + 2) * STEP_MS;
+    for (offset, offset_ms) in [("", 0), ("offset -10m", STEP_MS)] {
+        for restart_secs in [30, 150, 300, 450] {
+            let mut cluster = Cluster::start(1).await;
+            let input = format!("sum(sum_over_time(sum_over_time(load[1s])[20m:10m] {offset}))");
+            let rules = json!([record("total", &format!("{input} or vector(0)"))]);
+            cluster.store("ns", &group("g", "1m", rules).to_string()).await;
+            cluster
+                .wait_until((first_step_ms + 2 * STEP_MS - START_MS) / 1000 + restart_secs)
+                .await;
+            cluster.stop("a");
+            cluster.start_node("a");
+            cluster.wait(70).await;
+            cluster.write(&[("__name__", "load")], &[(first_step_ms, 1.0)]).await;
+            cluster.wait(900).await;
+
+            let shown = first_step_ms - offset_ms..first_step_ms - offset_ms + 2 * STEP_MS;
+            let mut samples = cluster.samples("total").await;
+            assert!(samples.len() > 50, "{samples:?}");
+            samples.retain(|(time_ms, value)| *value != f64::from(shown.contains(time_ms)));
+            assert_eq!(samples, [], "{offset}, restarted after {restart_secs} s");
+        }
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn many_recursive_rules_catch_up_and_keep_back_no_other_revision() {
     let cluster = Cluster::start(1).await;
