@@ -436,9 +436,19 @@ impl Databases for Local {
 
 #[async_trait]
 impl Backend for Local {
+    fn recuts(&self, scope: &Scope) -> Vec<Timestamp> {
+        let epochs = self.epochs.read();
+        let splits = epochs.array_windows().filter(|[earlier, later]| {
+            earlier.databases.len() < later.databases.len() && scope.time.contains(later.start)
+        });
+        splits.map(|[_, later]| later.start).collect()
+    }
+
     async fn scatter(&self, query: &Query, scope: Scope, task: Bytes) -> Result<Vec<Bytes>> {
         let worker = self.worker.expect("a worker is set before the first query");
-        let newest = self.epochs.read().last().map(|epoch| epoch.databases.clone());
+        let newest = (self.epochs.read().iter())
+            .rfind(|epoch| epoch.start < scope.time.end || epoch.start == Timestamp::MIN)
+            .map(|epoch| epoch.databases.clone());
         let tasks: Vec<_> = (newest.into_iter().flatten())
             .map(|database| Shard { keys: scope.keys.clip(database.keys), ..self.shard(query) })
             .filter(|shard| !shard.keys.is_empty())

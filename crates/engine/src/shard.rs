@@ -36,6 +36,12 @@ pub trait Backend: Send + Sync + 'static {
     /// Splits the scope's keys into disjoint shards, runs the signal's [`Worker`] with `task` on
     /// each, and returns every reply, or an error. A task may be run again.
     async fn scatter(&self, query: &Query, scope: Scope, task: Bytes) -> Result<Vec<Bytes>>;
+
+    /// The cutovers within the scope's time, in order, before which its keys had fewer workers than now.
+    /// A scope that ends before one goes to those workers.
+    fn recuts(&self, _scope: &Scope) -> Vec<treering_core::Timestamp> {
+        Vec::new()
+    }
 }
 
 impl dyn Backend {

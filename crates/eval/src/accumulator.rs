@@ -61,29 +61,22 @@ impl Accumulator {
     }
 
     /// Adds a series' column.
-    #[inline]
     pub fn add(&mut self, values: &[f64]) {
-        match (values, &mut self.cells) {
-            // An instant's sum is by far the commonest, and has no use for the loops.
-            (&[value], Cells::Sums(sums)) if !is_absent(value) => {
-                self.counts[0] += 1;
-                sums[0].add(value);
-            }
-            _ => self.add_column(values),
-        }
-    }
-
-    fn add_column(&mut self, values: &[f64]) {
         self.add_from(0, values);
     }
 
     /// Adds one value to one step.
-    #[inline]
+    #[inline(always)]
     pub fn add_at(&mut self, step: usize, value: f64) {
-        self.add_from(step, &[value]);
+        match &mut self.cells {
+            Cells::Sums(sums) if !is_absent(value) => {
+                self.counts[step] += 1;
+                sums[step].add(value);
+            }
+            _ => self.add_from(step, &[value]),
+        }
     }
 
-    #[inline(always)]
     fn add_from(&mut self, first: usize, values: &[f64]) {
         #[inline(always)]
         fn each<T>(cells: &mut [T], values: &[f64], add: impl Fn(&mut T, f64)) {

@@ -27,7 +27,7 @@ pub use histogram::{CUSTOM_BUCKETS_SCHEMA, CounterResetHint, Histogram, Span};
 pub use id::{Id, group_of};
 pub use identity::Variant;
 pub use read::{
-    Ends, Hint, MAX_HOT_SPAN_MS, Needs, Part, Replica, Rising, Series, SeriesReader, Windows,
+    Ends, MAX_HOT_SPAN_MS, Needs, Part, Replica, Rising, Series, SeriesReader, Windows,
     label_names, label_values, select, selector_keys, series,
 };
 pub use recorded::{ENDED_NAN, MAX_REVISIONS, RECORDED_BY, Recorder, WITHDRAWN_NAN, unseen_from};

@@ -5,6 +5,7 @@
 mod admission;
 mod frontend;
 mod placement;
+mod recuts;
 mod registry;
 mod reuse;
 mod scatter;

@@ -11,12 +11,17 @@ use treering_map::{Holding, Lease, Map, MemberId, Placement};
 use treering_node::Node;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use super::recuts::holding_of_heir;
+
 /// A query is about history when it meets this many dormant databases for each of its shards.
 const HISTORY_DATABASES_PER_SHARD: usize = 2;
 /// A query about no more than this is left to the owners, who have most of its records in memory.
 const RECENT_NANOS: i64 = 20 * 60 * 1_000_000_000;
 /// Records older than this are in files, unless they came late.
 const UNFLUSHED_NANOS: i64 = 6 * 60 * 1_000_000_000;
+
+/// The part of a graph that lies before a cutover is asked for apart while it is no older than this.
+const GRAPHED_NANOS: i64 = 3 * 60 * 60 * 1_000_000_000;
 
 /// A querier's address, which outlasts its restarts, and its id.
 type Worker<'a> = (&'a str, MemberId);
@@ -61,6 +66,11 @@ impl<'a> Layout<'a> {
         let newest = map.epoch_at(last_time).unwrap_or(0);
         let mut ranges: Vec<_> = map.databases_of(newest).collect();
         for range in ranges.iter_mut().filter(|range| scope.keys.overlaps(range.bounds.keys)) {
+            let is_graphed = scope.signal == Signal::Metrics
+                && scope.time.start >= map.time.plus_nanos(-GRAPHED_NANOS);
+            if is_graphed && range.holding.owner().is_none() {
+                range.holding = holding_of_heir(map, range.bounds.keys);
+            }
             // A standby serves some seconds before the map says so.
             let serves = |&standby: &Lease| node.owner(range.id) == Some(standby);
             if let Some(lease) = range.holding.standby().filter(serves) {

@@ -221,6 +221,10 @@ fn after_failure(mut tried: Tried, worker: MemberId) -> Tried {
 
 #[async_trait]
 impl Backend for Scatter {
+    fn recuts(&self, scope: &Scope) -> Vec<treering_core::Timestamp> {
+        super::recuts::recuts(&self.0.node.map(), scope)
+    }
+
     async fn scatter(&self, query: &Query, scope: Scope, task: Bytes) -> Result<Vec<Bytes>> {
         if query.tenant().is_federation() {
             // Keys differ by tenant. Each worker narrows these to the task's.

@@ -25,8 +25,8 @@ use futures::{
 use treering_core::{KeySet, METRIC_NAME, Matcher, Result, Tenant, TimeRange, budget};
 use treering_engine::Shard;
 
-pub use hot::{Ends, Hint, MAX_HOT_SPAN_MS, Rising};
-use hot::{Found, HotPart, HotReader};
+pub use hot::{Ends, MAX_HOT_SPAN_MS, Rising};
+use hot::{Found, HotPart, HotReader, TakeRising};
 use join::{Joined, Pass};
 pub use labels::{label_names, label_values, series};
 use load::Load;
@@ -116,22 +116,22 @@ impl SeriesReader<'_> {
     /// Gives the next series. Yields now and then, so that the caller need not.
     #[inline]
     pub async fn next(&mut self) -> Result<Option<Series<'_>>> {
-        self.next_besides(|_| Ok(false)).await
+        self.next_besides(None).await
     }
 
-    /// The next series that `take` has not taken. It is offered those that need not be copied to find
+    /// The next series that was not given to `take_rising`. That gets those which need not be copied to find
     /// the ends of their windows, which is all that a rate looks at.
     #[inline]
     pub async fn next_besides(
         &mut self,
-        mut take: impl FnMut(&Rising<'_>) -> Result<bool>,
+        mut take_rising: TakeRising<'_, '_>,
     ) -> Result<Option<Series<'_>>> {
         match self {
             Self::Stored(reader) => reader.next().await,
             Self::Hot(reader) => {
                 while !reader.advance() {
                     budget::give_way().await;
-                    if !reader.turn_page(&mut take)? {
+                    if !reader.turn_page(take_rising.as_deref_mut())? {
                         return Ok(None);
                     }
                 }

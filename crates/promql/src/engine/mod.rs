@@ -317,11 +317,9 @@ impl Engine<'_> {
 
     /// Has the shards fill an empty result, and merges their replies.
     async fn gather(&self, mut scan: Box<Scan>, mut reduce: Reduce) -> Result<Reduce> {
-        let mut sent = Box::new(reduce.clone());
+        let mut sent = reduce.clone();
         let positions = scan.number_positions(&mut sent);
-        let task = Task::Columns(scan, sent);
-        let weigh = |reply: &mut (Reduce, Notes)| reply.0.weigh();
-        let replies = task.scatter(self.backend, self.query, weigh);
+        let replies = crate::scan::scatter_columns(self.backend, self.query, *scan, sent).boxed();
         for (partial, notes) in replies.await? {
             treering_core::budget::give_way().await;
             reduce.merge(partial);

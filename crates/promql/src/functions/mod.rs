@@ -238,6 +238,7 @@ pub fn arguments_at(columns: &[Vec<f64>], step: usize) -> [f64; 2] {
     [0, 1].map(|index| columns.get(index).map_or(1.0, |column| column[step]))
 }
 
+#[inline]
 pub fn seconds(millis: i64) -> f64 {
     millis as f64 / 1e3
 }

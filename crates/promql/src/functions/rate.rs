@@ -2,8 +2,9 @@
 
 use std::{ops::Range, sync::Arc};
 
+use itertools::izip;
 use treering_eval::{ABSENT, Grid};
-use treering_metrics::{Ends, Hint as Place, Rising, Windows};
+use treering_metrics::{Ends, Rising};
 
 use super::{Samples, Window, seconds};
 use crate::{
@@ -51,7 +52,7 @@ impl Change {
         let mut resets = resets.as_slice();
         let mut added = 0;
         let frames = frames.of(self, samples, ends, width);
-        for (step, (Frame { first, last, reach }, out)) in
+        for (step, (Frame { first, last, reach, .. }, out)) in
             (from..).zip(frames[from..].iter().zip(&mut out[from..]))
         {
             let first = *first;
@@ -76,44 +77,50 @@ impl Change {
     }
 }
 
-/// Finds the columns of series that never fall from the ends of their windows, with no other sample.
+/// Finds the changes of many series that never fall from the ends of a window, with no other sample.
 pub struct RisingRates {
     kind: Change,
-    windows: Windows,
-    place: Place,
-    /// The last series' at each step. Its neighbours were often scraped with it, and can use them again.
-    reaches: Vec<Reach>,
+    ends: Box<Ends>,
+    rates: Vec<f64>,
 }
 
 impl RisingRates {
-    pub fn new(kind: Change, windows: Windows) -> Self {
-        let reaches = vec![Reach::default(); windows.count];
-        Self { kind, windows, place: Place::default(), reaches }
+    pub fn new(kind: Change) -> Self {
+        Self { kind, ends: Box::default(), rates: Vec::new() }
     }
 
-    /// Gives the very bits that [`Change::column`] would.
-    #[inline(always)]
-    pub fn column(&mut self, series: &Rising<'_>, out: &mut [f64]) {
-        let Self { kind, windows, place, reaches } = self;
-        out.fill(ABSENT);
-        series.visit_ends(
-            windows,
-            place,
-            |step, Ends { first_ms, last_ms, first, last, count }| {
-                let end = windows.first_end_ms + step as i64 * windows.step_ms;
-                let shape = Shape {
-                    before: first_ms - (end - windows.width_ms),
-                    sampled: last_ms - first_ms,
-                    after: end - last_ms,
-                    gaps: count - 1,
-                };
-                let reach = &mut reaches[step];
-                if reach.shape != shape {
-                    *reach = Reach::new(*kind, shape);
-                }
-                out[step] = (last - first) * reach.factor(*kind, first, last - first);
-            },
-        );
+    /// Gives the labels' number and the value of each series that has one in `(end - width, end]`.
+    /// They have the very bits that [`Change::column`] would give.
+    #[inline]
+    pub fn at(
+        &mut self,
+        series: &Rising<'_>,
+        end: i64,
+        width: i32,
+    ) -> impl Iterator<Item = (u32, f64)> {
+        let count = series.find_ends(end - i64::from(width), end, &mut self.ends);
+        let kind = self.kind;
+        let ends = &*self.ends;
+        let reach = |at: usize| {
+            let sampled = width.wrapping_sub(ends.before_ms[at]).wrapping_sub(ends.after_ms[at]);
+            let millis =
+                [ends.before_ms[at].into(), sampled.into(), ends.after_ms[at].into(), width.into()];
+            Reach::of(kind, millis, ends.gaps[at].into())
+        };
+        // This loop has no branch, and so divides for several series at once.
+        self.rates.resize(count, 0.0);
+        let mut is_any_near_zero = false;
+        for (at, rate) in (0..ends.gaps.len()).zip(&mut self.rates) {
+            let reach = reach(at);
+            *rate = ends.change[at] * reach.whole;
+            is_any_near_zero |=
+                (ends.gaps[at] > 0) & reach.is_near_zero(ends.first[at], ends.change[at]);
+        }
+        for (at, rate) in self.rates.iter_mut().enumerate().filter(|_| is_any_near_zero) {
+            *rate = ends.change[at] * reach(at).factor(kind, ends.first[at], ends.change[at]);
+        }
+        let all = izip!(&self.rates, &ends.gaps, &ends.labels_numbers);
+        all.filter(|(_, gaps, _)| **gaps > 0).map(|(&rate, _, &number)| (number, rate))
     }
 }
 
@@ -122,6 +129,7 @@ impl RisingRates {
 struct Frame {
     first: usize,
     last: usize,
+    shape: Shape,
     reach: Reach,
 }
 
@@ -182,8 +190,8 @@ impl Frame {
             shape.gaps += samples.skipped_between(end - width, end).skipped_count();
         }
         // With a steady scrape, one window is like the next, and the divisions can be kept.
-        let reach = if shape == self.reach.shape { self.reach } else { Reach::new(kind, shape) };
-        Self { first: window.start, last: window.end - 1, reach }
+        let reach = if shape == self.shape { self.reach } else { Reach::new(kind, shape) };
+        Self { first: window.start, last: window.end - 1, shape, reach }
     }
 }
 
@@ -209,7 +217,7 @@ impl Shape {
 /// to go on there, and otherwise by half a gap.
 #[derive(Clone, Copy, Default)]
 struct Reach {
-    shape: Shape,
+    width: f64,
     before: f64,
     sampled: f64,
     after: f64,
@@ -220,27 +228,40 @@ struct Reach {
 impl Reach {
     #[inline]
     fn new(kind: Change, shape: Shape) -> Self {
-        let sampled = seconds(shape.sampled);
-        let gap = sampled / shape.gaps as f64;
+        let Shape { before, sampled, after, gaps } = shape;
+        let millis =
+            [before as f64, sampled as f64, after as f64, (before + sampled + after) as f64];
+        Self::of(kind, millis, gaps as f64)
+    }
+
+    /// From a [`Shape`] and its whole width, in milliseconds.
+    #[inline(always)]
+    fn of(kind: Change, [before, sampled, after, width]: [f64; 4], gaps: f64) -> Self {
+        let sampled = sampled / 1e3;
+        let gap = sampled / gaps;
         let reach = |edge: f64| if edge >= gap * 1.1 { gap / 2.0 } else { edge };
-        let before = reach(seconds(shape.before));
-        let after = reach(seconds(shape.after));
-        let reach = Self { shape, before, sampled, after, whole: 0.0 };
+        let before = reach(before / 1e3);
+        let after = reach(after / 1e3);
+        let reach = Self { width: width / 1e3, before, sampled, after, whole: 0.0 };
         Self { whole: reach.factor_from(kind, before), ..reach }
     }
 
-    #[inline]
+    #[inline(always)]
     fn factor_from(&self, kind: Change, before: f64) -> f64 {
         let factor = (self.sampled + before + self.after) / self.sampled;
-        let width = self.shape.before + self.shape.sampled + self.shape.after;
-        if kind == Change::Rate { factor / seconds(width) } else { factor }
+        if kind == Change::Rate { factor / self.width } else { factor }
+    }
+
+    /// Whether a counter could have been zero within the reach before its first sample.
+    #[inline(always)]
+    fn is_near_zero(&self, first: f64, change: f64) -> bool {
+        first * self.sampled < 2.0 * self.before * change
     }
 
     /// What to multiply the sampled change by. A counter is not extrapolated back below zero.
     #[inline]
     fn factor(&self, kind: Change, first: f64, change: f64) -> f64 {
-        let near_zero = first * self.sampled < 2.0 * self.before * change;
-        if near_zero && kind.is_counter() && change > 0.0 && first >= 0.0 {
+        if self.is_near_zero(first, change) && kind.is_counter() && change > 0.0 && first >= 0.0 {
             return self.factor_from(kind, self.before.min(self.sampled * (first / change)));
         }
         self.whole

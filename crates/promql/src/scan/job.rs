@@ -10,7 +10,7 @@ use treering_core::{LabelsRef, METRIC_NAME, Query, Result, TimeRange, budget, wi
 use treering_engine::Shard;
 use treering_metrics::{self as metrics, Needs, Part, Rising};
 
-use super::{Context, Read, Reduce, Scan, replicas};
+use super::{Context, Extent, Read, Reduce, Scan, replicas};
 use crate::{functions::rate::RisingRates, notes::Notes, values::Values};
 
 /// Enough parts to keep the cores busy.
@@ -100,15 +100,12 @@ impl Job {
             self.members.iter().map(|member| member.seat(query, &part)).collect();
         let mut reader = part.read();
         let takes_rising = seats.iter().all(|seat| seat.rates.is_some());
-        while let Some(series) = reader
-            .next_besides(|series| {
-                if takes_rising {
-                    seats.iter_mut().try_for_each(|seat| seat.add_rising(query, series))?;
-                }
-                Ok(takes_rising)
-            })
-            .await?
-        {
+        loop {
+            let mut take = |series: &Rising<'_>| {
+                seats.iter_mut().try_for_each(|seat| seat.add_rising(query, series))
+            };
+            let take = takes_rising.then_some(&mut take as _);
+            let Some(series) = reader.next_besides(take).await? else { break };
             for seat in &mut seats {
                 let group = seat.known_group(series.labels_number);
                 seat.context.has_checked_labels = seat.is_alone && group.is_some();
@@ -144,9 +141,10 @@ impl Member {
         let idle = self.idle.lock().pop();
         let (reduce, context) = idle.unwrap_or_else(|| (self.empty.clone(), Context::new(query)));
         let is_alone = part.label_count().is_some();
+        let knows_all_groups = part.label_count().is_some_and(|count| count <= MAX_KNOWN_GROUPS);
         let rates = match &self.scan.source.read {
             Read::Windows(windows)
-                if is_alone && self.scan.stages.is_empty() && self.empty.is_aggregate() =>
+                if knows_all_groups && self.scan.stages.is_empty() && self.empty.is_aggregate() =>
             {
                 windows.rising_rates()
             }
@@ -191,26 +189,27 @@ impl Seat<'_> {
         (number == labels_number).then_some(group as usize)
     }
 
-    /// Takes in a series by the ends of its windows, if the seat has [`Self::rates`].
-    #[inline(always)]
+    /// Takes in some series by the ends of their windows, if the seat has [`Self::rates`].
     fn add_rising(&mut self, query: &Query, series: &Rising<'_>) -> Result<()> {
-        let group = self.known_group(series.labels_number());
-        let Self { member, reduce, context: Context { notes, .. }, values, rates, .. } = self;
-        let (Some(rates), Read::Windows(windows)) = (rates, &member.scan.source.read) else {
-            return Ok(());
-        };
-        // A series that was read whole may have left another column here.
-        if values.floats.len() != windows.extent.ends.len || !values.drops_name {
-            values.reset(windows.extent.ends.len);
-            values.drops_name = true;
+        let Read::Windows(windows) = &self.member.scan.source.read else { return Ok(()) };
+        let Some(mut rates) = self.rates.take() else { return Ok(()) };
+        let Extent { ends, width, .. } = windows.extent;
+        for (step, end) in ends.times().enumerate() {
+            for (labels_number, rate) in rates.at(series, end, width as i32) {
+                if let Some(group) = self.known_group(labels_number) {
+                    self.reduce.add_float_at(group, step, rate);
+                    continue;
+                }
+                let labels = series.labels(labels_number);
+                self.values.reset(ends.len);
+                self.values.drops_name = true;
+                self.values.floats[step] = rate;
+                windows.check_counter(&labels, &self.values, &mut self.context.notes);
+                self.add(query, labels, labels_number)?;
+            }
         }
-        rates.column(series, &mut values.floats);
-        if let Some(group) = group {
-            reduce.add_floats_at(group, &values.floats);
-            return Ok(());
-        }
-        windows.check_counter(&series.labels(), values, notes);
-        self.add(query, series.labels(), series.labels_number())
+        self.rates = Some(rates);
+        Ok(())
     }
 
     /// Takes in the column that was made of a series whose group is not known.

@@ -35,6 +35,7 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use shared::columns;
 pub use source::{Read, Source};
 pub use stage::{Context, Stage, Step};
+pub use standing::scatter_columns;
 use treering_core::{KeySet, Labels, Matcher, Query, Result, Signal, TimeRange, wire};
 use treering_engine::{Backend, Scope, Shard};
 use treering_metrics::{self as metrics, Needs};
@@ -119,13 +120,8 @@ impl Task {
         wire::decode(bytes)
     }
 
-    /// Runs the task on every shard that it concerns. Each reply is charged as `weigh` finds it.
-    pub async fn scatter<T: DeserializeOwned>(
-        &self,
-        backend: &dyn Backend,
-        query: &Query,
-        weigh: impl Fn(&mut T) -> usize,
-    ) -> Result<Vec<T>> {
+    /// The keys and times that it concerns.
+    fn scope(&self, query: &Query) -> Scope {
         let keys = |matchers: &Vec<Matcher>| metrics::selector_keys(query.tenant(), matchers);
         let (keys, time) = match self {
             Self::Columns(scan, _) => (keys(&scan.source.matchers), scan.source.time()),
@@ -137,8 +133,17 @@ impl Task {
                 (each.fold(KeySet::default(), |all, keys| all.union(&keys)), lookup.time)
             }
         };
-        let scope = Scope { signal: Signal::Metrics, keys, time };
-        let replies = backend.scatter(query, scope, self.encode()).await?;
+        Scope { signal: Signal::Metrics, keys, time }
+    }
+
+    /// Runs the task on every shard that it concerns. Each reply is charged as `weigh` finds it.
+    pub async fn scatter<T: DeserializeOwned>(
+        &self,
+        backend: &dyn Backend,
+        query: &Query,
+        weigh: impl Fn(&mut T) -> usize,
+    ) -> Result<Vec<T>> {
+        let replies = backend.scatter(query, self.scope(query), self.encode()).await?;
         query.charge(replies.iter().map(Bytes::len).sum())?;
         let decode = |reply: Bytes| {
             // It decodes to at least its own size, and then is freed.

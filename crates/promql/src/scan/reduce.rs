@@ -143,10 +143,10 @@ impl Reduce {
         Ok(())
     }
 
-    /// [`Self::add_at`] for a column of floats that is like an earlier one of its group.
+    /// [`Self::add_at`] for one float of a column that is like an earlier one of its group.
     #[inline(always)]
-    pub fn add_floats_at(&mut self, group: usize, floats: &[f64]) {
-        self.groups.at(group).floats.add(floats);
+    pub fn add_float_at(&mut self, group: usize, step: usize, value: f64) {
+        self.groups.at(group).floats.add_at(step, value);
     }
 
     #[inline]

@@ -168,7 +168,7 @@ impl Stepped for Columns {
     }
 
     fn encoded(self) -> Option<Bytes> {
-        Some(Task::Columns(Box::new(self.scan), Box::new(self.reduce)).encode())
+        Some(self.into_task().encode())
     }
 
     fn splice(&self, pieces: &[Piece]) -> Result<Option<Bytes>> {

@@ -129,8 +129,7 @@ impl Windows {
         let Evaluation::Rate(kind) = self.function?.evaluation else { return None };
         let is_plain = self.extent.edges == Edges::Plain && !self.is_counter;
         // A page of a hot selector is read without a pause.
-        (is_plain && self.extent.ends.len <= MAX_RISING_STEPS)
-            .then(|| RisingRates::new(kind, self.extent.stored(None)))
+        (is_plain && self.extent.ends.len <= MAX_RISING_STEPS).then(|| RisingRates::new(kind))
     }
 
     pub fn drops_name(&self) -> bool {

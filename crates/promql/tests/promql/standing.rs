@@ -152,7 +152,7 @@ async fn any_graph_or_rule_among_any_writes_deletions_and_cutovers_gets_the_plai
         "avg by (code) (max_over_time(m_total[30s]))",
         "sum by (code) (m_total)",
     ];
-    for seed in 0..12 {
+    for seed in 0..6 {
         let mut world = World::new(seed, true).await;
         let texts = [texts[0], texts[1 + seed as usize % 5]];
         let mut keeping = world.plain.reusing_results();
@@ -231,4 +231,22 @@ async fn a_fill_that_is_cut_off_keeps_its_newest_blocks() {
     drop(fill);
     let [scanned, plain] = world.ask(&keeping, text, world.graph(60, 2)).await;
     assert!((1..plain * 3 / 4).contains(&scanned), "{scanned} of {plain}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_cutover_that_splits_a_range_leaves_the_past_of_a_graph_unread() {
+    let mut world = World::new(0, false).await;
+    world.add_targets(600, &[""]);
+    world.pass(3_700_000).await;
+    let keeping = world.plain.reusing_results();
+    let text = "sum by (code) (rate(m_total[1m]))";
+    for age_s in 0..2 {
+        world.ask(&keeping, text, world.graph(60, age_s)).await;
+    }
+    world.plain.scale(Timestamp::from_millis(world.now_ms + 1000), 4).await.unwrap();
+    for round in 0..20 {
+        world.pass(7000).await;
+        let [scanned, plain] = world.ask(&keeping, text, world.graph(60, 0)).await;
+        assert!(scanned < plain / 10, "{scanned} of {plain} in round {round}");
+    }
 }

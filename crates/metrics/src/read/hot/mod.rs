@@ -35,7 +35,7 @@ use crate::{
     table::{Detail, generations_of, has_copy},
 };
 use past::Past;
-pub use reader::{Ends, Hint, HotPart, HotReader, Rising};
+pub use reader::{Ends, HotPart, HotReader, Rising, TakeRising};
 use view::View;
 
 /// A view that proved unfit was work lost, which so many plain reads then share.

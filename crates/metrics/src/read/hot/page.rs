@@ -127,6 +127,12 @@ impl Column<'_> {
         self.page.values.get(self.cell(sample))
     }
 
+    #[inline(always)]
+    pub fn sample(&self, sample: usize) -> (Offset, f64) {
+        let cell = self.cell(sample);
+        (self.page.times[cell], self.page.values.get(cell))
+    }
+
     /// How many samples are no later than `time`. It is quick if that is near `guess`.
     #[inline(always)]
     pub fn count_until(&self, time: Offset, guess: usize) -> usize {
@@ -187,7 +193,7 @@ impl Page {
             self.append(series, samples, kept_from);
             return Ok(());
         }
-        let held = (0..column.len()).map(|sample| (column.time(sample), column.value(sample)));
+        let held = (0..column.len()).map(|sample| column.sample(sample));
         let mut all = Vec::from_iter(held.chain(samples.iter().copied()));
         all.retain(|&(time, _)| time >= kept_from);
         all.sort_by_key(|&(time, _)| time);

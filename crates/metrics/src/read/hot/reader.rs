@@ -6,10 +6,10 @@ use treering_core::{LabelsRef, Query, Result};
 
 use super::{
     decoded::Shared,
-    page::{Column, PAGE_SERIES},
+    page::{Column, Offset, PAGE_SERIES, Page},
 };
 use crate::{
-    read::{Series, Windows, part::never_falls},
+    read::{Series, part::never_falls},
     samples::Millis,
 };
 
@@ -23,43 +23,60 @@ pub struct HotPart {
     pub(super) query: Query,
 }
 
-/// A series whose floats within the query's time are numbers that never fall. It may have none.
+/// Those series of a page whose floats within the query's time are numbers that never fall. Some may have none.
 pub struct Rising<'a> {
     part: &'a HotPart,
-    column: Column<'a>,
+    page: &'a Page,
+    series: &'a [usize],
 }
 
-/// The first and the last of the two or more samples in a window.
-#[derive(Clone, Copy, Debug)]
+/// What takes the rising series of each page in place of their reader, if anything does.
+pub type TakeRising<'a, 'b> = Option<&'a mut (dyn FnMut(&Rising<'_>) -> Result<()> + Send + 'b)>;
+
+/// The first and the last sample that each of some [`Rising`] series has in one window. The
+/// lists are apart so that arithmetic on them is vectorised.
 pub struct Ends {
-    pub first_ms: i64,
-    pub last_ms: i64,
-    pub first: f64,
-    pub last: f64,
-    pub count: usize,
+    /// One less than the number of samples. With 0 there may be none, and the other lists say nothing.
+    pub gaps: [i32; PAGE_SERIES],
+    /// From the window's start to the first sample.
+    pub before_ms: [i32; PAGE_SERIES],
+    /// From the last sample to the window's end.
+    pub after_ms: [i32; PAGE_SERIES],
+    pub first: [f64; PAGE_SERIES],
+    pub change: [f64; PAGE_SERIES],
+    /// Series of one part that have the same number have the same labels.
+    pub labels_numbers: [u32; PAGE_SERIES],
+    hint: Hint,
+}
+
+impl Default for Ends {
+    fn default() -> Self {
+        Self {
+            gaps: [0; _],
+            before_ms: [0; _],
+            after_ms: [0; _],
+            first: [0.0; _],
+            change: [0.0; _],
+            labels_numbers: [0; _],
+            hint: Hint::default(),
+        }
+    }
 }
 
 /// Where the last series had a window, counted back from its newest sample. The next has it about there too.
-#[derive(Default)]
-pub struct Hint {
+#[derive(Clone, Copy, Default)]
+struct Hint {
     after_start: usize,
     after_end: usize,
 }
 
 impl Hint {
-    /// The samples of a column in `(start_ms, end_ms]`.
+    /// The samples of a column in `(start, end]`.
     #[inline(always)]
-    fn find(
-        &mut self,
-        shared: &Shared,
-        column: Column<'_>,
-        start_ms: i64,
-        end_ms: i64,
-    ) -> Range<usize> {
+    fn find(&mut self, column: Column<'_>, start: Offset, end: Offset) -> Range<usize> {
         let len = column.len();
-        let start =
-            column.count_until(shared.offset(start_ms), len.saturating_sub(self.after_start));
-        let end = column.count_until(shared.offset(end_ms), len.saturating_sub(self.after_end));
+        let start = column.count_until(start, len.saturating_sub(self.after_start));
+        let end = column.count_until(end, len.saturating_sub(self.after_end));
         // A series that began within the window says nothing of the others.
         self.after_start = (len - start).max(if start == 0 { self.after_start } else { 0 });
         self.after_end = len - end;
@@ -68,45 +85,34 @@ impl Hint {
 }
 
 impl<'a> Rising<'a> {
-    /// Series of one part that have the same number have the same labels.
-    #[inline(always)]
-    pub fn labels_number(&self) -> u32 {
-        self.column.labels_number()
+    pub fn labels(&self, labels_number: u32) -> LabelsRef<'a> {
+        LabelsRef::from_packed(&self.part.shared.texts[labels_number as usize])
     }
 
-    pub fn labels(&self) -> LabelsRef<'a> {
-        LabelsRef::from_packed(&self.part.shared.texts[self.labels_number() as usize])
-    }
-
-    /// Visits each window that has two samples or more, with its number. They must lie within the query's time.
-    #[inline(always)]
-    pub fn visit_ends(
-        &self,
-        windows: &Windows,
-        hint: &mut Hint,
-        mut visit: impl FnMut(usize, Ends),
-    ) {
-        let Self { part: HotPart { shared, window, .. }, column } = self;
-        let start_of = |end_ms: i64| (end_ms - windows.width_ms).max(window.first - 1);
-        let mut end_ms = windows.first_end_ms;
-        let mut samples = hint.find(shared, *column, start_of(end_ms), end_ms);
-        for number in 0..windows.count {
-            if number > 0 {
-                end_ms += windows.step_ms;
-                samples = column.count_until(shared.offset(start_of(end_ms)), samples.start)
-                    ..column.count_until(shared.offset(end_ms), samples.end);
-            }
-            if samples.start + 1 < samples.end {
-                let ends = Ends {
-                    first_ms: shared.time_ms(column.time(samples.start)),
-                    last_ms: shared.time_ms(column.time(samples.end - 1)),
-                    first: column.value(samples.start),
-                    last: column.value(samples.end - 1),
-                    count: samples.end - samples.start,
-                };
-                visit(number, ends);
+    /// Finds the ends of the window `(start_ms, end_ms]`, which lies within the query's time. Returns
+    /// the number of series, which is how much of each list it has filled.
+    pub fn find_ends(&self, start_ms: i64, end_ms: i64, ends: &mut Ends) -> usize {
+        let HotPart { shared, window, .. } = self.part;
+        let start = shared.offset(start_ms);
+        let end = shared.offset(end_ms);
+        let retained_after = start.max(shared.offset(window.first - 1));
+        let mut hint = ends.hint;
+        for (at, &series) in (0..PAGE_SERIES).zip(self.series) {
+            let column = self.page.column(series);
+            let samples = hint.find(column, retained_after, end);
+            ends.gaps[at] = samples.len().saturating_sub(1) as i32;
+            if ends.gaps[at] > 0 {
+                let (first_time, first) = column.sample(samples.start);
+                let (last_time, last) = column.sample(samples.end - 1);
+                ends.before_ms[at] = first_time - start;
+                ends.after_ms[at] = end - last_time;
+                ends.first[at] = first;
+                ends.change[at] = last - first;
+                ends.labels_numbers[at] = column.labels_number();
             }
         }
+        ends.hint = hint;
+        self.series.len()
     }
 }
 
@@ -114,6 +120,8 @@ pub struct HotReader<'a> {
     part: &'a HotPart,
     pages_read: usize,
     hint: Hint,
+    /// The positions of the rising series in the last page.
+    rising: Vec<usize>,
     /// The series that were copied from the last page, of which so many have been given.
     copies: Vec<Copied>,
     given: usize,
@@ -133,6 +141,7 @@ impl HotPart {
             part: self,
             pages_read: 0,
             hint: Hint::default(),
+            rising: Vec::new(),
             copies: Vec::new(),
             given: 0,
             times: Vec::new(),
@@ -142,13 +151,9 @@ impl HotPart {
 }
 
 impl HotReader<'_> {
-    /// Reads the next page, if there is one. It offers each rising series to `take`, and copies the others
-    /// and those that were not taken, so that the page is locked only during this call.
-    #[inline]
-    pub(in crate::read) fn turn_page(
-        &mut self,
-        mut take: impl FnMut(&Rising<'_>) -> Result<bool>,
-    ) -> Result<bool> {
+    /// Reads the next page, if there is one. It gives the rising series to `take_rising` and copies the
+    /// others, so that the page is locked only during this call.
+    pub(in crate::read) fn turn_page(&mut self, take_rising: TakeRising<'_, '_>) -> Result<bool> {
         let part @ HotPart { shared, window, .. } = self.part;
         let left = part.series_count.saturating_sub(self.pages_read * PAGE_SERIES);
         if left == 0 {
@@ -160,14 +165,16 @@ impl HotReader<'_> {
         self.given = 0;
         self.times.clear();
         self.values.clear();
-        let mut taken = 0;
+        self.rising.clear();
         let first = shared.offset(window.first);
-        for column in (0..left.min(PAGE_SERIES)).map(|series| page.column(series)) {
-            if column.rises_from(first) && take(&Rising { part, column })? {
-                taken += 1;
+        let last = shared.offset(window.last);
+        for series in 0..left.min(PAGE_SERIES) {
+            let column = page.column(series);
+            if take_rising.is_some() && column.rises_from(first) {
+                self.rising.push(series);
                 continue;
             }
-            let samples = self.hint.find(shared, column, window.first - 1, window.last);
+            let samples = self.hint.find(column, first.saturating_sub(1), last);
             if !samples.is_empty() {
                 let start = self.times.len();
                 self.times.extend(samples.clone().map(|at| shared.time_ms(column.time(at))));
@@ -176,7 +183,11 @@ impl HotReader<'_> {
                 self.copies.push(Copied { labels_number, samples: start..self.times.len() });
             }
         }
-        part.query.record(|stats| stats.records_scanned += 2 * taken + self.times.len() as u64);
+        if let Some(take) = take_rising {
+            take(&Rising { part, page: &page, series: &self.rising })?;
+        }
+        let scanned = 2 * self.rising.len() + self.times.len();
+        part.query.record(|stats| stats.records_scanned += scanned as u64);
         Ok(true)
     }
 

@@ -40,8 +40,8 @@ struct Seconds {
     sums: Reduce,
     /// Its steps are seconds since 1970.
     known: Known,
-    /// Whether all of its seconds so far have once been computed.
-    was_filled: bool,
+    /// From this second on, all that had come by then were once computed. It is past the block's end at first.
+    filled_from: i64,
 }
 
 impl Weigh for Block {
@@ -97,8 +97,9 @@ impl Reading<'_> {
                 round.push(self.hold(number, &surveyed).await);
             }
             round.reverse();
-            let fills = round.iter().any(|held| !held.seconds.was_filled);
-            is_hit |= round.iter().any(|held| held.seconds.was_filled);
+            let is_filled = |held: &Held| held.seconds.filled_from <= self.first_second(held);
+            let fills = !round.iter().all(is_filled);
+            is_hit |= round.iter().any(is_filled);
             if !self.complete(&mut round, fills || is_pass).await? {
                 return Ok(None);
             }
@@ -115,15 +116,25 @@ impl Reading<'_> {
         Ok(Some(sums))
     }
 
-    /// The second after the task's last step. Later ones may lie in an epoch that it has no need to ask.
+    /// The first second of a block that a graph of this length could ask for now, in any phase.
+    fn first_second(&self, held: &Held) -> i64 {
+        let ends = self.task.ends();
+        let first_ms = ends.start - ends.start % ends.step;
+        held.seconds.known.steps().start.max(first_ms / SECOND_MS)
+    }
+
+    /// The second after the last that such a graph could ask for. Before a cutover, that is the cutover.
     fn end_second(&self) -> i64 {
-        self.task.ends().end() / SECOND_MS + 1
+        let ends = self.task.ends();
+        (ends.end() / ends.step + 1) * ends.step / SECOND_MS
     }
 
     async fn survey(&self, first_second: i64) -> Result<Option<Surveyed>> {
         let Shard { query, keys, databases } = self.shard;
         let margin_nanos = self.shape.margin_nanos(0);
-        let time = self.by_second.at(first_second..self.end_second()).time().widened(margin_nanos);
+        // Later seconds may lie in an epoch that the task has no need to ask.
+        let last_second = self.task.ends().end() / SECOND_MS;
+        let time = self.by_second.at(first_second..last_second + 1).time().widened(margin_nanos);
         let scope = Scope { signal: Signal::Metrics, keys: keys.clone(), time };
         let survey = databases.changes(query, &scope).await?;
         Ok(survey.map(|survey| Surveyed { survey, margin_nanos }))
@@ -137,7 +148,7 @@ impl Reading<'_> {
             let seconds = Seconds {
                 sums: self.task.reduce.clone(),
                 known: Known::none(first..first + BLOCK_SECONDS),
-                was_filled: false,
+                filled_from: i64::MAX,
             };
             Block { seconds: Arc::new(seconds.into()), bytes: 0.into() }
         });
@@ -152,12 +163,12 @@ impl Reading<'_> {
         Held { key, block, seconds }
     }
 
-    /// Computes the task's steps that some rising blocks lack, or `every_second` that they lack up to its
-    /// last step. Returns whether those could be kept.
+    /// Computes the task's steps that some rising blocks lack, or `every_second` that they lack in its
+    /// time. Returns whether those could be kept.
     async fn complete(&self, round: &mut [Held], every_second: bool) -> Result<bool> {
         let task = if every_second { &self.by_second } else { self.task };
         let wanted = match every_second {
-            true => grid_of(round[0].seconds.known.steps().start..self.end_second()),
+            true => grid_of(self.first_second(&round[0])..self.end_second()),
             false => task.ends(),
         };
         let unknown = round.iter().flat_map(|held| {
@@ -180,7 +191,9 @@ impl Reading<'_> {
             let grid = wanted.numbered(gap.clone());
             round.iter_mut().for_each(|held| self.keep(held, &computed, grid));
         }
-        round.iter_mut().for_each(|held| held.seconds.was_filled |= every_second);
+        for held in round.iter_mut().filter(|_| every_second) {
+            held.seconds.filled_from = held.seconds.filled_from.min(self.first_second(held));
+        }
         Ok(true)
     }
 

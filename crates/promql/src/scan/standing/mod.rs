@@ -6,6 +6,7 @@
 //! deletions void them as they void cached steps. `journal/standing-sums.md` has the figures.
 
 mod blocks;
+mod recuts;
 mod shape;
 
 use bytes::Bytes;
@@ -17,6 +18,7 @@ use treering_metrics::MAX_HOT_SPAN_MS;
 use super::{Reduce, reuse::Columns};
 use crate::notes::Notes;
 use blocks::Reading;
+pub use recuts::scatter_columns;
 use shape::{Demand, Shape};
 
 const SECOND_MS: i64 = 1000;
