@@ -138,7 +138,7 @@ impl Text {
     }
 
     /// Sorts `rows`, which rise strictly, into classes whose named fields any JSON or lenient logfmt
-    /// parser reads alike. Returns each row's class, numbered as they first appear, and a text for each
+    /// parser, and each of their positional parsers, reads alike. Returns each row's class, numbered as they first appear, and a text for each
     /// class, in which the variables that do not matter are made up. `None` if few rows are alike.
     /// Where the second names can reach only one number, in its line, a class's rows may differ in that.
     pub fn classes(

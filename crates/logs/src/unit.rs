@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use treering_columns::{FieldNames, Strings, Verdict};
+use treering_columns::{FieldNames, Positional, Strings, Verdict};
 use treering_core::{Result, TimeRange, TimeSet, Timestamp};
 
 use crate::{
@@ -74,14 +74,19 @@ impl Unit {
         self.projection.narrow(lines, names);
     }
 
-    /// Says that the reader only takes these names from metadata, JSON and lenient logfmt. A block
+    /// Says that the reader only takes these names from metadata, JSON, lenient logfmt and `parsers`. A block
     /// may then give one line and metadata, true in those names, for all entries that are alike.
     /// They may differ in the number that is `measured`: see [`Block::measures`].
-    pub fn abridge(&mut self, names: &[String], measured: Option<&[String]>) {
+    pub fn abridge(
+        &mut self,
+        names: &[String],
+        parsers: &[Positional],
+        measured: Option<&[String]>,
+    ) {
         let projection = &mut self.projection;
-        projection.measured = measured.and_then(FieldNames::new);
-        projection.fields =
-            FieldNames::new(names).filter(|_| projection.measured.is_some() == measured.is_some());
+        projection.measured = measured.and_then(|names| FieldNames::new(names, &[]));
+        projection.fields = FieldNames::new(names, parsers)
+            .filter(|_| projection.measured.is_some() == measured.is_some());
     }
 
     /// Says that the reader treats all times in `(second - 1, second]` alike. A block may then give

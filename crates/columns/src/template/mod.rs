@@ -11,6 +11,7 @@ mod encode;
 mod excerpts;
 mod ids;
 mod measures;
+mod positions;
 mod reach;
 mod render;
 mod scan;
@@ -19,6 +20,7 @@ mod variable;
 pub(crate) use decode::Templates;
 pub(crate) use encode::Split;
 pub use measures::Measures;
+pub use positions::{Capture, Positional};
 pub use reach::FieldNames;
 pub(crate) use scan::is_always_one_piece;
 

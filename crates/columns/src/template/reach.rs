@@ -6,7 +6,7 @@
 
 use memchr::memmem::Finder;
 
-use super::variable::Kind;
+use super::{Positional, variable::Kind};
 
 /// After a key's last word.
 const KEY: u8 = 1;
@@ -21,17 +21,26 @@ const LABEL: u8 = 64;
 const REST: u8 = 128;
 
 /// The names of some fields, with `_` for whatever is no letter, or joins nested keys.
-pub struct FieldNames(Vec<(Finder<'static>, u8)>);
+pub struct FieldNames {
+    /// Each name's last word, and the state that follows it.
+    words: Vec<(Finder<'static>, u8)>,
+    /// The parsers that find some of the fields without a key.
+    pub(super) parsers: Vec<Positional>,
+}
 
 impl FieldNames {
-    /// `None` unless each name is ASCII letters and underscores, and has a letter.
-    pub fn new(names: &[String]) -> Option<Self> {
+    /// `None` unless each name is ASCII letters and underscores, and has a letter, and the parsers' texts are short.
+    pub fn new(names: &[String], parsers: &[Positional]) -> Option<Self> {
         let words = names.iter().map(|name| {
             let is_plain = name.bytes().all(|byte| byte.is_ascii_alphabetic() || byte == b'_');
             let word = name.rsplit('_').find(|word| is_plain && !word.is_empty())?;
             Some((Finder::new(word).into_owned(), if name.ends_with('_') { REST } else { KEY }))
         });
-        words.collect::<Option<_>>().map(Self)
+        let words = words.collect::<Option<_>>()?;
+        parsers
+            .iter()
+            .all(Positional::can_be_followed)
+            .then(|| Self { words, parsers: parsers.to_vec() })
     }
 
     /// The states in which fixed text ends because of the keys that are in it.
@@ -40,7 +49,7 @@ impl FieldNames {
         let mut escapes = memchr::memchr_iter(b'\\', text).map(|at| text.get(at + 1));
         let mut states =
             if escapes.any(|next| matches!(next, None | Some(b'u'))) { REST } else { 0 };
-        for (word, state) in &self.0 {
+        for (word, state) in &self.words {
             let mut from = 0;
             while states & REST == 0
                 && let Some(at) = word.find(&text[from..])

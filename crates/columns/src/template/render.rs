@@ -10,6 +10,7 @@ use super::{
     Measures, Templates,
     digits::Digits,
     ids::Ids,
+    positions::Line,
     reach::{FieldNames, after_text, after_variable},
     variable::{Kind, MAX_CLOCK_SCALE, put_short},
 };
@@ -189,9 +190,10 @@ impl Templates {
     /// For each template, a bit for each piece whose variable matters. Past 64 pieces, all do.
     fn relevant_pieces(&self, names: &FieldNames) -> Vec<u64> {
         let opened: Vec<_> = self.piece_texts.iter().map(|text| names.opened_by(text)).collect();
+        let mut line = Line::new(self);
         let masks = (0..self.of_rows().1).map(|template| {
             let mut states = 0;
-            let mut mask = 0;
+            let mut mask = line.relevant_pieces(template, &names.parsers);
             let first = self.piece_texts.get(self.pieces_of(template)[0] as usize);
             let is_json = first.trim_ascii_start().starts_with(b"{");
             for (at, &piece) in self.pieces_of(template).iter().take(64).enumerate() {

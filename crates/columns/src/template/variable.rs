@@ -87,6 +87,22 @@ impl Kind {
         matches!(self, Self::Hex { .. } | Self::Uuid { .. } | Self::Word)
     }
 
+    /// Whether some value of this kind has the byte.
+    #[inline]
+    pub fn may_hold(self, byte: u8) -> bool {
+        match (self, byte) {
+            (Self::End | Self::Cut, _) => false,
+            (_, b'0'..=b'9')
+            | (Self::Number { scale: 1.., .. } | Self::Ipv4, b'.')
+            | (Self::Clock { .. }, b':' | b'.' | b',')
+            | (Self::Date | Self::Uuid { .. }, b'-')
+            | (Self::Hex { upper: false, .. } | Self::Uuid { upper: false }, b'a'..=b'f')
+            | (Self::Hex { upper: true, .. } | Self::Uuid { upper: true }, b'A'..=b'F')
+            | (Self::Word, b'a'..=b'z' | b'A'..=b'Z') => true,
+            _ => false,
+        }
+    }
+
     /// How many hex digits each value has, and their case.
     pub fn hex_digits(self) -> Option<(usize, bool)> {
         match self {

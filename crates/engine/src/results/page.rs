@@ -100,7 +100,7 @@ impl Shard {
             ties.retain(|tie| tie.time().plus_nanos(1) == known.start);
             let found = || ties.iter().chain(within(timeline.stretches(), known));
             if let Some(cut) = cut(found(), limit) {
-                timeline.keep_only(TimeRange::new(cut, Timestamp::MAX));
+                timeline.stop_at(cut);
                 return Ok(reply(found().skip_while(|found| found.time() < cut).collect()));
             }
             if last_gap.is_none() {

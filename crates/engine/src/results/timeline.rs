@@ -8,7 +8,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use serde::Serialize;
 use tokio::sync::watch;
-use treering_core::{Query, Survey, TimeRange, TimeSet, wire};
+use treering_core::{Query, Survey, TimeRange, TimeSet, Timestamp, wire};
 use treering_files::Weigh;
 use xxhash_rust::xxh3::xxh3_128;
 
@@ -79,6 +79,8 @@ struct State<T> {
     stamp: Stamp,
     /// The longest time that has been asked for. Little more is kept.
     longest_nanos: i64,
+    /// How far back the last search had to go.
+    reached: Timestamp,
     /// The times that tasks are computing, each with the stamp that its result will have.
     claims: Vec<(TimeRange, Arc<Stamp>)>,
 }
@@ -134,6 +136,7 @@ impl<'a, T: Timed> Timeline<'a, T> {
                 stretches: Stretches(Vec::new()),
                 stamp: Stamp::of(survey),
                 longest_nanos: 0,
+                reached: Timestamp::MIN,
                 claims: Vec::new(),
             }),
             bell: watch::Sender::new(()),
@@ -162,12 +165,16 @@ impl<'a, T: Timed> Timeline<'a, T> {
     }
 
     /// Claims only the last of the times that [`Self::claim`] would, and only if no later gap is left.
+    /// That goes no further back than the last search had to, since a later one seldom must.
     pub async fn claim_newest(&mut self, count: usize) -> Option<Claim<T>> {
         let end = self.gaps().ranges().last()?.end;
-        self.claim_among(|free| {
-            Vec::from_iter(free.hulls(count).pop().filter(|time| time.end == end))
-        })
-        .await
+        let reached = Some(self.shared.state.lock().reached).filter(|&reached| reached < end);
+        let near = TimeRange::new(reached.unwrap_or(Timestamp::MIN), end);
+        let pick = |free: TimeSet| {
+            let newest = TimeSet::from_iter(free.within(near)).hulls(count).pop();
+            Vec::from_iter(newest.filter(|time| time.end == end))
+        };
+        self.claim_among(pick).await
     }
 
     async fn claim_among(
@@ -228,10 +235,12 @@ impl<'a, T: Timed> Timeline<'a, T> {
         self.shared.bell.send_replace(());
     }
 
-    /// Keeps only `time` for later tasks.
-    pub fn keep_only(&self, time: TimeRange) {
+    /// Says that a search needed nothing before `reached`, which is then forgotten.
+    pub fn stop_at(&self, reached: Timestamp) {
         let mut state = self.shared.state.lock();
-        state.stretches = state.stretches.cut(time, &TimeSet::default());
+        state.reached = reached;
+        state.stretches =
+            state.stretches.cut(TimeRange::new(reached, Timestamp::MAX), &TimeSet::default());
     }
 }
 
@@ -261,7 +270,7 @@ impl Shard {
 #[cfg(test)]
 mod tests {
     use futures::FutureExt;
-    use treering_core::{Changes, DatabaseId, KeySet, Result, Selection, Timestamp};
+    use treering_core::{Changes, DatabaseId, KeySet, Result, Selection};
 
     use super::*;
     use crate::{Databases, Snapshot};

@@ -21,7 +21,7 @@ pub enum Wanted {
 impl Wanted {
     /// Whether the field `name` can end up under a wanted name.
     #[inline]
-    fn includes_field(&self, name: &str) -> bool {
+    pub fn includes_field(&self, name: &str) -> bool {
         self.any(|wanted| {
             wanted == name || wanted.len() > name.len() && stems(wanted).contains(&name)
         })

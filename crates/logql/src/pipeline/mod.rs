@@ -9,11 +9,12 @@ mod logfmt;
 pub mod outline;
 mod pattern;
 mod prefilter;
+mod reach;
 mod step;
 
 use itertools::Itertools;
 use treering_core::{Error, Result};
-use treering_logs::Prefilter;
+use treering_logs::{Positional, Prefilter};
 use treering_template::{record, scanner, work};
 
 use self::line_filter::LineTest;
@@ -46,6 +47,14 @@ pub struct Pipeline {
     is_timed: bool,
     /// Whether any stage is a line filter that some line may fail.
     filters_line: bool,
+}
+
+/// See [`treering_logs::Unit::abridge`].
+pub struct FieldsRead {
+    pub names: Vec<String>,
+    pub parsers: Vec<Positional>,
+    /// The names of the unwrapped label, if it is read only as a number. They are then not in `names`.
+    pub measured: Option<Vec<String>>,
 }
 
 impl Pipeline {
@@ -141,22 +150,32 @@ impl Pipeline {
         !self.tests_line() && !self.steps.iter().any(drops)
     }
 
-    /// The names that are all it takes from a line, if it reads lines only as JSON or logfmt.
-    /// The label that it unwraps is among them only if something else reads it too.
-    pub fn fields_read(&self) -> Option<Vec<String>> {
-        let by_name = |step: &Step| match step {
-            // Lines of one template have one outline.
-            Step::Json | Step::Outline(_) => true,
-            Step::Logfmt(parser) => !parser.strict && parser.fields.is_empty(),
-            _ => !step.uses_line(),
+    /// All that it takes from a line, if storage can follow each of its parsers.
+    pub fn fields_read(&self) -> Option<FieldsRead> {
+        let mut parsers = Vec::new();
+        for step in &self.steps {
+            match step {
+                // Lines of one template have one outline.
+                Step::Json | Step::Outline(_) => {}
+                Step::Logfmt(parser) if !parser.strict && parser.fields.is_empty() => {}
+                Step::Pattern(pattern) => parsers.push(pattern.reach(&self.wanted)),
+                Step::Regexp(regex) if !self.is_timed => parsers.push(reach::of_expression(regex)?),
+                _ if step.uses_line() => return None,
+                _ => {}
+            }
+        }
+        // A capture may end within a number, so that number's digits say nothing of its value.
+        let (wanted, measured) = if parsers.is_empty() {
+            (&self.wanted_as_text, self.unwrapped())
+        } else {
+            (&self.wanted, None)
         };
-        self.wanted_as_text
-            .metadata(|_| false)
-            .filter(|_| !self.tests_line() && self.steps.iter().all(by_name))
+        let names = wanted.metadata(|_| false).filter(|_| !self.tests_line())?;
+        Some(FieldsRead { names, parsers, measured })
     }
 
     /// The names from which the unwrapped label can come.
-    pub fn unwrapped(&self) -> Option<Vec<String>> {
+    fn unwrapped(&self) -> Option<Vec<String>> {
         self.steps.iter().find_map(|step| match step {
             Step::Unwrap(label, _) => Wanted::Only(vec![label.clone()]).metadata(|_| false),
             _ => None,

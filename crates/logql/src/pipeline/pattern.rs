@@ -2,6 +2,7 @@
 
 use itertools::Itertools;
 use memchr::memmem::Finder;
+use treering_logs::{Capture, Positional};
 
 use super::{
     extract::{Stop, Wanted, store},
@@ -59,6 +60,15 @@ impl Pattern {
     /// The texts that every line which passes the filter contains.
     pub fn literals(&self) -> impl Iterator<Item = &[u8]> {
         [self.lead.as_bytes()].into_iter().chain(self.captures.iter().map(|(_, end)| end.needle()))
+    }
+
+    /// What [`Self::extract`] needs of a line.
+    pub fn reach(&self, wanted: &Wanted) -> Positional {
+        let captures = self.captures.iter().map(|(name, closing)| Capture {
+            is_wanted: name != UNNAMED && wanted.includes_field(name),
+            closing: closing.needle().into(),
+        });
+        Positional::Pattern { lead: self.lead.as_bytes().into(), captures: captures.collect() }
     }
 
     /// A capture whose closing text is missing takes the rest of the line, and is the last.

@@ -30,7 +30,7 @@ use super::{
 use crate::{
     convert::SECOND,
     panes::{Pane, Windows},
-    pipeline::{ERROR, Pipeline, Record, StreamLabels, Wanted},
+    pipeline::{ERROR, FieldsRead, Pipeline, Record, StreamLabels, Wanted},
     syntax::{RangeOp, RangeQuery},
 };
 
@@ -122,7 +122,6 @@ impl Samples {
             Scans::new(shard, select, Order::NewestFirst).await?
         };
         let fields = pipeline.fields_read().filter(|_| uses_line && measure != Measure::Bytes);
-        let measured = pipeline.unwrapped();
         let progress = Progress::new(&shard.query);
         let mut share = 0.0;
         while let Some(Scan { streams, mut units }) = scans.next(TimeRange::ALL).await? {
@@ -131,7 +130,9 @@ impl Samples {
             for unit in &mut units {
                 skipped.iter().for_each(|times| unit.skip(times.clone()));
                 unit.project(lines, metadata.as_deref());
-                fields.iter().for_each(|names| unit.abridge(names, measured.as_deref()));
+                if let Some(FieldsRead { names, parsers, measured }) = &fields {
+                    unit.abridge(names, parsers, measured.as_deref());
+                }
                 if by_labels && windows.are_whole(SECOND) {
                     unit.round_times();
                 }

@@ -302,3 +302,93 @@ async fn a_filter_that_no_line_passes_counts_none_of_a_compaction() {
         stored.range("sum(count_over_time({pod=~`.+`} != `` [1m]))", &[("step", "60")]).await;
     assert_eq!(items(&found.unwrap()).len(), 0);
 }
+
+/// The parsers' texts are made of what the lines' variables may hold, so that they match within them and across them.
+#[tokio::test]
+async fn positional_parsers_find_in_columns_what_they_find_in_text() {
+    let rng = &mut StdRng::seed_from_u64(1);
+    let shapes = [
+        r#"I - "GET /a/N HTTP/V" S N"#,
+        "2027-01-0D 12:0D:1D ERROR took=Nms W",
+        "E011D N.D W took=S\nat X",
+        "W X took S,N é",
+        "N",
+    ];
+    let lines = (0..5000).map(|at| {
+        let spell = |character| match character {
+            'D' => rng.random_range(1..3).to_string(),
+            'I' => format!("10.1.{}.1", rng.random_range(0..2)),
+            'N' => ["1", "11", "50", "200"].choose(rng).unwrap().to_string(),
+            'S' => ["200", "503"].choose(rng).unwrap().to_string(),
+            'V' => ["1.1", "2.0", "11.1"].choose(rng).unwrap().to_string(),
+            'W' => ["a1took2", "x1HTTP", "b2c"].choose(rng).unwrap().to_string(),
+            'X' => id(rng.random_range(0..3)),
+            fixed => fixed.to_string(),
+        };
+        let text = String::from_iter(shapes[at as usize % 5].chars().map(spell));
+        Line::new(
+            r#"app="a""#,
+            START + at * SECOND / 2,
+            &text,
+            ["", "", r#"b="7""#][at as usize % 3],
+        )
+    });
+    let lines = Vec::from_iter(lines);
+    let [text, columns] =
+        [Store::new(Layout::Head, &lines).await, Store::new(Layout::Compacted, &lines).await];
+    let texts = [
+        " ",
+        " ",
+        " ",
+        "1",
+        "0 ",
+        "1.1",
+        "HTTP/1.1\" ",
+        "took",
+        "took=",
+        ":0",
+        "-",
+        "a",
+        "2",
+        "é",
+        "11 ",
+    ];
+    let classes = [
+        r"\d", r"\d+", r"\S+", "[A-Z]", "[a-z]+", ".{2}", r"\w*", r"\b", r"\B", ".*", "1|ER", "$",
+        "(?i)e",
+    ];
+    let mut split = 0;
+    for round in 0..600 {
+        let mut pick = |options: &[&'static str]| *options.choose(rng).unwrap();
+        let [first, second, third] = [(); 3].map(|()| pick(&texts));
+        let parser = match round % 2 {
+            0 => format!(
+                "pattern `{}<{}>{first}<{}>{second}<{}>{}`",
+                pick(&["", "", "", "10.1", "1", "E011", "a1"]),
+                pick(&["_", "_", "a"]),
+                pick(&["_", "b", "other"]),
+                pick(&["c", "d"]),
+                pick(&["", third]),
+            ),
+            _ => format!(
+                "regexp `{}(?:{})(?P<a>{})(?:{})`",
+                pick(&["", "^", first, second]),
+                pick(&["", "", "", r"\B", r"\S+ ", r"\d"]),
+                pick(&classes),
+                [pick(&classes), third, ""][round / 2 % 3],
+            ),
+        };
+        let query = match round % 5 {
+            0 => format!(
+                r#"max_over_time({{app="a"}} | {parser} | unwrap a | __error__="" [10m]) by (c)"#
+            ),
+            _ => format!(
+                r#"sum by (a, b_extracted, b, c) (count_over_time({{app="a"}} | {parser} [10m]))"#
+            ),
+        };
+        let expected = text.range(&query, &[("step", "600")]).await.unwrap();
+        assert!(columns.range(&query, &[("step", "600")]).await.unwrap() == expected, "{query}");
+        split += usize::from(items(&expected).len() > 2);
+    }
+    assert!(split > 250, "{split}");
+}
