@@ -63,6 +63,9 @@ Asking `resets(last_over_time(hits[2m])[…])` showed that those were far worse:
 So it costs 4% of the restarts, with their growth, in worlds of which half have wrong clocks. The figures are from trial builds, which differed in the rule for witnesses.
 Discounting witnesses of over a minute everywhere, and not only where the clocks are judged, broke two worlds that scrape once a minute.
 
+Counting the history back from the chosen sample, and not from the step, mended seed 2171 but broke three others of the first 4,000, so it was undone. It had 8 wrong worlds in 8,100.
+A cure needs each step to know what the last one showed, and a step's answer must not depend on where its query began.
+
 ## Tests
 
 `no_growth_counts_twice_however_the_clocks_differ` has lost its filter on restarts, and `no_growth_counts_twice_in_a_crash_loop_that_is_quicker_than_the_skew` was expected to fail. Both failed before.
