@@ -1,8 +1,9 @@
 //! Times a wave of new series on its way through a gateway, an owner's table and a standby's.
 //!
 //! `cargo run --release -p treering-metrics --example new_series -- PODS THREADS RANGES SLICES`
-//! A pod has 200 series, and a request has ten pods. Each request is cut into `SLICES` parts, which go to
-//! `RANGES` tables. If a table has no ceiling of its own, one takes as long as eight.
+//! A pod has 200 series, and a request has ten pods. Each request is cut into `SLICES` parts. Those of
+//! twelve requests are joined, and go to `RANGES` tables.
+//! If a table has no ceiling of its own, one takes as long as eight.
 
 use std::{
     collections::VecDeque,
@@ -18,6 +19,7 @@ use cpu_time::ProcessTime;
 use futures::{FutureExt, executor::block_on, future::BoxFuture};
 use object_store::memory::InMemory;
 use parking_lot::Mutex;
+use rand::{SeedableRng, rngs::StdRng, seq::SliceRandom};
 use treering_core::{Batch, FileList, Labels, LabelsRef, Result, Tenant, TimeRange};
 use treering_engine::{Bounds, Engine, Log, Table};
 use treering_files::{Cache, Files};
@@ -28,6 +30,7 @@ use treering_metrics::{MetricsEngine, SampleBatch};
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const PODS_PER_REQUEST: usize = 10;
+const REQUESTS_PER_DEPARTURE: usize = 12;
 /// How many records wait for the log before the oldest is applied.
 const RECORDS_IN_FLIGHT: usize = 64;
 
@@ -63,10 +66,15 @@ struct Part {
 /// Encodes one scrape of every pod, and says how long that took. The first scrape has labels.
 fn parts_of(world: &World, number: u64, slices: usize) -> (Vec<Part>, Duration) {
     let mut parts = Vec::new();
+    let mut loose = vec![Vec::new(); slices];
+    let engine = MetricsEngine::default();
     let mut spent = Duration::ZERO;
     let mut scrape = Scrape::default();
     let mut packed = String::new();
-    for first in (0..world.slot_count()).step_by(PODS_PER_REQUEST) {
+    let mut firsts = Vec::from_iter((0..world.slot_count()).step_by(PODS_PER_REQUEST));
+    // Senders race, so no two scrapes reach a table in the same order.
+    firsts.shuffle(&mut StdRng::seed_from_u64(number));
+    for (count, &first) in (1..).zip(&firsts) {
         let mut batch = SampleBatch::new(&Tenant::default());
         for slot in first..world.slot_count().min(first + PODS_PER_REQUEST) {
             // Always the first, since pods come and go in later ones.
@@ -88,7 +96,13 @@ fn parts_of(world: &World, number: u64, slices: usize) -> (Vec<Part>, Duration) 
         let start = Instant::now();
         for (slice, rows) in rows.iter().enumerate().filter(|(_, rows)| !rows.is_empty()) {
             let complete = if number == 0 { &all[..rows.len()] } else { &[] };
-            parts.push(Part { slice, bytes: batch.encode(rows, complete) });
+            loose[slice].push(batch.encode(rows, complete));
+        }
+        if count % REQUESTS_PER_DEPARTURE == 0 || count == firsts.len() {
+            for (slice, loose) in loose.iter_mut().enumerate() {
+                let joined = engine.join(&mut std::mem::take(loose).iter());
+                parts.extend(joined.map(|bytes| Part { slice, bytes }));
+            }
         }
         spent += start.elapsed();
     }

@@ -25,7 +25,7 @@ use treering_engine::Bounds;
 
 use crate::{
     codec::cursor::{Cursor, PADDING, Put},
-    id::{group_of, shapes_group},
+    id::{Id, group_of, shapes_group},
     identity::{Hasher, ShortHash, Variant, family_of},
     life::Tick,
     row::{Code, Decoded, Sample, checked_time, put_histogram},
@@ -197,6 +197,14 @@ pub struct Labelled {
     pub group: u32,
     /// See [`ShortHash::shown_for`].
     pub shown: Option<ShortHash>,
+}
+
+impl Labelled {
+    /// See [`Id::names`].
+    #[inline]
+    pub fn names(&self) -> [Option<u32>; 2] {
+        Id { family: self.family, group: self.group, ordinal: 0 }.names()
+    }
 }
 
 /// What a new epoch inherits of a series, besides its labels.

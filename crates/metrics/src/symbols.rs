@@ -25,6 +25,7 @@ const END: u32 = 0;
 const USUAL_SYMBOLS: usize = 96;
 const USUAL_LABELS: usize = 14;
 const USUAL_LABEL_BYTES: usize = 28;
+const SHORT_LABEL_BYTES: usize = 64;
 
 #[inline]
 pub fn hash_of(packed_label: &str) -> u32 {
@@ -199,8 +200,22 @@ impl Symbols {
     /// Replaces `out` with some labels in packed form.
     #[inline]
     pub fn spell(&self, labels: &[u32], out: &mut String) {
+        // SAFETY: what is left after each step is whole labels, which are text.
+        let out = unsafe { out.as_mut_vec() };
         out.clear();
-        labels.iter().for_each(|&label| out.push_str(self.packed(label)));
+        for &label in labels {
+            let Label { start, end, .. } = self.labels[label as usize];
+            let rest = &self.text.as_bytes()[start as usize..];
+            let length = (end - start) as usize;
+            // A copy of a fixed size needs no call.
+            match rest.first_chunk::<SHORT_LABEL_BYTES>().filter(|_| length <= SHORT_LABEL_BYTES) {
+                Some(more) => {
+                    out.extend_from_slice(more);
+                    out.truncate(out.len() - SHORT_LABEL_BYTES + length);
+                }
+                None => out.extend_from_slice(&rest[..length]),
+            }
+        }
     }
 
     pub fn to_labels(&self, series: u32) -> Labels {

@@ -4,7 +4,7 @@ use foldhash::HashMap;
 use treering_core::{Error, Reason, Refusals, Timestamp};
 
 use super::{
-    Staged, State, WARM_AT_ONCE,
+    Staged, State,
     collisions::{self, Markers, Sender},
     definitions::Definition,
     findings::{Findings, Verdict},
@@ -168,9 +168,6 @@ impl State {
         let mut repeats = survey.repeats.into_iter().peekable();
         let mut late = Vec::new();
         for (row, &Row { series, time_ms, ref sample }) in (0..).zip(&part.rows) {
-            if (row as usize).is_multiple_of(WARM_AT_ONCE) {
-                self.warm(&part.rows[row as usize..], &out.slots);
-            }
             if let (&Sample::Float(value), Some(slot), true) =
                 (sample, out.slots[series as usize], is_usual)
                 && let hot = self.series.hot_mut(slot)
@@ -185,6 +182,12 @@ impl State {
                     sample: Sample::Float(value),
                 });
                 self.ending.now_ms = self.ending.now_ms.max(time_ms);
+                continue;
+            }
+            if is_usual
+                && out.slots[series as usize].is_none()
+                && self.admit_stranger(part, row, &mut out)
+            {
                 continue;
             }
             if repeats.next_if_eq(&row).is_some() {
@@ -245,6 +248,39 @@ impl State {
         }
         out.claims.finish(&mut self.tenants, part.tenant);
         out
+    }
+
+    /// Adds or refuses a new series with its first row, unless it may have relatives, as few do. Without
+    /// any, the row can repeat nothing and collide with nothing. Returns whether the row is settled.
+    #[inline]
+    fn admit_stranger(&mut self, part: &ParsedPart<'_>, row: u32, out: &mut Admission<'_>) -> bool {
+        let Row { series, time_ms, ref sample } = part.rows[row as usize];
+        let Some(at) = part.series[series as usize].labelled else { return false };
+        let new = &part.labelled[at as usize];
+        if new.shown.is_some()
+            || self.series.candidates(new.hash.prefix).next().is_some()
+            || out.refused.contains_key(&series)
+        {
+            return false;
+        }
+        let claim = Claim::new(None, Tick::of(time_ms));
+        let slot =
+            out.claims.make(&mut self.tenants, part.tenant, claim, new.names()).map_err(Some);
+        match slot
+            .and_then(|()| self.add(part, at as usize, (time_ms, Hot::SAMPLED), out).ok_or(None))
+        {
+            Ok(slot) => {
+                out.slots[series as usize] = Some(slot);
+                self.ending.now_ms = self.ending.now_ms.max(time_ms);
+                self.stage(slot, time_ms, sample, out);
+                self.series.count_in(&mut self.tenants, slot, 1);
+            }
+            Err(room) => {
+                out.refused.insert(series, room);
+                refuse_series(part, row, room, &mut out.refusals);
+            }
+        }
+        true
     }
 
     /// Refuses a row if another source has its stored series at its time, unless it is a resend. It
@@ -311,12 +347,6 @@ impl State {
         } else if let Err(room) = self.advance(part.tenant, slot, time_ms, &sent.sample, out) {
             refuse_series(part, row, Some(room), &mut out.refusals);
         }
-    }
-
-    #[inline]
-    fn warm(&self, rows: &[Row], slots: &[Option<u32>]) {
-        let slots = rows.iter().take(WARM_AT_ONCE).filter_map(|row| slots[row.series as usize]);
-        slots.for_each(|slot| self.active.chunks.warm(self.series.tail(slot)));
     }
 
     /// Stages a series' newest sample, if the series may count at its time.
@@ -469,8 +499,7 @@ impl State {
         let holder = set.holder(relatives.iter().copied());
         let claim = Claim::new(None, tick);
         if holder.is_none_or(|holder| !Life::continues(set.life(holder).newest, tick)) {
-            let names = Id { family: new.family, group: new.group, ordinal: 0 }.names();
-            return out.claims.make(&mut self.tenants, tenant, claim, names).map(|()| true);
+            return out.claims.make(&mut self.tenants, tenant, claim, new.names()).map(|()| true);
         }
         if relatives.len() > 1 {
             out.claims.supersede(&mut self.tenants, tenant, claim)?;

@@ -29,6 +29,7 @@ mod record_format1;
 mod recover;
 mod seeds;
 mod series;
+mod slots;
 mod survey;
 mod tailer;
 mod unflushed;

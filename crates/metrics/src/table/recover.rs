@@ -28,6 +28,9 @@ use crate::{
 /// Series are registered this many at a time, between which other tasks run.
 const SERIES_AT_ONCE: usize = 16 << 10;
 
+/// Rows take each step of a replay together, so that their cache misses overlap.
+const ROWS_AT_ONCE: usize = 256;
+
 const PAGE_ORDINALS: u32 = 8;
 
 /// The slots of the series that files and log records name.
@@ -64,6 +67,22 @@ impl Names {
     fn last_with(&self, ordinal: u32) -> Option<u32> {
         self.by_ordinal.get(&(ordinal / PAGE_ORDINALS))?[(ordinal % PAGE_ORDINALS) as usize]
             .checked_sub(1)
+    }
+
+    /// Asks for the state of the series that some rows probably name. No look-up waits for the one before.
+    #[inline]
+    fn warm(&self, series: &SeriesSet, names: impl Iterator<Item = Name>) {
+        let mut page_number = None;
+        let mut page = None;
+        for name in names {
+            let (Name::Ordinal(ordinal) | Name::Whole(Id { ordinal, .. })) = name;
+            if page_number.replace(ordinal / PAGE_ORDINALS) != Some(ordinal / PAGE_ORDINALS) {
+                page = self.by_ordinal.get(&(ordinal / PAGE_ORDINALS));
+            }
+            let slot =
+                page.and_then(|page| page[(ordinal % PAGE_ORDINALS) as usize].checked_sub(1));
+            slot.into_iter().for_each(|slot| prefetch(series.hot(slot)));
+        }
     }
 
     #[inline]
@@ -291,9 +310,10 @@ impl State {
         let time = rows.iter().fold(Millis::EMPTY, |all, row| all.include(row.1));
         self.active.cover(time);
         self.ending.now_ms = self.ending.now_ms.max(time.last);
-        let mut slots = Vec::with_capacity(WARM_AT_ONCE);
-        for few in rows.chunks(WARM_AT_ONCE) {
+        let mut slots = Vec::with_capacity(ROWS_AT_ONCE);
+        for few in rows.chunks(ROWS_AT_ONCE) {
             slots.clear();
+            names.warm(&self.series, few.iter().map(|row| row.0));
             for &(name, time_ms, _) in few {
                 let slot = names.slot(&self.series, name).or_else(|| self.orphan(name, time_ms));
                 slots.push(slot.ok_or_else(|| damaged("an unknown series"))?);

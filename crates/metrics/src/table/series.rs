@@ -334,6 +334,12 @@ impl SeriesSet {
                 == prefix as u8
     }
 
+    /// Asks for what [`Self::may_have_at`] needs for the slots from this one on.
+    #[inline]
+    pub fn warm_prefix(&self, slot: u32) {
+        prefetch(&self.pages[slot as usize / PAGE_SERIES].0.prefixes[slot as usize % PAGE_SERIES]);
+    }
+
     /// Asks for the map's entries of these prefixes.
     #[inline]
     pub fn warm(&self, prefixes: impl Iterator<Item = u32>) {

@@ -1,4 +1,4 @@
-//! Finds a part's series, and what must be looked up before its rows can be judged.
+//! Confirms a part's series, and finds what must be looked up before its rows can be judged.
 //!
 //! A row later than its series' newest time is new. Any other is doubtful, and is compared with
 //! the files, with memory and with the part's other rows. A row as old as an ended series is also
@@ -12,7 +12,6 @@ use super::{
     collisions::Sender,
     findings::Doubt,
     past::{Pasts, Question},
-    prefetch::prefetch,
     series::Hot,
 };
 use crate::{
@@ -23,8 +22,6 @@ use crate::{
     samples::Millis,
 };
 
-/// A group with more series than this out of order is not in the order of its slots.
-const FEW_LOOK_UPS: usize = 4;
 /// A group's checksum is tried against at most so many choices among series that share prefixes.
 const MAX_CHOICES: usize = 1 << 10;
 /// Once one in so many of a group's series is unknown, all their labels are asked for. Some other
@@ -51,12 +48,17 @@ pub struct Survey {
 }
 
 impl State {
-    /// Changes nothing that a reader or another write can see.
-    pub fn survey(&mut self, part: &ParsedPart<'_>, partial: &Pasts) -> Survey {
+    /// Takes what [`Self::find_slots`] gave. Changes nothing that a reader or another write can see.
+    pub fn survey(
+        &mut self,
+        part: &ParsedPart<'_>,
+        slots: Vec<Option<u32>>,
+        partial: &Pasts,
+    ) -> Survey {
         let questioned = Millis::EMPTY;
         let sweeps = self.ending.sweeps;
         let mut out = Survey {
-            slots: Default::default(),
+            slots,
             incomplete: Default::default(),
             doubts: Default::default(),
             repeats: Default::default(),
@@ -66,10 +68,7 @@ impl State {
             questioned,
             sweeps,
         };
-        out.slots.reserve(part.series.len());
-        let mut is_in_order = true;
         for (group, checksum) in &part.groups {
-            is_in_order = self.find_slots(part, group.clone(), is_in_order, &mut out.slots);
             self.check_group(part, group.clone(), *checksum, &mut out);
         }
         if !out.incomplete.is_empty() {
@@ -111,47 +110,6 @@ impl State {
             out.questioned = old.fold(Millis::EMPTY, |all, row| all.include(row.time_ms));
         }
         out
-    }
-
-    /// Adds some series' likeliest slots, and returns whether most came in the order of those. Where they
-    /// do not, the map's entries are asked for together.
-    #[inline]
-    fn find_slots(
-        &self,
-        part: &ParsedPart<'_>,
-        group: Range<usize>,
-        was_in_order: bool,
-        slots: &mut Vec<Option<u32>>,
-    ) -> bool {
-        let set = &self.series;
-        let series = &part.series[group];
-        let mut next = slots.last().copied().flatten().map_or(0, |last| last + 1);
-        let mut look_ups = 0;
-        for (at, sent) in series.iter().enumerate() {
-            let slot = if sent.labelled.is_none() && set.may_have_at(next, sent.prefix) {
-                Some(next)
-            } else {
-                if look_ups == if was_in_order { FEW_LOOK_UPS } else { 0 } {
-                    set.warm(series[at..].iter().map(|later| later.prefix));
-                }
-                look_ups += 1;
-                match sent.labelled {
-                    Some(number) => set.find(part.labelled[number as usize].hash),
-                    None => set.candidates(sent.prefix).next(),
-                }
-            };
-            if let Some(slot) = slot {
-                prefetch(set.hot(slot));
-                // A guess that is probably wrong would wait for memory in vain.
-                next = if was_in_order || slots.last() == Some(&slot.checked_sub(1)) {
-                    slot + 1
-                } else {
-                    u32::MAX
-                };
-            }
-            slots.push(slot);
-        }
-        look_ups <= FEW_LOOK_UPS
     }
 
     /// Checks the slots of the series that share a checksum, and mends them or asks for their labels.

@@ -36,6 +36,8 @@ struct Offer<'a> {
     part: ParsedPart<'a>,
     /// What the record needs if every series that came with labels is new, as is usual.
     coded_labels: Vec<u8>,
+    /// By series, between finding them and the survey.
+    slots: Vec<Option<u32>>,
 }
 
 impl<'a> Offer<'a> {
@@ -43,7 +45,7 @@ impl<'a> Offer<'a> {
         let part = ParsedPart::parse(bytes, bounds)?;
         let mut coded_labels = Vec::with_capacity(part.labelled.len() * LABELLED_SERIES_BYTES);
         part.symbols.put(0..part.labelled.len() as u32, &mut coded_labels);
-        Ok(Self { part, coded_labels })
+        Ok(Self { part, coded_labels, slots: Vec::new() })
     }
 
     fn may_add_series(&self) -> bool {
@@ -82,7 +84,11 @@ impl Draft {
         }
     }
 
-    fn define(&mut self, Offer { part, coded_labels }: &mut Offer<'_>, series: Vec<Definition>) {
+    fn define(
+        &mut self,
+        Offer { part, coded_labels, .. }: &mut Offer<'_>,
+        series: Vec<Definition>,
+    ) {
         let positions = series.iter().map(|series| series.labels);
         if !positions.clone().eq(0..part.labelled.len() as u32) {
             coded_labels.clear();
@@ -173,6 +179,7 @@ impl SampleTable {
     ) -> Result<(Vec<Progress>, Option<Applied>)> {
         let mut draft = Draft::new(offers.iter().map(|offer| offer.part.rows.len()).sum());
         let mut progress = Vec::with_capacity(offers.len());
+        offers.iter_mut().for_each(|offer| offer.slots = vec![None; offer.part.series.len()]);
 
         let appending = self.appending.lock();
         let mut state = self.state.lock();
@@ -186,6 +193,8 @@ impl SampleTable {
         for offer in offers.iter().filter(|offer| offer.may_add_series()) {
             state.make_room(&offer.part, generations.frozen.is_some(), &self.staged);
         }
+        // A series that one part adds and the next names too is found again when that is admitted.
+        state.find_slots(offers.iter_mut().map(|offer| (&offer.part, &mut offer.slots[..])));
         for offer in &mut *offers {
             let mut none = Findings::default();
             let findings = findings.as_deref_mut().unwrap_or(&mut none);
@@ -255,7 +264,7 @@ impl SampleTable {
         if findings.sweeps != state.ending.sweeps {
             findings.partial = Pasts::default();
         }
-        let survey = state.survey(part, &findings.partial);
+        let survey = state.survey(part, mem::take(&mut offer.slots), &findings.partial);
         if !survey.incomplete.is_empty() {
             return Progress::Done(Outcome { incomplete: survey.incomplete, ..Outcome::default() });
         }

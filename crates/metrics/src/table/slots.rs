@@ -1,0 +1,117 @@
+//! Finds the likeliest slot of each series in some parts, and asks memory for all that their rows need.
+//!
+//! Nearly all of a sample's time under the table's lock would go in waiting for memory. Senders repeat
+//! their order, so one look-up in the map usually leads to a run of neighbouring slots. But each run
+//! starts with three misses that depend on each other. So many groups take each step together.
+
+use super::{State, prefetch::prefetch, series::SeriesSet};
+use crate::part::{Labelled, ParsedPart, PartSeries};
+
+/// Enough for their misses to overlap, and few enough that their series stay in the cache.
+const GROUPS_AT_ONCE: usize = 32;
+/// After so many look-ups, a group is followed only while its runs are [`LEAST_RUN`] long on average.
+const FREE_LOOK_UPS: usize = 2;
+/// For shorter runs, it is quicker to look up every series.
+const LEAST_RUN: usize = 8;
+
+/// The series of one part that share a checksum.
+struct Group<'a> {
+    series: &'a [PartSeries],
+    labelled: &'a [Labelled],
+    slots: &'a mut [Option<u32>],
+    /// How many of the first slots have been found.
+    found: usize,
+}
+
+impl Group<'_> {
+    #[inline]
+    fn look_up(&mut self, set: &SeriesSet) -> Option<u32> {
+        let sent = self.series[self.found];
+        let slot = match sent.labelled {
+            Some(number) => set.find(self.labelled[number as usize].hash),
+            None => set.candidates(sent.prefix).next(),
+        };
+        self.push(set, slot);
+        slot
+    }
+
+    #[inline]
+    fn push(&mut self, set: &SeriesSet, slot: Option<u32>) {
+        slot.into_iter().for_each(|slot| prefetch(set.hot(slot)));
+        self.slots[self.found] = slot;
+        self.found += 1;
+    }
+
+    /// Takes the series that seem to have the slots after the last one's.
+    #[inline]
+    fn follow(&mut self, set: &SeriesSet) {
+        let Some(last) = self.slots[self.found - 1] else { return };
+        for (slot, sent) in (last + 1..).zip(&self.series[self.found..]) {
+            if sent.labelled.is_some() || !set.may_have_at(slot, sent.prefix) {
+                return;
+            }
+            self.push(set, Some(slot));
+        }
+    }
+
+    fn is_open(&self) -> bool {
+        self.found < self.series.len()
+    }
+
+    fn has_runs(&self, look_ups: usize) -> bool {
+        self.is_open() && look_ups < FREE_LOOK_UPS + self.found / LEAST_RUN
+    }
+}
+
+impl State {
+    /// Fills in a slot, or none, for each series of each part. The groups' checksums must confirm them.
+    pub fn find_slots<'a, 'b: 'a>(
+        &self,
+        parts: impl Iterator<Item = (&'a ParsedPart<'b>, &'a mut [Option<u32>])>,
+    ) {
+        let mut groups = Vec::with_capacity(GROUPS_AT_ONCE);
+        for (part, mut slots) in parts {
+            for (range, _) in &part.groups {
+                groups.push(Group {
+                    series: &part.series[range.clone()],
+                    labelled: &part.labelled,
+                    slots: slots.split_off_mut(..range.len()).expect("each series has a place"),
+                    found: 0,
+                });
+                if groups.len() == GROUPS_AT_ONCE {
+                    self.find_together(&mut groups);
+                    groups.clear();
+                }
+            }
+        }
+        self.find_together(&mut groups);
+    }
+
+    fn find_together(&self, groups: &mut [Group<'_>]) {
+        let set = &self.series;
+        let mut following = Vec::from_iter(groups.iter_mut());
+        let mut look_ups = 0;
+        while !following.is_empty() {
+            set.warm(following.iter().map(|group| group.series[group.found].prefix));
+            for group in &mut following {
+                group.look_up(set).into_iter().for_each(|slot| set.warm_prefix(slot));
+            }
+            look_ups += 1;
+            following.retain_mut(|group| {
+                group.follow(set);
+                group.has_runs(look_ups)
+            });
+        }
+        set.warm(
+            groups.iter().flat_map(|group| &group.series[group.found..]).map(|sent| sent.prefix),
+        );
+        for group in &mut *groups {
+            while group.is_open() {
+                group.look_up(set);
+            }
+        }
+        for group in groups {
+            group.slots.iter().flatten().for_each(|&slot| self.active.chunks.warm(set.tail(slot)));
+        }
+    }
+}
