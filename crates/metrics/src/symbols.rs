@@ -46,6 +46,17 @@ fn split_label(packed: &str) -> Option<(&str, &str)> {
     Some(packed.split_at(packed.len() - labels.packed().len()))
 }
 
+/// For a few dozen bytes, a test for ASCII is several times quicker than one for UTF-8.
+#[inline]
+fn take_text<'a>(cursor: &mut Cursor<'a>) -> Result<&'a str> {
+    let bytes = cursor.bytes()?;
+    if bytes.is_ascii() {
+        // SAFETY: ASCII is UTF-8.
+        return Ok(unsafe { str::from_utf8_unchecked(bytes) });
+    }
+    str::from_utf8(bytes).map_err(|_| damaged("text that is not UTF-8"))
+}
+
 /// What both ends expect of the next symbol.
 #[derive(Default)]
 struct Expectations {
@@ -91,7 +102,7 @@ impl Expectations {
     }
 
     /// Writes a symbol. The caller spells it if it is new.
-    #[inline]
+    #[inline(always)]
     fn put(&mut self, symbol: u32, out: &mut Vec<u8>) {
         if symbol == self.expected() {
             self.last = symbol;
@@ -325,7 +336,7 @@ impl SymbolReader {
             if symbol > u64::from(expectations.next_unused()) {
                 return Err(damaged("an unknown symbol"));
             } else if symbol == u64::from(expectations.next_unused()) {
-                let label = split_label(cursor.text()?).filter(|(_, rest)| rest.is_empty());
+                let label = split_label(take_text(cursor)?).filter(|(_, rest)| rest.is_empty());
                 labels.push(out.intern(label.ok_or_else(|| damaged("a bad label"))?.0));
             }
             expectations.learn(symbol as u32);

@@ -9,7 +9,7 @@
 
 use std::sync::{
     Arc, OnceLock,
-    atomic::{AtomicBool, AtomicI64, AtomicU32, Ordering},
+    atomic::{AtomicBool, AtomicI64, AtomicU32, AtomicU64, Ordering},
 };
 
 use treering_core::Result;
@@ -65,6 +65,7 @@ pub struct Chunks {
     first_ms: AtomicI64,
     last_ms: AtomicI64,
     has_histograms: AtomicBool,
+    records: AtomicU64,
 }
 
 impl Chunks {
@@ -88,6 +89,16 @@ impl Chunks {
     #[inline]
     pub fn publish(&self, tail: Tail) {
         self.line(tail.first_line)[END_WORD].store(tail.end, Ordering::Release);
+    }
+
+    /// Follows the last [`Self::publish`] of each record.
+    pub fn end_record(&self) {
+        self.records.fetch_add(1, Ordering::Release);
+    }
+
+    /// How many records are published whole. A reader that saw this count before it read has them all.
+    pub fn records(&self) -> u64 {
+        self.records.load(Ordering::Acquire)
     }
 
     pub fn base_ms(&self) -> i64 {
@@ -252,6 +263,7 @@ impl ChunkWriter {
             first_ms,
             last_ms,
             has_histograms: Default::default(),
+            records: Default::default(),
         };
         Self { chunks: Arc::new(chunks), index: IndexWriter::new(expected_series), lines: 0 }
     }

@@ -214,6 +214,7 @@ impl Table for SampleTable {
             few.iter().for_each(|sample| chunks.warm_start(sample.tail));
             few.iter().for_each(|sample| chunks.publish(sample.tail));
         }
+        chunks.end_record();
         Ok(())
     }
 

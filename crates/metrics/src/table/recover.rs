@@ -327,6 +327,7 @@ impl State {
                 self.active.chunks.chunks.publish(tail);
             }
         }
+        self.active.chunks.chunks.end_record();
         self.names = Some(names);
         Ok(())
     }

@@ -21,6 +21,9 @@ pub struct Tailer {
     /// The generation has been read to its end since it was frozen.
     pub is_finished: bool,
     cursors: Vec<Cursor>,
+    /// So many of the first cursors have read all of `records_read` records, and need no look until there are more.
+    cursors_read: usize,
+    records_read: u64,
 }
 
 struct Cursor {
@@ -43,7 +46,15 @@ impl Tailer {
     pub fn new(Generation { chunks, postings }: &Generation) -> Self {
         let chunks = Arc::downgrade(chunks);
         let postings = Arc::downgrade(postings);
-        Self { chunks, postings, rows_seen: 0, is_finished: false, cursors: Vec::new() }
+        Self {
+            chunks,
+            postings,
+            rows_seen: 0,
+            is_finished: false,
+            cursors: Vec::new(),
+            cursors_read: 0,
+            records_read: 0,
+        }
     }
 
     /// Reads the same series in a later generation.
@@ -81,12 +92,14 @@ impl Tailer {
         window: Millis,
         mut take: impl FnMut(Gain<'_>) -> Result<(), E>,
     ) -> Result<(), E> {
+        let records = chunks.records();
+        let first = if records == self.records_read { self.cursors_read } else { 0 };
         let reader = chunks.reader();
         let mut grown = Vec::new();
         let mut codes = Vec::new();
         let mut times = Vec::new();
         let mut values = Vec::new();
-        for cursors in self.cursors.chunks_mut(CHAINS_AT_ONCE) {
+        for cursors in self.cursors[first..].chunks_mut(CHAINS_AT_ONCE) {
             let started = cursors.iter();
             let unstarted = cursors.iter();
             started
@@ -113,6 +126,8 @@ impl Tailer {
             }
             treering_core::budget::give_way().await;
         }
+        self.cursors_read = self.cursors.len();
+        self.records_read = records;
         Ok(())
     }
 }
