@@ -38,7 +38,7 @@ pub struct Config {
     /// How long a file outlives its manifest entry. Longer than any query may run.
     pub delete_after: Duration,
     /// How long a table goes without writes before it is compacted as if closed. A database of
-    /// an ended epoch is closed once all its tables have.
+    /// an ended epoch becomes dormant once all its tables have.
     pub quiet_after: Duration,
     /// The newest ended epochs stay in the map, up to so many databases. Older ones are archived.
     pub listed_dormant_databases: usize,
@@ -55,7 +55,7 @@ impl Config {
         Settings { retention, max_future, ranges_per_writer }
     }
 
-    /// About how long a database of an ended epoch stays open after its last write.
+    /// How long a woken database may stay open while others wait for its room.
     pub fn turn(&self) -> Duration {
         self.quiet_after + self.delete_after
     }

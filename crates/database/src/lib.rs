@@ -25,6 +25,7 @@ pub use follow::showing::Shown;
 pub use gc::collect::{
     keep_collecting_logs, keep_unpinning, seal_abandoned_logs, seal_dropped_logs,
 };
+pub use gc::keeper::Keeper;
 use manifest::{Backup, Manifest, Position, Stored};
 pub use memory::budget::{Admitted, Budget};
 pub use memory::relief::relieve_memory;
@@ -153,7 +154,9 @@ impl Database {
             sound.for_each(|(table, _)| table.replay_from = Position::after(self.target.token));
         };
         self.commit(end_logs, None).await?;
-        Ok(self.write_backup().await?.dormant())
+        // First, since a compaction that is under way may commit at any time.
+        let is_untidy = !self.state.read(State::is_tidy);
+        Ok(Dormant { is_untidy, ..self.write_backup().await?.dormant() })
     }
 
     /// Takes no more writes after the next tick, and waits until those taken are applied.

@@ -99,9 +99,11 @@ impl Epoch {
         self.volume.is_some()
     }
 
+    /// Whether all its databases are dormant, and none has a keeper's work left.
     pub fn is_dormant(&self) -> bool {
-        self.is_archived()
-            || self.holdings.iter().all(|holding| matches!(holding, Holding::Dormant(_)))
+        let is_tidy =
+            |holding: &Holding| holding.dormant().is_some_and(|dormant| !dormant.is_untidy);
+        self.is_archived() || self.holdings.iter().all(is_tidy)
     }
 
     pub fn shares_a_volume_with(&self, other: &Self) -> bool {
@@ -163,7 +165,7 @@ mod tests {
         for (holding, key) in epoch.holdings.iter_mut().zip(&epoch.firsts) {
             let manifest_version = Token(u64::from(id) * 14_400).first_version() + key.0 % 2000;
             let expires = Some(start.plus_nanos((key.0 % (1 << 42)) as i64));
-            *holding = Holding::Dormant(Dormant { manifest_version, expires });
+            *holding = Holding::Dormant(Dormant::tidy(manifest_version, expires));
         }
         epoch.into()
     }

@@ -130,7 +130,7 @@ impl From<Epoch> for crate::archive::SharedEpoch {
     fn from(Epoch { id, start, announced, firsts, holdings, woken_from }: Epoch) -> Self {
         let holding = |old| match old {
             Holding::Dormant { manifest_version, expires } => {
-                crate::Holding::Dormant(crate::Dormant { manifest_version, expires })
+                crate::Holding::Dormant(crate::Dormant::tidy(manifest_version, expires))
             }
             Holding::Vacant => crate::Holding::Vacant,
             Holding::Owned { lease, successor } => crate::Holding::Owned {

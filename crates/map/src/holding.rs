@@ -21,6 +21,18 @@ pub struct Dormant {
     pub manifest_version: u64,
     /// The floor at which retention can drop its first file.
     pub expires: Option<Timestamp>,
+    /// Whether it may still have files to compact, or replaced ones to delete.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_untidy: bool,
+    /// The member that tidies it. That lease allows no read and no write, and any waking ends it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub keeper: Option<Lease>,
+}
+
+impl Dormant {
+    pub fn tidy(manifest_version: u64, expires: Option<Timestamp>) -> Self {
+        Self { manifest_version, expires, is_untidy: false, keeper: None }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -96,6 +108,14 @@ impl Map {
                 .filter(|(_, holding)| !matches!(holding, Holding::Dormant(_)));
             awake.map(move |(range, _)| self.placement(index, range))
         })
+    }
+
+    /// The dormant databases that have a keeper, or need one.
+    pub fn untidy(&self) -> impl Iterator<Item = (DatabaseId, Dormant)> + '_ {
+        let listed = self.listed_epochs().flat_map(|index| self.databases_of(index));
+        let dormant =
+            listed.filter_map(|database| Some((database.id, database.holding.dormant()?)));
+        dormant.filter(|(_, dormant)| dormant.is_untidy)
     }
 
     /// The members that keep up with a database: its standby, and then its replicas.

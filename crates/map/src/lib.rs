@@ -11,6 +11,7 @@ pub mod health;
 pub mod heartbeat;
 mod holding;
 pub mod layout;
+mod line;
 mod map;
 pub mod message;
 pub mod policy;

@@ -340,6 +340,24 @@ pub struct LeaseReport {
     pub fenced: Option<Token>,
 }
 
+impl LeaseReport {
+    /// The report of a lease that holds no tables.
+    pub fn bare(target: Target, progress: Progress) -> Self {
+        Self {
+            target,
+            progress,
+            load_bytes_per_second: 0,
+            is_bloated: false,
+            backup: BackedUp::default(),
+            is_loading: false,
+            resident_share: 0.0,
+            cannot_sleep: false,
+            is_idle: false,
+            fenced: None,
+        }
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Progress {
     /// An owner or a standby that is loading the database.
@@ -350,6 +368,7 @@ pub enum Progress {
     Promoting,
     Serving,
     HandedOver,
+    /// An owner has closed the database, or a keeper has come this far with it.
     Released(Dormant),
     Failed,
 }

@@ -16,6 +16,7 @@ mod followers;
 mod fresh_reads;
 mod horizon;
 mod imports;
+mod keeper;
 mod lost_claims;
 mod lost_seals;
 mod older_manifests;

@@ -5,6 +5,7 @@
 
 mod claims;
 mod health;
+mod keepers;
 mod leases;
 mod placement;
 mod roster;
@@ -252,6 +253,7 @@ impl Planner {
             leases::renew_tokens(map, map.floor.max(base.floor));
             map.changed = map.generation;
         }
+        keepers::update(map, roster);
         roster.requests.wake.clear();
         roster.requests.cut.clear();
         let served: f32 = roster.demands(map).iter().sum();

@@ -110,8 +110,8 @@ pub async fn run_with(seed: u64, change: impl FnOnce(Config) -> Config) -> Run {
         Ok(report) => report.problems.into_iter().for_each(|p| world.violate(format!("fsck: {p}"))),
         Err(error) => world.violate(format!("fsck failed: {error}")),
     }
-    let (traffic, checked_reads) =
-        (world.store.traffic.lock().clone(), clients.history.lock().checked_reads);
+    let traffic = world.store.traffic.lock().clone();
+    let checked_reads = clients.history.lock().checked_reads;
     Run { violations: world.violations(), traffic, checked_reads, counters }
 }
 

@@ -31,6 +31,7 @@ mod gaps;
 mod goodput;
 mod housekeeping;
 mod imports;
+mod keepers;
 mod lifecycle;
 mod links;
 mod listings;

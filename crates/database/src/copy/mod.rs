@@ -103,7 +103,7 @@ pub async fn copy_cluster(
     let manifests = all.iter().filter_map(|(&id, manifest)| Some((id, manifest.as_ref()?)));
     let manifests = BTreeMap::from_iter(manifests.filter(|(_, manifest)| manifest.version > 0));
     // Queries of a database without a manifest must fail, and not find it empty.
-    let lost = Dormant { manifest_version: 1, expires: None };
+    let lost = Dormant::tidy(1, None);
     let dormant = |id| {
         all.get(&id).map_or(Dormant::default(), |manifest| {
             manifest.as_ref().map_or(lost, Manifest::dormant)
@@ -113,10 +113,10 @@ pub async fn copy_cluster(
         // This one accepts both the earlier manifests and the new ones.
         let of_both = |id| {
             let expires = earlier.holding(id).and_then(|holding| holding.dormant()?.expires);
-            Dormant {
-                manifest_version: earlier.least_version(id).min(dormant(id).manifest_version),
-                expires: expires.into_iter().chain(dormant(id).expires).min(),
-            }
+            Dormant::tidy(
+                earlier.least_version(id).min(dormant(id).manifest_version),
+                expires.into_iter().chain(dormant(id).expires).min(),
+            )
         };
         let between = Map { policy: earlier.policy.clone(), ..last.clone() };
         target.commit(&at_rest(between, of_both)).await?;

@@ -3,5 +3,6 @@
 pub mod collect;
 pub mod erasure;
 pub mod expiry;
+pub mod keeper;
 pub mod strays;
 pub mod sweep;

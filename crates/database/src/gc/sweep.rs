@@ -1,14 +1,15 @@
 //! A database's housekeeping: its backup manifest, when to expire records, deleting what is dead, and noticing
-//! that it is done.
+//! that it may sleep.
 //!
 //! Commits say which files are dead. A listing finds whatever a crash or a late PUT leaves behind.
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
+use object_store::{ObjectMeta, path::Path};
 use treering_core::{Result, Signal};
-use treering_map::layout;
+use treering_map::{layout, message::Target};
 
-use crate::{Database, State, TableState, gc::expiry::Purge};
+use crate::{Database, Manifest, State, TableState, gc::expiry::Purge};
 
 const LOOK_EVERY: Duration = Duration::from_secs(2);
 /// Even with no sign of litter. A long list of files takes many requests.
@@ -26,6 +27,7 @@ impl Database {
         let mut swept_at = self.cx.now();
         let mut listed_at = self.cx.now();
         let mut was_current = false;
+        let mut had_ended = false;
         let purge = Purge::below(self.cx.view.map().floor);
         let mut flushed_for = None;
         loop {
@@ -36,6 +38,13 @@ impl Database {
             let Some(placement) = map.database(self.target.database) else { continue };
             let has_ended = placement.bounds.time.end <= map.time;
             let is_current = placement.is_current(&map);
+            // Other nodes' tasks would each have its unflushed records copied, where they cache files.
+            if !std::mem::replace(&mut had_ended, has_ended)
+                && has_ended
+                && map.is_scattered(placement.id)
+            {
+                self.state.update(|state| state.tables.iter_mut().for_each(TableState::flush_now));
+            }
             if std::mem::replace(&mut was_current, is_current) && !is_current {
                 // Its records would only hold memory, and lengthen a failover.
                 self.flush_larger_than(config.flush_bytes / 32);
@@ -47,9 +56,9 @@ impl Database {
                 self.state.update(|state| state.tables.iter_mut().for_each(TableState::flush_now));
                 flushed_for = held_up;
             }
-            let (is_done, flushed_bytes) = self.state.update(|state| {
+            let (may_sleep, flushed_bytes): (_, u64) = self.state.update(|state| {
                 state.note_quiet(has_ended, now.saturating_sub(config.quiet_after));
-                (state.is_done(), state.tables.iter().map(|table| table.flushed_bytes).sum::<u64>())
+                (state.may_sleep(), state.tables.iter().map(|table| table.flushed_bytes).sum())
             });
 
             let manifest = self.manifest();
@@ -65,13 +74,11 @@ impl Database {
             }
             self.delete_dead().await;
 
-            let may_end = is_done && self.state.read(|state| state.dead.is_empty());
-            if now < swept_at + config.delete_after && !may_end {
+            if now < swept_at + config.delete_after && !may_sleep {
                 continue;
             }
             Box::pin(self.expire()).await?;
-            let may_end = self.go_on_purging(&purge) && may_end && !self.must_purge(&map);
-            let version = self.manifest().version;
+            let may_end = self.go_on_purging(&purge) && may_sleep && !self.must_purge(&map);
             if may_end
                 || now >= listed_at + LIST_EVERY
                 || self.state.read(|state| state.is_littered)
@@ -80,10 +87,8 @@ impl Database {
                 listed_at = now;
             }
             swept_at = now;
-            let is_clean = |state: &State| state.dead.is_empty() && !state.is_littered;
-            if may_end
-                && self.state.read(|s| s.is_done() && s.manifest.version == version && is_clean(s))
-            {
+            // Its last compactions, and the files that are dead, are left to a keeper.
+            if may_end && self.state.read(|state| state.may_sleep() && !state.is_littered) {
                 self.state.update(|state| state.end = state.end.take().or(Some(Ok(()))));
                 return Ok(());
             }
@@ -127,20 +132,9 @@ impl Database {
         let objects = self.cx.data.list(&layout::database(id)).await?;
         let (manifest, stems) =
             self.state.read(|state| (state.manifest.clone(), state.stems_in_use.clone()));
-        let listed = BTreeSet::from_iter(manifest.needed_files());
-        let segments = layout::segments(id);
-        let files = objects
-            .iter()
-            .map(|object| &object.location)
-            .filter(|path| path.prefix_matches(&segments));
-        let unlisted = files
-            .filter(|path| layout::leading_number(path).is_some_and(|n| n <= self.target.token.0));
-        let is_dead = |name: &&str| {
-            !listed.contains(name)
-                && !already_dead.contains(*name)
-                && name.rsplit_once('-').is_some_and(|(stem, _)| !stems.contains(stem))
-        };
-        let dead = Vec::from_iter(unlisted.filter_map(|path| path.filename()).filter(is_dead));
+        let dead = unlisted_files(&objects, &manifest, self.target, &stems);
+        let names = dead.into_iter().filter_map(Path::filename);
+        let dead = Vec::from_iter(names.filter(|&name| !already_dead.contains(name)));
         let now = self.cx.now();
 
         let slots = objects.iter().filter(|object| layout::parse_slot(&object.location).is_some());
@@ -161,6 +155,27 @@ impl Database {
             new
         }))
     }
+}
+
+/// The files of this holder's token or an earlier one that neither its `manifest` nor a stem in use has.
+pub(super) fn unlisted_files<'a>(
+    objects: &'a [ObjectMeta],
+    manifest: &Manifest,
+    holder: Target,
+    stems_in_use: &BTreeSet<String>,
+) -> Vec<&'a Path> {
+    let listed = BTreeSet::from_iter(manifest.needed_files());
+    let segments = layout::segments(holder.database);
+    let is_dead = |name: &str| {
+        !listed.contains(name)
+            && name.rsplit_once('-').is_some_and(|(stem, _)| !stems_in_use.contains(stem))
+    };
+    let paths = objects.iter().map(|object| &object.location).filter(|path| {
+        path.prefix_matches(&segments)
+            && layout::leading_number(path).is_some_and(|token| token <= holder.token.0)
+            && path.filename().is_some_and(is_dead)
+    });
+    paths.collect()
 }
 
 impl State {

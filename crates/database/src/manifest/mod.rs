@@ -265,7 +265,7 @@ impl Manifest {
     /// One that still needs a log asks to be woken at once, since only an owner can mend it.
     pub fn dormant(&self) -> Dormant {
         let expires = self.needed_logs().next().map(|_| Timestamp::MIN).or_else(|| self.expires());
-        Dormant { manifest_version: self.version, expires }
+        Dormant::tidy(self.version, expires)
     }
 
     /// Whether its files have all records, as a map with `dormant` takes them to. If not, it has been

@@ -258,7 +258,9 @@ impl Backup {
         let is_forebear = |found: Manifest| {
             let agrees = |(token, place)| next.seals.get(&token) == Some(&place);
             let is_listed = next.logs.iter().any(|log| log.token == found.token);
-            let is_earlier = is_listed && next.descends_from(found.version);
+            // A keeper's has no log.
+            let is_earlier =
+                (is_listed || found.logs.is_empty()) && next.descends_from(found.version);
             found.token == owner.token || is_earlier && found.seals_of(&next.logs).all(agrees)
         };
         loop {

@@ -20,4 +20,5 @@ pub use losses::{gather_losses, is_damage};
 pub(crate) use lost_claims::restore_claims_before;
 pub use lost_claims::{keep_noting_leases, lacks_a_claim, restore_lost_claims};
 pub use manifests::{check_lost, is_base, replace_manifest};
+pub(crate) use rest::claim_without_log;
 pub use rest::rest_after_restore;

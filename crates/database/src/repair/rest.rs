@@ -27,7 +27,8 @@ pub async fn rest_after_restore(cx: &Context, target: Target) -> Option<Dormant>
     if !is_due {
         return None;
     }
-    Some(claim_at_rest(cx, target).await?.dormant())
+    // The lost map may have had a keeper for it.
+    Some(Dormant { is_untidy: true, ..claim_at_rest(cx, target).await?.dormant() })
 }
 
 impl Opening {
@@ -66,13 +67,18 @@ fn owns_ended(cx: &Context, Target { database, token }: Target) -> bool {
     })
 }
 
-/// Fences out earlier leases and lists no log, if the files have every record.
-/// Otherwise, or if anything is amiss, the database must be opened.
+/// Claims a database for an owner that need not open it.
 async fn claim_at_rest(cx: &Context, target: Target) -> Option<Arc<Manifest>> {
-    let Target { database, token } = target;
     if !owns_ended(cx, target) {
         return None;
     }
+    Some(claim_without_log(cx, target).await?.manifest)
+}
+
+/// Fences out earlier leases and lists no log, if the files have every record.
+/// Otherwise, or if anything is amiss, the database must be opened.
+pub(crate) async fn claim_without_log(cx: &Context, target: Target) -> Option<Stored> {
+    let Target { database, token } = target;
     let least_version = cx.view.map().least_version(database);
     let stored = Stored::load(&cx.data, database, least_version).await.ok()?;
     let stored = restore_claims_before(cx, target, stored).await.ok()?;
@@ -84,11 +90,17 @@ async fn claim_at_rest(cx: &Context, target: Target) -> Option<Arc<Manifest>> {
     }
     let next = Manifest { version: token.first_version(), token, ..(*manifest).clone() };
     let path = layout::manifest(database);
-    let Swap::Done(_) = cx.data.swap(&path, Some(&version), next.encode().into()).await.ok()?
+    let Swap::Done(version) =
+        cx.data.swap(&path, Some(&version), next.encode().into()).await.ok()?
     else {
         return None;
     };
     let mut backup = Backup { version: backup_version, ..Backup::default() };
     backup.write(&cx.data, target, Arc::new(next)).await.ok()?;
-    Some(backup.manifest)
+    Some(Stored {
+        manifest: backup.manifest,
+        version: Some(version),
+        backup_version: backup.version,
+        damage: None,
+    })
 }

@@ -1,4 +1,4 @@
-//! Compaction: the owner plans and commits, and any compactor computes.
+//! Compaction: the owner or keeper plans and commits, and any compactor computes.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -254,12 +254,7 @@ impl Database {
             let is_withheld =
                 |file: &FileMeta| withheld.get(&file.name).is_some_and(|hold| now < hold.0);
             let list = manifest.table(signal).files.list();
-            let jobs = plan_around(
-                &**self.cx.engine(signal),
-                list,
-                (phase, self.shared.compactor.room_to_plan_for()),
-                is_withheld,
-            );
+            let jobs = self.shared.compactor.plan(signal, list, phase, is_withheld);
             let is_settled = phase == Phase::Closed && jobs.is_empty() && running.is_empty();
             self.state.update(|state| {
                 let inputs = jobs.iter().flat_map(|job| &job.inputs);
@@ -297,14 +292,10 @@ impl Database {
         let database = self.target.database;
         let stem = self.take_stem();
         let work = Compaction { database, signal, job: job.clone(), stem: stem.clone() };
-        let outputs = match self.shared.compactor.compute_anywhere(work).await {
+        let outputs = match self.shared.compactor.run(work).await {
             Ok(outputs) => outputs,
-            Err(error) => {
+            Err(damaged) => {
                 self.release_stem(&stem, false);
-                tracing::warn!(%database, %error, "a compaction failed");
-                self.cx.count(|counters| counters.compaction_failures += 1);
-                let damaged = self.blame(&job.inputs, &error).await;
-                sleep(RETRY_AFTER).await;
                 return Ok((job, damaged));
             }
         };
@@ -313,18 +304,49 @@ impl Database {
             |next: &mut Manifest| is_committed = swap_files(next, signal, &job.inputs, outputs);
         self.commit(swap, None).await?;
         self.release_stem(&stem, is_committed);
+        self.shared.compactor.note_committed(database, &job.inputs);
+        Ok((job, Vec::new()))
+    }
+}
+
+impl Compactor {
+    /// The jobs that are due, and that have no withheld file.
+    pub(crate) fn plan(
+        &self,
+        signal: Signal,
+        list: &[FileMeta],
+        phase: Phase,
+        is_withheld: impl Fn(&FileMeta) -> bool,
+    ) -> Vec<Job> {
+        plan_around(&**self.cx.engine(signal), list, (phase, self.room_to_plan_for()), is_withheld)
+    }
+
+    /// Computes a job's outputs. A failure gives, after a pause, the inputs that are to blame.
+    pub(crate) async fn run(&self, work: Compaction) -> Result<Vec<FileMeta>, Vec<String>> {
+        let error = match self.compute_anywhere(work.clone()).await {
+            Ok(outputs) => return Ok(outputs),
+            Err(error) => error,
+        };
+        tracing::warn!(database = %work.database, %error, "a compaction failed");
+        self.cx.count(|counters| counters.compaction_failures += 1);
+        let damaged = self.blame(work.database, &work.job.inputs, &error).await;
+        sleep(RETRY_AFTER).await;
+        Err(damaged)
+    }
+
+    /// Counts a job, and drops its inputs from the caches.
+    pub(crate) fn note_committed(&self, database: DatabaseId, inputs: &[FileMeta]) {
         let files = self.cx.files(database);
-        job.inputs.iter().for_each(|file| files.forget(file));
+        inputs.iter().for_each(|file| files.forget(file));
         self.cx.count(|counters| {
             counters.compactions += 1;
-            counters.compacted_bytes += job.inputs.iter().map(|f| f.size).sum::<u64>();
+            counters.compacted_bytes += inputs.iter().map(|file| file.size).sum::<u64>();
         });
-        Ok((job, Vec::new()))
     }
 
     /// The inputs that are missing or damaged, or all of them if the error will last and none is.
-    async fn blame(&self, inputs: &[FileMeta], error: &Error) -> Vec<String> {
-        let files = self.cx.files(self.target.database);
+    async fn blame(&self, database: DatabaseId, inputs: &[FileMeta], error: &Error) -> Vec<String> {
+        let files = self.cx.files(database);
         let mut damaged = Vec::new();
         for file in inputs.iter().filter(|file| file.size > 0) {
             let found = match error {
@@ -372,7 +394,7 @@ fn plan_around(
 }
 
 /// Puts `outputs` where the first input was, unless an input has been dropped meanwhile.
-fn swap_files(
+pub(crate) fn swap_files(
     next: &mut Manifest,
     signal: Signal,
     inputs: &[FileMeta],

@@ -109,13 +109,18 @@ impl State {
         self.manifest.gaps().next().is_some()
     }
 
-    /// Whether the database is closed, flushed, fully compacted and whole.
-    pub fn is_done(&self) -> bool {
-        self.is_closed
-            && self.tables.iter().zip(&self.manifest.tables).all(|(table, entry)| {
-                let is_settled = table.settled_version == Some(entry.version);
-                table.unflushed_bytes() == 0 && is_settled && entry.gaps.is_empty()
-            })
+    /// Whether the database is closed, flushed and whole, so that its manifest could stand for it.
+    pub fn may_sleep(&self) -> bool {
+        let is_in_files = |table: &TableState| table.unflushed_bytes() == 0 && !table.is_damaged;
+        self.is_closed && self.tables.iter().all(is_in_files) && !self.has_gaps()
+    }
+
+    /// Whether it has no files left to compact or to delete.
+    pub fn is_tidy(&self) -> bool {
+        let mut tables = self.tables.iter().zip(&self.manifest.tables);
+        tables.all(|(table, entry)| table.settled_version == Some(entry.version))
+            && self.dead.is_empty()
+            && !self.is_littered
     }
 }
 

@@ -4,6 +4,7 @@ mod feed;
 mod inbox;
 mod incoming;
 mod intake;
+mod keepers;
 mod peers;
 mod proof;
 mod requests;
@@ -44,6 +45,7 @@ struct Tenures {
     owners: PeerTasks<()>,
     /// Of each database, the last lease under which this node stopped following without having served.
     retired: BTreeMap<DatabaseId, Token>,
+    keepers: keepers::Keepers,
 }
 
 impl Tenures {
@@ -113,6 +115,7 @@ impl Writer {
         }
         tenures.generation = map.generation;
         self.followers.follow(map);
+        tenures.keepers.follow(&self.shared, map);
         let mut old = std::mem::take(&mut tenures.by_target);
         let mut standbys = BTreeSet::new();
         let mut owners = BTreeSet::new();
@@ -223,7 +226,10 @@ impl Writer {
             resident_share: tenure.lasting_bytes() as f32 / self.cx.config.memory_bytes as f32,
             is_bloated,
         };
-        tenures.iter().map(report).collect()
+        let mut reports = Vec::from_iter(tenures.iter().map(report));
+        reports.extend(self.tenures.lock().keepers.reports());
+        reports.sort_by_key(|report| report.target);
+        reports
     }
 
     pub fn usage(&self) -> Vec<(Target, Usage)> {

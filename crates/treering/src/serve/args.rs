@@ -102,7 +102,7 @@ pub struct Args {
     #[arg(long, env = "TREERING_FLUSH_INTERVAL", value_parser = parse_duration, default_value = "5m", help_heading = "Storage")]
     pub flush_interval: Duration,
     /// How long a signal of a database goes without writes before its last flushes are compacted.
-    /// Once all three have, a database of an ended epoch is closed.
+    /// Once all three have, a database of an ended epoch becomes dormant.
     #[arg(long, env = "TREERING_QUIET_AFTER", value_parser = parse_duration, default_value = "2m", help_heading = "Storage")]
     pub quiet_after: Duration,
     /// Whether OTLP metric names gain their unit and _total, as in Prometheus. Mimir adds none.
