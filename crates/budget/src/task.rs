@@ -10,7 +10,7 @@ use std::{
 use async_task::{Builder, ScheduleInfo, WithInfo};
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::Account;
+use crate::{Account, Budget};
 
 const TURN: Duration = Duration::from_millis(1);
 
@@ -67,6 +67,17 @@ impl Account {
         let (runnable, task) = builder.spawn(|_| future, WithInfo(schedule));
         runnable.schedule();
         Task(Handle::Budget(task))
+    }
+}
+
+impl Budget {
+    /// Starts a task on the threads that drive the queries' connections, where a reply wakes no other
+    /// thread. No poll of it may take more than microseconds.
+    pub fn spawn_beside_sockets<T: Send + 'static>(
+        &self,
+        future: impl Future<Output = T> + Send + 'static,
+    ) -> Task<T> {
+        self.0.transfers.spawn(future).into()
     }
 }
 

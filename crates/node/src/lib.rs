@@ -264,6 +264,7 @@ impl Parts {
                 reply_with_tail(read)
             }
             Request::Changes { target, signal, .. } => {
+                writer.note_arrival();
                 let changes = writer.changes(target, signal).await;
                 reply_with_tail(changes.map(|changes| ((), wire::encode(&changes))))
             }

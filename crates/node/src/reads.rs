@@ -83,6 +83,7 @@ impl Node {
     pub async fn reading(&self, Basis(generation): Basis) -> Result<Reading> {
         let reached = self.0.cx.view.poll_until(|seen| seen.map.generation >= generation);
         within(READ_DEADLINE, "the map that the querier has", reached).await?;
+        self.0.writer.note_arrival();
         Ok(Reading { node: self.clone(), spares_owners: false })
     }
 }

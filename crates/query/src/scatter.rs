@@ -4,11 +4,14 @@
 //! The map here only chooses boundaries and workers. Each worker takes its snapshots on a map of
 //! its own, no older than the query's basis, so a stale choice costs time and never an answer.
 
-use std::{pin::pin, time::Duration};
+use std::{pin::pin, sync::Arc, time::Duration};
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use futures::{FutureExt, future, future::BoxFuture};
+use futures::{
+    FutureExt,
+    future::{BoxFuture, OptionFuture, try_join, try_join_all},
+};
 use treering_core::{
     Charge, Error, KeySet, Query, Result,
     budget::{Order, Refusal},
@@ -21,7 +24,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::{
     placement::{self, Movable, Share, Tried},
     reuse::may_reuse_results,
-    task::{Answer, Assignment, Request},
+    task::{Assignment, Request},
     worker::Worker,
 };
 
@@ -34,26 +37,41 @@ const MOVE_AFTER: Duration = Duration::from_millis(200);
 /// Holds this node's own worker.
 pub struct Scatter(pub Worker);
 
-/// Replies count against their query while they wait for the others.
-type Replies = Vec<(Bytes, Charge)>;
+struct Reply {
+    worker: MemberId,
+    output: Bytes,
+    /// It counts against its query while it waits for the others.
+    _charge: Charge,
+}
+
+type Replies = Vec<Reply>;
 
 /// One call of [`Backend::scatter`].
-struct Job<'a> {
-    here: &'a Worker,
-    query: &'a Query,
+struct Job {
+    here: Worker,
+    query: Query,
     scope: Scope,
     basis: Basis,
     task: Bytes,
     may_reuse_results: bool,
 }
 
-impl Job<'_> {
+impl Job {
     /// Runs the task for some `keys`, given what became of it at the workers that were `tried`.
-    fn spread(&self, keys: KeySet, tried: Tried) -> BoxFuture<'_, Result<Replies>> {
+    fn spread(self: Arc<Self>, keys: KeySet, tried: Tried) -> BoxFuture<'static, Result<Replies>> {
         async move {
-            let shares = self.admit_with_siblings(keys, tried).await?;
-            let runs = shares.into_iter().map(|share| self.run(share));
-            Ok(future::try_join_all(runs).await?.into_iter().flatten().collect())
+            let mut shares = self.admit_with_siblings(keys, tried).await?;
+            let is_remote = |share: &mut Share| share.worker != self.here.node.id();
+            let calls = shares.extract_if(.., is_remote).map(|share| self.clone().run_there(share));
+            let calls = Vec::from_iter(calls);
+            // So the query is woken once, and not by each reply.
+            let there = (!calls.is_empty())
+                .then(|| self.here.budget.spawn_beside_sockets(try_join_all(calls)));
+            let there = OptionFuture::from(there).map(Option::transpose);
+            let here = try_join_all(shares.into_iter().map(|share| self.run_here(share)));
+            let (there, mut replies) = try_join(there, here).await?;
+            replies.extend(there.into_iter().flatten().flatten());
+            Ok(replies)
         }
         .boxed()
     }
@@ -74,7 +92,7 @@ impl Job<'_> {
 
     /// Deals out the keys, and ends once each share's worker has given the query room.
     fn admit(&self, keys: KeySet, tried: Tried) -> BoxFuture<'_, Result<Vec<Share>>> {
-        let Worker { node, credits, patience, budget, .. } = self.here;
+        let Worker { node, credits, patience, budget, .. } = &self.here;
         let scope = Scope { keys, ..self.scope };
         let mut shares = match tried.failed.len() {
             MAX_WORKERS_TRIED => vec![Share::new(scope.keys.clone(), node.id(), &tried)],
@@ -107,7 +125,7 @@ impl Job<'_> {
 
     /// Waits for room at a share's worker. Gives the share, or those that have replaced it.
     async fn ask(&self, share: Share, order: Order) -> Result<Vec<Share>> {
-        let Worker { node, budget, patience, .. } = self.here;
+        let Worker { node, budget, patience, .. } = &self.here;
         let worker = share.worker;
         let rank = self.query.rank();
         let request = Request::Room(order);
@@ -118,7 +136,7 @@ impl Job<'_> {
             }
             tokio::select! {
                 biased;
-                answer = self.here.call(worker, &share.keys, &request, self.query) => answer.is_ok(),
+                answer = self.here.call(worker, &share.keys, &request, &self.query) => answer.is_ok(),
                 () = node.until_silent(worker) => false,
             }
         };
@@ -142,7 +160,7 @@ impl Job<'_> {
     async fn until_moved(&self, share: &Share) -> Vec<Share> {
         let stand_in = async |Movable { keys, stand_ins }| {
             for worker in stand_ins {
-                if self.here.stands_in(worker, &keys, self.query).await {
+                if self.here.stands_in(worker, &keys, &self.query).await {
                     let moved = Share::new(keys, worker, &share.tried);
                     return Ok(Share { is_moved: true, ..moved });
                 }
@@ -154,7 +172,7 @@ impl Job<'_> {
             let seed = xxh3_64(&self.task);
             let parts = placement::movable(&self.here.node, &self.scope, share, seed);
             if parts.iter().all(|part| !part.stand_ins.is_empty())
-                && let Ok(moved) = future::try_join_all(parts.into_iter().map(stand_in)).await
+                && let Ok(moved) = try_join_all(parts.into_iter().map(stand_in)).await
                 && !moved.is_empty()
             {
                 metrics::counter!("treering_query_tasks_declined_total").increment(1);
@@ -163,53 +181,58 @@ impl Job<'_> {
         }
     }
 
-    async fn run(&self, share: Share) -> Result<Replies> {
-        let Share { keys, worker, helpers, is_moved, tried } = share;
-        let node = &self.here.node;
-        let query = self.query;
-        let assignment = Assignment {
-            tenant: query.tenant().clone(),
-            is_member: query.is_member(),
-            limits: *query.limits(),
+    fn assignment(&self, share: &Share) -> Assignment {
+        Assignment {
+            tenant: self.query.tenant().clone(),
+            is_member: self.query.is_member(),
+            limits: *self.query.limits(),
             signal: self.scope.signal,
-            keys: keys.clone(),
+            keys: share.keys.clone(),
             task: self.task.clone(),
             may_reuse_results: self.may_reuse_results,
-            helpers,
+            helpers: share.helpers.clone(),
             basis: self.basis,
-            is_moved,
-        };
-        let is_remote = worker != node.id();
-        let answer = if is_remote {
-            let request = Request::Task(assignment.into());
-            let mut sent = pin!(self.here.call(worker, &keys, &request, query));
-            tokio::select! {
-                biased;
-                answer = &mut sent => answer,
-                // The silent worker keeps its task, since it may yet be the first to answer.
-                () = node.until_silent(worker) => tokio::select! {
-                    biased;
-                    answer @ Ok(Answer::Done(_)) = sent => answer,
-                    hedge = self.spread(keys.clone(), after_failure(tried.clone(), worker)) => return hedge,
-                },
-            }
-        } else {
-            self.here.budget.redeem_room(query.rank());
-            // In a task of its own, so that the calls to other workers leave first.
-            query.spawn(self.here.clone().run(query.clone(), assignment)).await
-        };
-        match answer {
-            Ok(Answer::Done(reply)) => {
-                let mut charge = Charge::new(query);
-                charge.add(reply.len())?;
-                Ok(vec![(reply, charge)])
-            }
-            Ok(Answer::HasRoom(_)) => unreachable!("a task is not answered with room"),
-            Err(Error::Unavailable(_) | Error::Stale(_)) if is_remote => {
-                self.spread(keys, after_failure(tried, worker)).await
-            }
-            Err(error) => Err(error),
+            is_moved: share.is_moved,
         }
+    }
+
+    async fn run_here(&self, share: Share) -> Result<Reply> {
+        let Self { here, query, .. } = self;
+        here.budget.redeem_room(query.rank());
+        self.held(
+            share.worker,
+            query.spawn(here.clone().run(query.clone(), self.assignment(&share))).await?,
+        )
+    }
+
+    async fn run_there(self: Arc<Self>, share: Share) -> Result<Replies> {
+        let request = Request::Task(self.assignment(&share).into());
+        let Share { keys, worker, tried, .. } = share;
+        let retry = async || {
+            let retry = self.clone().spread(keys.clone(), after_failure(tried.clone(), worker));
+            self.query.spawn(retry).await
+        };
+        let mut sent = pin!(self.here.call(worker, &keys, &request, &self.query));
+        let reply = tokio::select! {
+            biased;
+            reply = &mut sent => reply,
+            // The silent worker keeps its task, since it may yet be the first to answer.
+            () = self.here.node.until_silent(worker) => tokio::select! {
+                biased;
+                Ok(reply) = sent => Ok(reply),
+                hedge = retry() => return hedge,
+            },
+        };
+        match reply {
+            Err(Error::Unavailable(_) | Error::Stale(_)) => retry().await,
+            reply => Ok(vec![self.held(worker, reply?)?]),
+        }
+    }
+
+    fn held(&self, worker: MemberId, output: Bytes) -> Result<Reply> {
+        let mut charge = Charge::new(&self.query);
+        charge.add(output.len())?;
+        Ok(Reply { worker, output, _charge: charge })
     }
 }
 
@@ -232,20 +255,26 @@ impl Backend for Scatter {
                 let scope = Scope { keys: KeySet::all(), ..scope };
                 self.scatter(&query.reading(tenant, true), scope, task.clone()).await
             };
-            return Ok(future::try_join_all(Vec::from_iter(
-                query.tenant().members().map(of_member),
-            ))
-            .await?
-            .concat());
+            return Ok(try_join_all(Vec::from_iter(query.tenant().members().map(of_member)))
+                .await?
+                .concat());
         }
         let here = &self.0;
         let may_reuse_results = may_reuse_results();
         let spread = |basis| {
-            let scope = scope.clone();
-            let job = Job { here, query, scope, basis, task: task.clone(), may_reuse_results };
-            async move { job.spread(job.scope.keys.clone(), Tried::default()).await }
+            let job = Job {
+                here: here.clone(),
+                query: query.clone(),
+                scope: scope.clone(),
+                basis,
+                task: task.clone(),
+                may_reuse_results,
+            };
+            Arc::new(job).spread(scope.keys.clone(), Tried::default())
         };
-        let replies = here.node.read(query, spread).await?;
-        Ok(replies.into_iter().map(|(reply, _)| reply).collect())
+        let mut replies = here.node.read(query, spread).await?;
+        // So that every querier adds them up alike.
+        replies.sort_by_key(|reply| reply.worker);
+        Ok(replies.into_iter().map(|reply| reply.output).collect())
     }
 }

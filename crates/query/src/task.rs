@@ -51,17 +51,19 @@ pub struct Addressed<R> {
     pub request: R,
 }
 
+/// The head of a reply. A task's output follows it, so that the querier need not copy that.
 #[derive(Serialize, Deserialize)]
-pub enum Answer {
-    Done(Bytes),
-    HasRoom(bool),
+struct Head {
+    result: Result<()>,
+    stats: Stats,
+    credit: Credit,
 }
 
-#[derive(Serialize, Deserialize)]
-pub struct Reply {
-    pub result: Result<Answer>,
-    pub stats: Stats,
-    pub credit: Credit,
+/// Granted room has an empty output.
+pub fn encode_reply(output: Result<Bytes>, stats: Stats, credit: Credit) -> Bytes {
+    let result = output.as_ref().map(drop).map_err(Error::clone);
+    let head = wire::encode(&Head { result, stats, credit });
+    [head, output.unwrap_or_default()].concat().into()
 }
 
 /// Whether a worker is cordoned and has lost the current databases with these keys. It may be unable to
@@ -85,7 +87,7 @@ impl Worker {
         keys: &KeySet,
         request: &Request,
         query: &Query,
-    ) -> Result<Answer> {
+    ) -> Result<Bytes> {
         let Self { node, peers, credits, .. } = self;
         let lost = || Error::Unavailable("a query's worker is out of reach".into());
         let address = node.direct_address(worker).ok_or_else(lost)?;
@@ -109,10 +111,11 @@ impl Worker {
             Error::Overloaded(cause) => Error::Overloaded(format!("{cause} (a task on {address})")),
             other => other,
         };
-        let Reply { result, stats, credit } = wire::decode(&reply.map_err(located)?)?;
+        let reply = reply.map_err(located)?;
+        let (Head { result, stats, credit }, output) = wire::take(&reply)?;
         credits.note(worker, credit);
         query.record(|total| total.merge(stats));
-        result.map_err(located)
+        result.map(|()| reply.slice_ref(output)).map_err(located)
     }
 
     /// Whether a worker, which may be this one, has granted room for keys that are usually another's.
@@ -126,7 +129,7 @@ impl Worker {
         let request = Request::SpareRoom(keys.clone());
         tokio::select! {
             biased;
-            answer = self.call(worker, keys, &request, query) => matches!(answer, Ok(Answer::HasRoom(true))),
+            answer = self.call(worker, keys, &request, query) => answer.is_ok(),
             () = self.node.until_silent(worker) => false,
         }
     }

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use scopeguard::{ScopeGuard, defer, guard};
 use treering_core::{
     Error, KeySet, Query, Result, Selection, Signal, Stats, Survey,
-    budget::{Account, Budget, Rank},
+    budget::{Account, Budget, Rank, Refusal},
     wire,
 };
 use treering_engine::{
@@ -21,7 +21,7 @@ use treering_rpc::Client;
 use super::{
     admission::{Credits, Patience},
     registry::{count_cpu, cpu_seconds},
-    task::{Addressed, Answer, Assignment, Reply, Request},
+    task::{Addressed, Assignment, Request, encode_reply},
 };
 
 /// How often a task starts over after meeting a deleted file or an outdated map.
@@ -61,20 +61,20 @@ impl Worker {
     pub async fn handle(self, rank: Rank, request: Bytes) -> Result<Bytes> {
         let Addressed { addressee, request } = wire::decode(&request)?;
         self.node.check_addressee(Some(addressee))?;
-        let answer = match request {
+        let room = match request {
             Request::Room(order) => {
                 self.budget.room(rank, order).await;
-                Answer::HasRoom(true)
+                Ok(Bytes::new())
             }
-            Request::SpareRoom(keys) => Answer::HasRoom(self.has_spare_room(&keys, rank)),
+            Request::SpareRoom(keys) if self.has_spare_room(&keys, rank) => Ok(Bytes::new()),
+            Request::SpareRoom(_) => Err(Refusal::Cores.into()),
             Request::Task(assignment) => {
                 let budget = self.budget.clone();
                 let reply = budget.query(rank).run(self.serve(*assignment)).await?;
                 return Ok(budget.hold_until_sent(reply));
             }
         };
-        let credit = self.budget.credit();
-        Ok(wire::encode(&Reply { result: Ok(answer), stats: Stats::default(), credit }))
+        Ok(encode_reply(room, Stats::default(), self.budget.credit()))
     }
 
     /// Runs a task that another node sent, on the current account.
@@ -97,11 +97,10 @@ impl Worker {
         }
         let used = query.rank().used.saturating_sub(used_before);
         query.record(|stats| stats.used_elsewhere += used);
-        let credit = budget.credit();
-        wire::encode(&Reply { result: result.flatten(), stats: query.stats(), credit })
+        encode_reply(result.flatten(), query.stats(), budget.credit())
     }
 
-    pub(super) async fn run(self, query: Query, assignment: Assignment) -> Result<Answer> {
+    pub(super) async fn run(self, query: Query, assignment: Assignment) -> Result<Bytes> {
         let node = self.node.clone();
         let keys = assignment.keys.clone();
         let before = query.rank().used;
@@ -109,7 +108,7 @@ impl Worker {
         let used = || query.rank().used - before;
         let has_queued = self.budget.credit().waiting > 0;
         defer!(node.note_query_cost(&query.stats().databases, &keys, used(), has_queued));
-        self.compute(&query, assignment).await.map(Answer::Done)
+        self.compute(&query, assignment).await
     }
 
     async fn compute(self, query: &Query, assignment: Assignment) -> Result<Bytes> {
@@ -189,10 +188,7 @@ impl Helpers for Surroundings {
         }));
         tokio::select! {
             biased;
-            answer = worker.call(helper, keys, &piece, query) => match answer? {
-                Answer::Done(reply) => Ok(reply),
-                Answer::HasRoom(_) => Err(unavailable()),
-            },
+            reply = worker.call(helper, keys, &piece, query) => reply,
             () = worker.node.until_silent(helper) => Err(unavailable()),
         }
     }

@@ -175,6 +175,9 @@ impl Reader {
         id: DatabaseId,
         wanted @ (signal, _): (Signal, TimeRange),
     ) -> Result<Changes> {
+        if query.is_none() {
+            self.writer.note_arrival();
+        }
         let owned = move |lease: Lease, target| async move {
             if lease.member == self.cx.id {
                 return self.writer.changes(target, signal).await;

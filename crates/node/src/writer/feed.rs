@@ -63,6 +63,7 @@ impl Writer {
         let announce = |database: Arc<Database>| {
             self.cx.run(Lane::Ingest, async move { Ok(wire::encode(&database.announce(&heard))) })
         };
+        self.note_arrival();
         self.look(target, announce).await
     }
 

@@ -73,6 +73,8 @@ pub(crate) struct Writer {
     failures: Notify,
     /// How late signs of life, and this node's own timers, have been.
     delays: Mutex<Lapses>,
+    /// How many tasks and calls have come to read, from one. See [`Self::note_arrival`].
+    arrivals: std::sync::atomic::AtomicU64,
     pub demand: Demand,
     pub spilled: Demand,
     pub followers: Arc<Followers>,
@@ -84,6 +86,7 @@ impl Writer {
     pub fn new(cx: Arc<Context>) -> Self {
         let shared = Arc::new(Shared::new(cx.clone()));
         Self {
+            arrivals: 1.into(),
             demand: Demand::default(),
             spilled: Demand::default(),
             followers: Arc::new(Followers::new(shared.clone())),

@@ -4,12 +4,23 @@
 //! after a read has arrived, the owner needs its standby's word that it is still only following.
 //! Failing that, it stores a slot, which a standby that serves would have sealed out. If the store
 //! takes no writes either, it reads its manifest, which such a standby would have claimed.
+//!
+//! One proof serves all the reads of every task and call that had arrived when it began. A read needs a
+//! new one if *any* has arrived since, because tasks share their runs and scans.
 
-use std::{collections::BTreeSet, future::pending, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeSet,
+    future::pending,
+    sync::{Arc, atomic::Ordering::SeqCst},
+    time::Duration,
+};
 
 use futures::future::join;
 use tokio::time::sleep;
-use treering_context::{Context, rounds::Rounds};
+use treering_context::{
+    Context,
+    rounds::{Rounds, Spacing},
+};
 use treering_core::{DatabaseId, Result};
 use treering_database::{Database, manifest::Stored};
 use treering_map::{
@@ -21,8 +32,14 @@ use treering_map::{
 
 use super::{Writer, tenure::Tenure};
 
-/// The least time between two questions to a standby, and how much longer one waits for the last.
-const QUESTION_PACE: (Duration, Duration) = (Duration::from_millis(2), Duration::from_millis(20));
+/// Questions to a standby are further apart once reads share them. A query has that time to spare,
+/// since it also waits for the bucket to confirm the map.
+const QUESTION_PACE: Spacing = Spacing {
+    least: Duration::from_millis(2),
+    shared: Duration::from_millis(15),
+    most: Duration::from_millis(22),
+    at_once: 4,
+};
 /// After this a slot is tried too, which costs a PUT.
 const WORD_WITHIN: Duration = Duration::from_millis(50);
 /// After this the manifest is tried too, which costs two GETs for each database, at this pace.
@@ -30,8 +47,15 @@ const SLOT_WITHIN: Duration = Duration::from_millis(500);
 const MANIFEST_PACE: (Duration, Duration) =
     (Duration::from_millis(100), Duration::from_millis(100));
 
-/// One standby's answers: the leases under which it was still following.
-pub(super) type Words = Rounds<Arc<BTreeSet<Target>>>;
+/// One standby's answers.
+pub(super) type Words = Rounds<Arc<Word>>;
+
+pub(super) struct Word {
+    /// The leases under which it was still following.
+    following: BTreeSet<Target>,
+    /// The node's count of arrivals when it asked.
+    arrivals: u64,
+}
 
 impl Tenure {
     /// The last dismissed standby, if this owner has yet to show that it never served.
@@ -114,9 +138,18 @@ impl Writer {
         self.cx.call(address, &Request::Vouch(leases), PING_TIMEOUT).await.unwrap_or_default()
     }
 
+    /// Notes that a task or a call has come, whose reads must see all that is acknowledged by now.
+    pub fn note_arrival(&self) {
+        self.arrivals.fetch_add(1, SeqCst);
+    }
+
     /// Ends once it is certain that no standby on this node's map, or an earlier one, had served before
-    /// this call.
+    /// the last [arrival](Self::note_arrival).
     pub(super) async fn prove(&self, tenure: &Tenure, database: &Database) -> Result<()> {
+        let arrivals = self.arrivals.load(SeqCst);
+        if tenure.proven_arrivals.load(SeqCst) >= arrivals {
+            return Ok(());
+        }
         let slot = async {
             sleep(WORD_WITHIN).await;
             tracing::debug!(database = %tenure.target.database, "a read waits for a slot");
@@ -131,16 +164,19 @@ impl Writer {
             sleep(SLOT_WITHIN).await;
             tenure.manifest_checks.next().await
         };
-        tokio::select! {
+        let proven = tokio::select! {
             biased;
-            vouched = self.until_vouched(tenure) => vouched,
-            stored = slot => stored,
-            true = manifest => Ok(()),
-        }
+            vouched = self.until_vouched(tenure, arrivals) => vouched?,
+            stored = slot => stored.map(|()| arrivals)?,
+            true = manifest => arrivals,
+        };
+        tenure.proven_arrivals.fetch_max(proven, SeqCst);
+        Ok(())
     }
 
-    /// Waits for the fence and the standby's word, on this map or a later one.
-    async fn until_vouched(&self, tenure: &Tenure) -> Result<()> {
+    /// Waits for the fence and the standby's word, on this map or a later one. Gives the count of
+    /// arrivals that they serve, which is at least `arrivals`.
+    async fn until_vouched(&self, tenure: &Tenure, arrivals: u64) -> Result<u64> {
         let view = &self.cx.view;
         let Target { database, token } = tenure.target;
         let mut map = view.map();
@@ -157,16 +193,18 @@ impl Writer {
                 let Some(Lease { member, token }) =
                     standby.filter(|_| safeguard::holds(Safeguard::Proof))
                 else {
-                    return true;
+                    return Some(arrivals);
                 };
-                let Some(words) = self.tenures.lock().standbys.get(member) else { return false };
-                words.next().await.contains(&Target { database, token })
+                let words = self.tenures.lock().standbys.get(member)?;
+                let word = words.next().await;
+                word.following.contains(&Target { database, token }).then_some(word.arrivals)
             };
             let later = tokio::select! {
                 biased;
-                true = vouched => {
+                Some(served) = vouched => {
                     *tenure.vouched_at.lock() = self.cx.now();
-                    return Ok(());
+                    // A task that came meanwhile may know of a later standby.
+                    return Ok(if view.map().holding(database) == holding { served } else { arrivals });
                 }
                 later = view.until(|later| later.holding(database) != holding) => later,
             };
@@ -178,6 +216,7 @@ impl Writer {
     /// Asks one standby for its word whenever reads wait for it, for all its databases at once.
     pub(super) async fn keep_asking(self: Arc<Self>, standby: MemberId, words: Arc<Words>) {
         let ask = || async {
+            let arrivals = self.arrivals.load(SeqCst);
             let map = self.cx.view.map();
             let standbys_lease = |tenure: &Arc<Tenure>| {
                 let database = tenure.target.database;
@@ -185,7 +224,7 @@ impl Writer {
                 (member == standby).then_some(Target { database, token })
             };
             let leases = self.all_tenures().iter().filter_map(standbys_lease).collect();
-            Arc::new(self.ask(&map, standby, leases).await)
+            Arc::new(Word { following: self.ask(&map, standby, leases).await, arrivals })
         };
         words.keep_running(QUESTION_PACE, ask).await;
     }

@@ -17,8 +17,8 @@ use super::Writer;
 use crate::reader::{Contents, unflushed};
 
 impl Writer {
-    /// Runs `look` so that it sees every record that was acknowledged under this token or an earlier
-    /// one. The querier has the bucket confirm that no later one had served, but for the standbys.
+    /// Runs `look` so that it sees every record that was acknowledged before the last [arrival](Self::note_arrival),
+    /// under this token or an earlier one. The querier has the bucket confirm that no later one had served, but for the standbys.
     pub(super) async fn look<T, F: Future<Output = Result<T>>>(
         self: &Arc<Self>,
         target: Target,
@@ -75,6 +75,7 @@ impl Writer {
                 unflushed,
             ))
         };
+        self.note_arrival();
         self.look(target, read).await
     }
 

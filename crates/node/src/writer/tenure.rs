@@ -48,6 +48,8 @@ pub(super) struct Tenure {
     fenced: Watched<Option<Token>>,
     /// When its standby last gave its word.
     pub vouched_at: parking_lot::Mutex<Duration>,
+    /// How many of the node's arrivals had come when its latest proof began.
+    pub proven_arrivals: std::sync::atomic::AtomicU64,
     /// Whether the manifest still had this token.
     pub manifest_checks: Rounds<bool>,
     /// The database, which holds its memory until it has closed.
@@ -65,6 +67,7 @@ impl Tenure {
             is_idle: Default::default(),
             fenced: Default::default(),
             vouched_at: Default::default(),
+            proven_arrivals: Default::default(),
             manifest_checks: Default::default(),
             opened: Default::default(),
         }
