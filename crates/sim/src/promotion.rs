@@ -414,6 +414,21 @@ fn an_owner_whose_standby_serves_ahead_of_the_map_answers_nothing_stale() {
 }
 
 #[test]
+fn nor_on_the_word_that_the_standby_gave_for_earlier_reads() {
+    for reader in [OWNER, COORDINATOR] {
+        needs(Safeguard::Proof, async |seed| {
+            let cluster = trio(seed).await;
+            let readers = [cluster.world.hosts()[reader].clone()];
+            cluster.world.store.faults.lock().unwritable = Some("map");
+            cluster.keep_reading(&readers, KeySet::all(), TimeRange::ALL).await;
+            cluster.promote_unnoticed().await;
+            cluster.keep_reading(&readers, KeySet::all(), TimeRange::ALL).await;
+            cluster
+        });
+    }
+}
+
+#[test]
 fn nor_if_it_has_never_heard_of_that_standby() {
     needs(Safeguard::Generation, async |seed| {
         let cluster = trio(seed).await;

@@ -1,7 +1,7 @@
 //! What `/metrics` tells of the cost of writes and queries.
 
 use crate::{
-    harness::{Cluster, counter, eventually, now_millis},
+    harness::{Cluster, counter, eventually, now_millis, promql},
     senders::{count_all_signals, write_all_signals},
 };
 
@@ -25,6 +25,27 @@ fn calls_between_nodes_are_counted_by_kind() {
     (0..NODES).for_each(|node| _ = count_all_signals(cluster.url(node), now_millis()));
     assert!(calls("Task") > 0);
     assert_eq!(calls("Unknown"), 0);
+}
+
+#[test]
+fn a_calm_query_asks_for_no_room_and_each_of_its_tasks_asks_a_standby_once() {
+    const QUERIES: u64 = 20;
+    let cluster = Cluster::start(NODES as u16, &[("TREERING_RANGES_PER_WRITER", "1")]);
+    let calls = |kind| total(&cluster, &format!("treering_peer_calls_total{{kind={kind:?}}}"));
+    let all = || ["Task", "Room", "Vouch"].map(calls);
+    let ask = |_| _ = promql(cluster.url(0), r#"count({job=~".+"})"#, now_millis());
+    write_all_signals(cluster.url(0), 0..100, now_millis());
+    eventually("a standby", || {
+        ask(0);
+        (calls("Vouch") > 0).then_some(())
+    });
+    let before = all();
+    (0..QUERIES).for_each(ask);
+    let after = all();
+    let [tasks, rooms, words] = [0, 1, 2].map(|kind| after[kind] - before[kind]);
+    // The querier has a task too. A change of the map repeats a query's tasks, and followers ask as well.
+    assert!(tasks >= QUERIES && rooms <= 2, "{tasks} tasks and {rooms} calls for room");
+    assert!(words < (tasks + QUERIES) * 3 / 2, "{tasks} tasks and {words} words");
 }
 
 #[test]
