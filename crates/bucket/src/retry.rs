@@ -103,11 +103,6 @@ impl Bucket {
         self.effort.slots.window.slowdown()
     }
 
-    /// Whether a slot has had to be sent again in the last two seconds.
-    pub fn has_retried_a_slot(&self) -> bool {
-        self.effort.slots.window.has_just_refused()
-    }
-
     pub fn is_failing(&self) -> bool {
         let others = [&self.writes, &self.effort.uploads];
         self.slowdown() > 1 || others.iter().any(|class| class.window.is_refusing())

@@ -53,17 +53,25 @@ pub trait Clock: Send + Sync + 'static {
         Duration::new(used.tv_sec as u64, used.tv_nsec as u32)
     }
 
-    /// For how long this machine's average core has waited for its hypervisor.
-    fn stolen_time(&self) -> Duration {
-        stolen_time_in(&std::fs::read_to_string("/proc/stat").unwrap_or_default())
+    /// For how long this process has been stopped. A wait for a core is no stop.
+    fn stopped_time(&self) -> Duration {
+        Duration::ZERO
+    }
+
+    fn supply(&self) -> Supply {
+        Supply::default()
     }
 }
 
-fn stolen_time_in(proc_stat: &str) -> Duration {
-    // The first line has the sums, and the eighth number of each is the steal, in hundredths of a second.
-    let cores = proc_stat.lines().skip(1).take_while(|line| line.starts_with("cpu"));
-    let ticks = cores.filter_map(|line| line.split_whitespace().nth(8)?.parse::<u64>().ok());
-    Duration::from_millis(ticks.clone().sum::<u64>() * 10) / ticks.count().max(1) as u32
+/// What the system says of the cores that a process may run on.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Supply {
+    /// For how long the average one has waited for its hypervisor.
+    pub stolen: Duration,
+    /// The time for which nobody has wanted them, added up.
+    pub idle: Option<Duration>,
+    /// How many of them the process may use.
+    pub quota_cores: Option<f32>,
 }
 
 /// The operating system's clocks.
@@ -106,16 +114,4 @@ pub enum Lane {
 
 pub trait Spawner: Send + Sync + 'static {
     fn spawn(&self, lane: Lane, task: BoxFuture<'static, ()>);
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn stolen_time_is_the_mean_of_the_cores() {
-        let stat = "cpu  2 4 6 8 10 12 14 400 0 0\ncpu0 1 2 3 4 5 6 7 100 0 0\n\
-                    cpu1 1 2 3 4 5 6 7 300 0 0\nintr 9 9 9 9 9 9 9 9 9\n";
-        assert_eq!([stat, ""].map(stolen_time_in), [Duration::from_secs(2), Duration::ZERO]);
-    }
 }

@@ -7,7 +7,6 @@
 pub mod archive;
 pub mod backup;
 mod config;
-mod delays;
 mod env;
 mod freshness;
 mod links;
@@ -24,7 +23,6 @@ use std::{
 };
 
 use bytes::Bytes;
-use delays::LastDelays;
 use freshness::Inquiries;
 use futures::FutureExt;
 pub use links::Links;
@@ -47,7 +45,7 @@ use treering_map::{
 use crate::view::View;
 pub use crate::{
     config::Config,
-    env::{Clock, Engines, Env, Lane, Spawner, SystemClock, Transport},
+    env::{Clock, Engines, Env, Lane, Spawner, Supply, SystemClock, Transport},
 };
 
 const SMALL_CLUSTER: usize = 16;
@@ -66,7 +64,6 @@ pub struct Context {
     pub unreported: Mutex<BTreeMap<(DatabaseId, Token), MemberId>>,
     pub view: View,
     pub links: Links,
-    pub write_delays: LastDelays,
     pub inquiries: Inquiries,
     pub random: Mutex<StdRng>,
     pub counters: Mutex<Counters>,

@@ -3,9 +3,12 @@
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use futures::future::{join_all, try_join, try_join4};
-use tokio::time::{sleep, timeout};
-use treering_context::{Context, Lane};
+use futures::{
+    FutureExt,
+    future::{BoxFuture, join_all, select_ok, try_join, try_join_all, try_join3},
+};
+use tokio::{sync::oneshot, time::sleep};
+use treering_context::{Context, Lane, stopping, within};
 use treering_core::Result;
 use treering_map::{
     Map, MemberId,
@@ -17,9 +20,7 @@ use treering_map::{
 
 use super::Coordinator;
 
-const LOOK_EVERY: Duration = Duration::from_millis(100);
-/// After a round that leaves no member's case open.
-const PROBE_EVERY: Duration = Duration::from_secs(2);
+const LOOK_EVERY: Duration = Duration::from_millis(50);
 /// More than one packet, and too little for a busy link to matter.
 const PROBE_BYTES: usize = 8 << 10;
 /// A probe of writes is the quickest of so many, so that chance errors single nobody out.
@@ -27,40 +28,49 @@ const TRIES: usize = 2;
 
 /// How long the store takes over a probe from this node.
 pub async fn time_probe(cx: &Arc<Context>, probe: Probe) -> Duration {
-    let tries = if probe == Probe::Write { TRIES } else { 1 };
-    let times = join_all(Vec::from_iter((0..tries).map(|_| time_once(cx, probe)))).await;
-    times.into_iter().min().unwrap_or_default()
+    let tries = if probe == Probe::Listing { 1 } else { TRIES };
+    let began = cx.now();
+    match select_ok((0..tries).map(|_| try_once(cx, probe))).await {
+        Ok(_) => cx.now().saturating_sub(began).min(probe.timeout()),
+        Err(_) => probe.timeout(),
+    }
 }
 
-async fn time_once(cx: &Arc<Context>, probe: Probe) -> Duration {
-    let task_cx = cx.clone();
+/// A try goes on once another has won, so that it deletes what it has stored.
+fn try_once(cx: &Arc<Context>, probe: Probe) -> BoxFuture<'static, Result<()>> {
+    let node = cx.clone();
     let path = layout::probe(cx.random());
-    let began = cx.now();
-    // A cordoned node has no load to blame, so it must also show that its writes get a core.
-    let is_cordoned =
-        cx.view.map().members.get(&cx.id).is_some_and(|member| member.cordon.is_some());
-    let requests = cx.run(if is_cordoned { Lane::Ingest } else { Lane::Control }, async move {
-        if probe == Probe::Listing {
-            return task_cx.data.list(&path).await.map(drop);
-        }
+    let (sender, outcome) = oneshot::channel();
+    cx.spawn(Lane::Control, async move {
         let body = Bytes::from(vec![0; PROBE_BYTES]).into();
-        try_join(task_cx.data.swap(&path, None, body), task_cx.control.get(&layout::map())).await?;
-        let bucket = task_cx.control.clone();
-        task_cx.spawn(Lane::Control, async move { _ = bucket.delete(vec![path]).await });
-        Ok(())
+        let requests = async {
+            match probe {
+                Probe::Latency => node.control.swap(&path, None, body).await.map(drop),
+                Probe::Write => {
+                    let map = layout::map();
+                    try_join(node.data.swap(&path, None, body), node.control.get(&map))
+                        .await
+                        .map(drop)
+                }
+                Probe::Listing => node.data.list(&path).await.map(drop),
+            }
+        };
+        let outcome = within(probe.timeout(), "a probe", requests).await.flatten();
+        let has_stored = outcome.is_ok() && probe != Probe::Listing;
+        let _ = sender.send(outcome);
+        if has_stored {
+            node.control.delete(vec![path]).await;
+        }
     });
-    match timeout(probe.timeout(), requests).await {
-        Ok(Ok(())) => cx.now().saturating_sub(began).min(probe.timeout()),
-        _ => probe.timeout(),
-    }
+    outcome.map(|outcome| outcome.unwrap_or_else(|_| Err(stopping()))).boxed()
 }
 
 impl Coordinator {
     /// Ends with the term.
     pub(super) async fn keep_checking_health(self: Arc<Self>) {
-        let [writes, listings] =
-            [Probe::Write, Probe::Listing].map(|probe| self.keep_probing(probe));
-        let _ = try_join4(self.keep_judging(), self.keep_greeting(), writes, listings).await;
+        let probes = [Probe::Latency, Probe::Write, Probe::Listing];
+        let probing = try_join_all(probes.map(|probe| self.keep_probing(probe)));
+        let _ = try_join3(self.keep_judging(), self.keep_greeting(), probing).await;
     }
 
     async fn keep_judging(&self) -> Result<()> {
@@ -102,7 +112,7 @@ impl Coordinator {
                 }
             };
             join_all(Vec::from_iter(newcomers.into_iter().map(greet))).await;
-            sleep(LOOK_EVERY).await;
+            sleep(LOOK_EVERY * 2).await;
         }
     }
 
@@ -112,28 +122,15 @@ impl Coordinator {
         let ask = async |(id, address): (MemberId, String)| {
             Some((id, cx.call(&address, &request, probe.timeout() + PING_TIMEOUT).await.ok()?))
         };
-        let mut next_at = Duration::ZERO;
         loop {
-            while cx.now() < next_at {
-                cx.sleep_until(next_at.min(cx.now() + LOOK_EVERY / 2)).await;
-                if probe == Probe::Write
-                    && self.with_roster(|roster, now| roster.is_probe_urgent(now))?
-                {
-                    break;
-                }
-            }
-            let began = cx.now();
             let map = cx.view.map();
             let due = self.with_roster(|roster, now| roster.due_for(probe, &map, now))?;
-            let mut pause = HEARTBEAT_EVERY;
             if !due.is_empty() {
                 let delays = join_all(Vec::from_iter(due.into_iter().map(&ask))).await;
                 let delays = Vec::from_iter(delays.into_iter().flatten());
-                if !self.with_roster(|roster, now| roster.hear_probes(probe, &delays, now))? {
-                    pause = PROBE_EVERY;
-                }
+                self.with_roster(|roster, now| roster.hear_probes(probe, &delays, now))?;
             }
-            next_at = began + pause;
+            sleep(LOOK_EVERY).await;
         }
     }
 }

@@ -14,49 +14,34 @@ pub enum Cordon {
     Unreachable,
     /// The object store is slow for it, or fails it, and not for others.
     Store,
-    /// The node's writes are late, or its process keeps stopping, and not the others'.
+    /// The member's machine keeps stopping it, withholds cores or is slow to reach the store.
     Slow,
 }
 
 /// The part of a heartbeat that says how long work has lately taken.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Delays {
-    /// For how long the process has not run since the last heartbeat.
+    /// How late this heartbeat is.
     pub stall: Duration,
+    /// For how long the process has been stopped since it started. A wait for a core is no stop.
+    pub stopped: Duration,
+    /// How long a write waits for a core.
+    pub core: Duration,
     /// The age of its oldest write of a slot or manifest that is under way.
     pub put: Duration,
     /// How long the node's listings take.
     pub listing: Duration,
     /// The store is refusing its writes, so it has slowed them down.
     pub is_throttled: bool,
-    /// A PUT of its log has just failed, as can happen to any.
-    pub has_retried: bool,
     /// Whether its last ping of each of a few other members was answered.
     pub pings: Vec<(MemberId, bool)>,
-    pub writes: WriteDelays,
-}
-
-/// How long writers took over a gateway's last message to each, less the wait for their tick.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct WriteDelays {
-    pub slowest: Vec<WriteDelay>,
-    /// The median, which stands for the other writers, if there were too many to list.
-    pub others: Option<Duration>,
-}
-
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct WriteDelay {
-    pub writer: MemberId,
-    pub whole: Duration,
-    /// The part of that which the writer waited for the store.
-    pub store: Duration,
-    /// The part that was spent in the writer's queues and tables.
-    pub work: Duration,
 }
 
 /// A small request to the store, which a member times at the coordinator's asking.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Probe {
+    /// A PUT on the connections for control, which no data can hold up.
+    Latency,
     /// What a log and a poll of the map need.
     Write,
     /// What opening a database also needs.
@@ -67,6 +52,7 @@ impl Probe {
     /// A probe that fails counts as taking this long.
     pub const fn timeout(self) -> Duration {
         Duration::from_millis(match self {
+            Self::Latency => 700,
             Self::Write => 1200,
             Self::Listing => 2500,
         })

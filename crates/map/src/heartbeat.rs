@@ -39,8 +39,8 @@ pub struct Heartbeat {
     pub cores: f32,
     /// The share of those that it has used in about the last second.
     pub busy: f32,
-    /// The share that its hypervisor has lately given to others.
-    pub stolen: f32,
+    /// The share of `cores` that its machine would give it, however much it used.
+    pub supply: f32,
     /// The share of its memory for tables that they hold.
     pub memory: f32,
     /// The databases that it has loaded as a replica.

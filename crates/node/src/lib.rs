@@ -1,6 +1,7 @@
 //! A running node: its roles put together, and the requests that reach them.
 
 mod accept_loss;
+mod capacity;
 mod commands;
 mod demand;
 mod followers;
@@ -98,7 +99,6 @@ impl Node {
             counters: Mutex::default(),
             stop: CancellationToken::new(),
             loopback: OnceLock::new(),
-            write_delays: Default::default(),
             inquiries: Default::default(),
             links: Links::new(in_force, &config.address),
             config,
@@ -137,6 +137,7 @@ impl Node {
         cx.spawn(Lane::Control, cx.clone().keep_mending_links());
         cx.spawn(Lane::Control, cx.clone().keep_inquiring());
         cx.spawn(Lane::Control, keep_noting_leases(cx.clone()));
+        cx.spawn(Lane::Control, membership.capacity.clone().keep_measuring(cx.clone()));
         cx.spawn(Lane::Control, pings::keep_pinging(cx.clone(), membership.pings.clone()));
         cx.spawn(Lane::Control, membership.keep_beating());
         cx.spawn(Lane::Control, commands::keep_warning_of_ignored_flags(cx.clone()));

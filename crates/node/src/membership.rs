@@ -15,7 +15,7 @@ use treering_map::{
     timers::{CALL_TIMEOUT, HEARTBEAT_EVERY, LEASE, SUSPECT_AFTER},
 };
 
-use crate::{pings::Pings, writer::Writer};
+use crate::{capacity::Capacity, pings::Pings, writer::Writer};
 
 /// The least time between heartbeats, however much news there is.
 const HEARTBEAT_GAP: Duration = Duration::from_millis(20);
@@ -24,9 +24,8 @@ const HEARTBEAT_GAP: Duration = Duration::from_millis(20);
 const USUAL_CPU_SHARE: f64 = 1.0 / 3.0;
 /// A writer should usually use this share of the memory that its tables may have.
 const USUAL_MEMORY_SHARE: f64 = 0.7;
-/// Of the moving averages: busy cores for placement and for the wanted number of writers, and steal.
-const CPU_MEMORIES: [Duration; 3] =
-    [Duration::from_secs(1), Duration::from_secs(10), Duration::from_secs(2)];
+/// Of the moving averages of busy cores: for placement, and for the wanted number of writers.
+const CPU_MEMORIES: [Duration; 2] = [Duration::from_secs(1), Duration::from_secs(10)];
 
 #[derive(Default)]
 struct State {
@@ -43,8 +42,11 @@ struct State {
     /// When the first heartbeat was sent that has had no reply.
     unanswered_since: Option<Duration>,
     lapses: Lapses,
-    /// When [`cpu_times`] were last read, those times, and the averages of their growth.
-    cpu: (Duration, [Duration; 3], [f64; 3]),
+    /// When the process's CPU time was last read, and what it was.
+    cpu_read_at: Duration,
+    cpu_time: Duration,
+    /// The share of its cores that it has used, over each of [`CPU_MEMORIES`].
+    busy: [f64; 2],
 }
 
 pub(crate) struct Membership {
@@ -52,12 +54,20 @@ pub(crate) struct Membership {
     writer: Arc<Writer>,
     state: Mutex<State>,
     pub pings: Arc<Mutex<Pings>>,
+    pub capacity: Arc<Capacity>,
 }
 
 impl Membership {
     pub fn new(cx: Arc<Context>, writer: Arc<Writer>) -> Self {
-        let state = State { cpu: (cx.now(), cpu_times(&cx), [0.0; 3]), ..State::default() };
-        Self { cx, writer, state: Mutex::new(state), pings: Arc::default() }
+        let state =
+            State { cpu_read_at: cx.now(), cpu_time: cx.env.clock.cpu_time(), ..State::default() };
+        Self {
+            cx,
+            writer,
+            state: Mutex::new(state),
+            pings: Arc::default(),
+            capacity: Arc::default(),
+        }
     }
 
     pub fn ask_to_wake(&self, database: DatabaseId) {
@@ -121,19 +131,18 @@ impl Membership {
         self.writer.news.notify_one();
     }
 
-    /// Shares of its cores, over each of [`CPU_MEMORIES`].
-    fn cpu_shares(&self) -> [f64; 3] {
+    fn busy_shares(&self) -> [f64; 2] {
         let now = self.cx.now();
-        let times = cpu_times(&self.cx);
-        let (read_at, last_times, averages) = &mut self.state.lock().cpu;
-        let elapsed = now.saturating_sub(std::mem::replace(read_at, now));
-        let before = std::mem::replace(last_times, times);
+        let cpu_time = self.cx.env.clock.cpu_time();
+        let state = &mut *self.state.lock();
+        let elapsed = now.saturating_sub(std::mem::replace(&mut state.cpu_read_at, now));
         let elapsed = elapsed.max(Duration::from_micros(1));
-        for (at, (average, memory)) in averages.iter_mut().zip(CPU_MEMORIES).enumerate() {
-            let share = times[at].saturating_sub(before[at]).div_duration_f64(elapsed);
+        let used = cpu_time.saturating_sub(std::mem::replace(&mut state.cpu_time, cpu_time));
+        let share = used.div_duration_f64(elapsed) / self.cx.config.cores.max(1) as f64;
+        for (average, memory) in state.busy.iter_mut().zip(CPU_MEMORIES) {
             *average = share + (*average - share) * (-elapsed.div_duration_f64(memory)).exp();
         }
-        *averages
+        state.busy
     }
 
     /// Sends each heartbeat without waiting for the last, so that one slow reply delays no other.
@@ -149,7 +158,6 @@ impl Membership {
             {
                 let mut heartbeat = Heartbeat { to: map.coordinator, ..self.describe() };
                 heartbeat.delays.stall = stall;
-                heartbeat.delays.writes = cx.write_delays.take(cx.now());
                 let mut state = self.state.lock();
                 if state.coordinator.replace(coordinator) != Some(coordinator) {
                     state.unanswered_since = None;
@@ -206,12 +214,6 @@ impl Membership {
     }
 }
 
-/// For each of [`CPU_MEMORIES`], of the average core.
-fn cpu_times(cx: &Context) -> [Duration; 3] {
-    let used = cx.env.clock.cpu_time() / cx.config.cores.max(1) as u32;
-    [used, used, cx.env.clock.stolen_time()]
-}
-
 impl Candidate for Membership {
     fn is_leaving(&self) -> bool {
         self.state.lock().is_leaving
@@ -240,7 +242,8 @@ impl Candidate for Membership {
         let leaving = self.is_leaving();
         let address = config.address.clone();
         let is_flushing = self.state.lock().is_flushing;
-        let [busy, lately_busy, stolen] = self.cpu_shares();
+        let [busy, lately_busy] = self.busy_shares();
+        let cores = config.cores.max(1) as f32;
         let budget = &self.writer.shared.budget;
         let held = budget.counted_bytes();
         let memory = budget.fullness(cx.view.map().copies_in_memory());
@@ -265,13 +268,14 @@ impl Candidate for Membership {
                 put: cx.data.latency(),
                 listing: cx.data.list_latency(),
                 is_throttled: cx.data.is_failing(),
-                has_retried: cx.data.has_retried_a_slot(),
+                stopped: cx.env.clock.stopped_time(),
+                core: self.capacity.core_wait(cx.now()),
                 pings,
                 ..Delays::default()
             },
-            cores: config.cores.max(1) as f32,
+            cores,
             busy: busy as f32,
-            stolen: stolen as f32,
+            supply: self.capacity.share(cores),
             memory: (held + self.writer.followers.memory_bytes()) as f32
                 / config.memory_bytes.max(1) as f32,
             spilled_cores: self.writer.spilled.cores(self.cx.now()),

@@ -90,7 +90,7 @@ impl Planner {
         Self {
             term,
             roster,
-            placer: Placer::new(base, usual_load, now),
+            placer: Placer::new(base, usual_load),
             scaler,
             last_changes,
             samples,

@@ -10,7 +10,6 @@ use std::{
 use treering_core::{DatabaseId, Timestamp, nanos};
 use treering_map::{
     Cordon, Lease, Map, Member, MemberId, SettingsChange, Token,
-    health::WriteDelay,
     heartbeat::{Heartbeat, HeartbeatReply, Lapses},
     message::{BackedUp, LeaseReport, ScaleRequest, Target},
     timers::{FRESH_FOR, HEARTBEAT_EVERY, LEASE, LONGEST_LEASE, MAP_WRITE_GAP, SUSPECT_AFTER},
@@ -51,10 +50,21 @@ pub struct Peer {
     pub lapses: Lapses,
     /// A call to it has got through.
     pub is_reachable: bool,
-    /// The longest stop of its process that it has reported since members were last compared.
-    pub(super) unjudged_stall: Duration,
-    /// What it last reported of each writer, and when that was judged.
-    pub(super) judged_writes: BTreeMap<MemberId, (WriteDelay, Duration)>,
+    /// When it was first heard.
+    pub(super) joined_at: Duration,
+    pub(super) judged: Judged,
+}
+
+/// A member's clocks in the last of its heartbeats that was compared with others'.
+pub(super) struct Judged {
+    pub sent_at: Duration,
+    pub stopped: Duration,
+}
+
+impl From<&Heartbeat> for Judged {
+    fn from(beat: &Heartbeat) -> Self {
+        Self { sent_at: beat.sent_at, stopped: beat.delays.stopped }
+    }
 }
 
 /// What members and operators have asked for.
@@ -203,7 +213,7 @@ impl Roster {
         self.admit(heartbeat, now).is_reachable = true;
     }
 
-    fn admit(&mut self, mut heartbeat: Heartbeat, now: Duration) -> &mut Peer {
+    fn admit(&mut self, heartbeat: Heartbeat, now: Duration) -> &mut Peer {
         self.absent_since.remove(&heartbeat.from);
         let peer = self.peers.entry(heartbeat.from).or_insert_with(|| Peer {
             last: heartbeat.clone(),
@@ -213,10 +223,9 @@ impl Roster {
             steady_since: now,
             lapses: Lapses::default(),
             is_reachable: false,
-            unjudged_stall: Duration::ZERO,
-            judged_writes: BTreeMap::new(),
+            joined_at: now,
+            judged: (&heartbeat).into(),
         });
-        peer.unjudged_stall = peer.unjudged_stall.max(heartbeat.delays.stall);
         if peer.last.sent_at <= heartbeat.sent_at {
             let silence = now.saturating_sub(peer.heard_at);
             if silence >= peer.lapses.timeout(now) || heartbeat.delays.stall > OWN_STALL {
@@ -228,9 +237,6 @@ impl Roster {
                 && now >= self.leavers_known_at + MAP_WRITE_GAP
             {
                 self.leavers_known_at = now + HEARTBEAT_EVERY;
-            }
-            if heartbeat.delays.writes.slowest.is_empty() {
-                heartbeat.delays.writes = std::mem::take(&mut peer.last.delays.writes);
             }
             peer.last = heartbeat;
             peer.heard_at = now;
@@ -363,16 +369,19 @@ impl Roster {
         demands
     }
 
-    /// At 3, half of the owners have no core to spare. So it is if their writes are very late, since
-    /// other programs may be taking their cores.
+    /// At 3, half of the owners have no core to spare. So it is if their writes wait for one, since other
+    /// programs may be taking them.
     pub fn median_demand(&self, map: &Map) -> f32 {
         let owners =
             BTreeSet::from_iter(map.awake().filter_map(|database| database.holding.owner()));
-        let demands = owners.iter().filter_map(|id| Some(self.peers.get(id)?.last.demand));
+        let demand = |beat: &Heartbeat| match beat.delays.core < HEARTBEAT_EVERY {
+            true => beat.demand,
+            false => beat.demand.max(3.0),
+        };
+        let demands = owners.iter().filter_map(|id| Some(demand(&self.peers.get(id)?.last)));
         let mut demands = Vec::from_iter(demands);
         demands.sort_unstable_by(f32::total_cmp);
-        let median = demands.get(demands.len().saturating_sub(1) / 2).copied().unwrap_or(0.0);
-        if self.health.is_overloaded() { median.max(3.0) } else { median }
+        demands.get(demands.len().saturating_sub(1) / 2).copied().unwrap_or(0.0)
     }
 
     /// What the clocks of most members have reached, and of half, if most have been heard.

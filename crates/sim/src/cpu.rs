@@ -79,6 +79,10 @@ impl Cpu {
         self.0.lock().get_or_insert(fresh).count = count;
     }
 
+    pub fn quota(&self) -> Option<f32> {
+        self.0.lock().as_ref().map(|cores| cores.count as f32)
+    }
+
     pub fn used(&self) -> Duration {
         self.0.lock().as_ref().map_or(Duration::ZERO, |cores| cores.used)
     }

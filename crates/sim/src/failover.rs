@@ -327,21 +327,21 @@ fn a_cordon_for_the_store_is_lifted_within_26_s_however_long_each_good_probe_tak
         let world = &cluster.world;
         let victim = cluster.other_than_coordinator();
         let id = victim.node().unwrap().id();
-        let is_cordoned = || world.store.map().unwrap().members[&id].cordon.is_some();
+        let cordon = || world.store.map().unwrap().members[&id].cordon;
         let slow_by =
             |millis| world.store.faults.lock().slow.insert(victim.machine, (millis, false));
-        let until_cordoned_is = async |wanted| {
+        let until_cordon_is = async |wanted| {
             let began = world.elapsed();
-            while is_cordoned() != wanted && world.elapsed() < began + seconds(60) {
+            while cordon() != wanted && world.elapsed() < began + seconds(60) {
                 sleep(Duration::from_millis(100)).await;
             }
             world.elapsed() - began
         };
         slow_by(5000..8000);
-        cluster.longest_wait(until_cordoned_is(true)).await;
-        assert!(is_cordoned(), "seed {seed}");
+        cluster.longest_wait(until_cordon_is(Some(Cordon::Store))).await;
+        assert_eq!(cordon(), Some(Cordon::Store), "seed {seed}");
         slow_by(300..400);
-        until_cordoned_is(false).await
+        until_cordon_is(None).await
     };
     assert!(worst_of("a store cordon is lifted", scenario) <= seconds(26));
 }

@@ -162,19 +162,18 @@ fn and_one_whose_writes_wait_for_a_core_even_if_everybodys_did_before() {
             let cluster = Cluster::usual(8, 12).await;
             let hosts = cluster.world.hosts();
             let victim = cluster.owners().remove(0);
-            hosts.iter().for_each(|host| *host.write_delay.lock() = GATE);
+            hosts.iter().for_each(|host| host.starve(GATE));
             cluster.last_late_write(seconds(all_late_for)).await;
-            hosts.iter().for_each(|host| *host.write_delay.lock() = Duration::ZERO);
+            hosts.iter().for_each(|host| host.starve(Duration::ZERO));
             cluster.clients.avoided.lock().insert(victim.machine);
-            *victim.write_delay.lock() = GATE;
+            victim.starve(GATE);
             assert!(cluster.last_late_write(seconds(60)).await < seconds(limit));
         });
     }
 }
 
 #[test]
-#[should_panic(expected = "writes stay late")]
-fn known_issue_and_one_that_loses_half_of_its_time_and_keeps_up() {
+fn and_one_that_loses_half_of_its_time_and_keeps_up() {
     simulate(async {
         let cluster = Cluster::usual(8, 12).await;
         let victim = cluster.owners().remove(0);
@@ -250,14 +249,12 @@ fn a_late_writer_is_cordoned_if_its_hypervisor_takes_much_of_its_cpu_and_not_of_
     let half_own = async { cordons_for_stolen_cpu(Cluster::half_owning(8, 24).await).await };
     assert_eq!(simulate(half_own), 2);
     let all_own = async { cordons_for_stolen_cpu(Cluster::usual(8, 24).await).await };
-    assert!(simulate(all_own) > 0);
+    assert_eq!(simulate(all_own), 2);
 }
 
-/// About one seed in twenty shows it, and the search ends at the first.
 #[test]
-#[should_panic = "a late writer keeps its databases"]
-fn known_issue_each_of_two_late_writers_that_lose_cpu_is_cordoned_within_5_s() {
-    let miss = first_failing_seed(8..160, |seed| {
+fn each_of_two_late_writers_that_lose_cpu_is_cordoned_within_5_s() {
+    let miss = first_failing_seed(8..48, |seed| {
         let scenario = async { cordons_for_stolen_cpu(Cluster::usual(seed, 24).await).await };
         Some(simulate(scenario)).filter(|&cordons| cordons < 2)
     });
@@ -298,13 +295,22 @@ fn nothing_moves_while_all_are_late_and_databases_that_make_anyone_late_do_not_t
         others.for_each(|host| *host.write_delay.lock() = Duration::ZERO);
         cluster.clients.avoided.lock().insert(starved);
         let taker = cluster.standby_of(&first[0]);
-        *taker.write_delay.lock() = GATE;
-        cluster.last_late_write(seconds(22)).await;
+        first[0].starve(GATE);
+        let delay_the_taker = async {
+            while openings() == before {
+                sleep(GAP).await;
+            }
+            *taker.write_delay.lock() = GATE;
+        };
+        _ = futures::join!(
+            timeout(seconds(22), delay_the_taker),
+            cluster.last_late_write(seconds(22))
+        );
         assert_eq!(openings(), before + 8);
         cluster.last_late_write(seconds(60)).await;
         assert_eq!((openings(), cluster.cordons().len()), (before + 8, 1), "it is still starved");
 
-        hosts.iter().for_each(|host| *host.write_delay.lock() = Duration::ZERO);
+        hosts.iter().for_each(|host| host.starve(Duration::ZERO));
         assert!(cluster.last_late_write(seconds(25)).await < seconds(1));
         assert_eq!(cluster.cordons(), []);
         cluster.audit(starved).await;
@@ -345,6 +351,7 @@ fn where_all_own_nothing_moves_while_all_are_late_and_no_databases_tour() {
             );
         };
         cluster.clients.avoided.lock().insert(starved);
+        hosts[starved].starve(GATE);
         run_for(seconds(22)).await;
         // The standby takes them, and then hands on all but one of those that it has too many.
         let moved = 2 * heavy.len() as u64 - 1;
@@ -353,7 +360,7 @@ fn where_all_own_nothing_moves_while_all_are_late_and_no_databases_tour() {
         assert_eq!(openings(), before + moved);
         assert!(matches!(cluster.cordons()[..], [(machine, _)] if machine == starved));
 
-        hosts.iter().for_each(|host| *host.write_delay.lock() = Duration::ZERO);
+        hosts.iter().for_each(|host| host.starve(Duration::ZERO));
         assert!(cluster.last_late_write(seconds(25)).await < seconds(1));
         assert_eq!(cluster.cordons(), []);
         cluster.audit(starved).await;

@@ -22,7 +22,7 @@ use tokio::{
 };
 use tokio_util::sync::CancellationToken;
 use tracing::Instrument;
-use treering_context::{Clock, Config, Env, Lane, Spawner, Transport};
+use treering_context::{Clock, Config, Env, Lane, Spawner, Supply, Transport};
 use treering_core::{Error, Result, Signal, Timestamp, nanos};
 use treering_files::Cache;
 use treering_map::message::{Request, split_request};
@@ -94,6 +94,8 @@ pub struct Host {
     pub steal: Mutex<Option<(Instant, f64)>>,
     /// How long its writes wait for a core.
     pub write_delay: Mutex<Duration>,
+    /// For how long the process has been stopped, and since when it is now.
+    stopped: Mutex<(Duration, Option<Duration>)>,
     /// The tasks to wake, while the process is stopped.
     paused: Mutex<Option<Vec<Waker>>>,
     killed: CancellationToken,
@@ -102,6 +104,7 @@ pub struct Host {
 impl Host {
     pub fn pause(&self) {
         self.paused.lock().get_or_insert_default();
+        self.stopped.lock().1.get_or_insert(self.monotonic());
     }
 
     /// A pause that its monotonic clock does not count, as under some hypervisors.
@@ -110,7 +113,17 @@ impl Host {
         self.frozen.lock().1.get_or_insert_with(Instant::now);
     }
 
+    /// Has its writes wait so long for a core, because its machine leaves it only half of one.
+    /// With no delay, it gets its cores back.
+    pub fn starve(&self, delay: Duration) {
+        *self.write_delay.lock() = delay;
+        self.cpu.limit(if delay.is_zero() { 64.0 } else { 0.5 });
+    }
+
     pub fn resume(&self) {
+        let now = self.monotonic();
+        let (stopped, since) = &mut *self.stopped.lock();
+        *stopped += now - since.take().unwrap_or(now);
         let (missed, since) = &mut *self.frozen.lock();
         *missed += since.take().map_or(Duration::ZERO, |since| since.elapsed());
         let sleepers = self.paused.lock().take();
@@ -188,8 +201,13 @@ impl Clock for Host {
         self.cpu.used() + self.began.elapsed().mul_f64(*self.busy_cores.lock())
     }
 
-    fn stolen_time(&self) -> Duration {
-        self.steal.lock().map_or(Duration::ZERO, |(since, share)| since.elapsed().mul_f64(share))
+    fn stopped_time(&self) -> Duration {
+        self.stopped.lock().0
+    }
+
+    fn supply(&self) -> Supply {
+        let stolen = self.steal.lock().map(|(since, share)| since.elapsed().mul_f64(share));
+        Supply { stolen: stolen.unwrap_or_default(), idle: None, quota_cores: self.cpu.quota() }
     }
 
     fn wall(&self) -> Timestamp {
@@ -297,6 +315,7 @@ impl World {
             busy_cores: Mutex::default(),
             steal: Mutex::default(),
             write_delay: Mutex::default(),
+            stopped: Mutex::default(),
             paused: Mutex::default(),
             killed: CancellationToken::new(),
         });

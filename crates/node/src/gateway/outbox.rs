@@ -11,10 +11,8 @@ use treering_context::{Context, Lane, within};
 use treering_core::{Error, Result, Timestamp};
 use treering_engine::Outcome;
 use treering_map::{
-    Map, MemberId,
-    health::WriteDelay,
-    layout,
-    message::{Request, WriterTimes, Written, load_of},
+    Map, MemberId, layout,
+    message::{Request, Written, load_of},
     timers::WRITE_DEADLINE,
 };
 
@@ -219,9 +217,6 @@ impl Outbox {
             let mut written = self.write(&trip, &mut bundle).await?;
             loop {
                 self.learn(&trip, &written);
-                if !written.outcomes.is_empty() {
-                    self.note_delay(&trip, sent_at, written.times);
-                }
                 let times =
                     RoundTrip { sent_at, answered_at: self.cx.now(), at_writer: written.times };
                 for (piece, outcome) in written.outcomes {
@@ -235,26 +230,9 @@ impl Outbox {
                 written = self.exchange(&trip, Request::Await { ticket }, Vec::new()).await?;
             }
         };
-        let ended = within(WRITE_DEADLINE, "a writer", exchanges).await;
-        let ended = ended
-            .inspect_err(|_| self.note_delay(&trip, sent_at, WriterTimes::default()))
-            .flatten();
+        let ended = within(WRITE_DEADLINE, "a writer", exchanges).await.flatten();
         let skipped = || Error::Stale("a writer skipped a part".into());
         bundle.fail_rest(|| ended.clone().err().unwrap_or_else(skipped));
-    }
-
-    /// For the test that finds slow writers.
-    fn note_delay(&self, trip: &Trip, sent_at: Duration, times: WriterTimes) {
-        let cx = &self.cx;
-        let planned = times.tick.min(self.cx.config.log_interval);
-        let whole = cx.now().saturating_sub(sent_at + planned);
-        // A request for labels comes back at once, and would hide the delay of the writer's slots.
-        if times.store.is_zero() && whole < cx.config.log_interval {
-            return;
-        }
-        let store = times.store;
-        let work = times.table + (times.tick - planned) + times.apply;
-        cx.write_delays.note(WriteDelay { writer: trip.writer, whole, store, work }, cx.now());
     }
 
     async fn write(&self, trip: &Trip, bundle: &mut Bundle) -> Result<Written> {

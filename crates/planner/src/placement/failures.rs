@@ -49,6 +49,11 @@ impl Failures {
         unserved as f32 * (served_demand / served.max(1) as f32).min(1.0)
     }
 
+    /// When each member last gave a database back.
+    pub fn of(&self, id: DatabaseId) -> BTreeMap<MemberId, Duration> {
+        self.0.get(&id).cloned().unwrap_or_default()
+    }
+
     pub fn last(&self, id: DatabaseId, member: MemberId) -> Option<Duration> {
         self.0.get(&id)?.get(&member).copied()
     }

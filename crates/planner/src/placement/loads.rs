@@ -1,50 +1,73 @@
-//! What each range costs, as far as the members' reports can be trusted.
+//! What each database costs and each member can do, as far as the members' reports can be trusted.
 //!
-//! The unit is a byte a second of writes. Queries count as the writes that would take as much CPU.
+//! The unit of cost is a byte a second of writes. Queries count as the writes that would take as much CPU.
 
 use std::{collections::BTreeMap, time::Duration};
 
-use treering_core::DatabaseId;
-use treering_map::{Epoch, Map, Token, message::Sample};
+use treering_core::{DatabaseId, Key};
+use treering_map::{
+    Epoch, Map, MemberId,
+    message::{Progress, Sample},
+};
 
+use super::allocator::Cost;
 use crate::Roster;
 
-/// A measure of load is noisy for about this long after its owner changed or its load began.
-const WARM_UP: Duration = Duration::from_secs(15);
 /// An idle database weighs this share of a writer's usual load, so that light loads go by count.
 const IDLE_SHARE: u64 = 1000;
 /// The cores that a writer's usual load takes at its owner and its standby.
-const USUAL_CORES: f32 = 0.4;
-/// A range's queries weigh at most this share of a writer's usual load. Followers can take the rest
-/// off its owner, as they cannot its writes.
-const MOST_QUERY_SHARE: u64 = 4;
-/// Replicas meet a burst of queries, so placement goes by their average over this long.
-const QUERY_MEMORY: Duration = Duration::from_secs(20);
+const USUAL_CORES: f64 = 0.4;
+/// A range's queries weigh at most so many cores. Followers can take the rest off its owner, as they
+/// cannot its writes.
+const MOST_QUERY_CORES: f64 = 0.25;
+/// Placement goes by what has lasted for about this long, since a move takes seconds to pay.
+const MEMORY: Duration = Duration::from_secs(20);
 
-#[derive(Clone, Copy)]
-struct Measure {
-    load: u64,
-    token: Token,
-    /// When this owner took over. The last one's measure stands while its own warms up.
-    moved_at: Option<Duration>,
+/// A figure as it was last reported, and its moving average.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Trend {
+    pub recent: f64,
+    pub lasting: f64,
 }
 
-/// An epoch's loads, which are not updated for a while after their sum has doubled.
-#[derive(Default)]
-struct Steady {
-    loads: Vec<u64>,
-    /// The sum when it last doubled, or the least since.
-    base: u64,
-    doubled_at: Duration,
+impl Trend {
+    fn steady(value: f64) -> Self {
+        Self { recent: value, lasting: value }
+    }
+
+    /// `kept` is the share of the average that has not faded since the last call.
+    fn note(&mut self, recent: f64, kept: f64) {
+        *self = Self { recent, lasting: recent + (self.lasting - recent) * kept };
+    }
+
+    fn as_cost(self, convert: impl Fn(f64) -> f64) -> Cost {
+        let least = convert(self.recent.min(self.lasting));
+        Cost { least, most: convert(self.recent.max(self.lasting)) }
+    }
+}
+
+#[derive(Clone, Copy, Default)]
+pub(super) struct DatabaseLoad {
+    writes: Trend,
+    pub query_cores: Trend,
+    /// The most that its queries have used, which fades as an average does.
+    pub peak_query_cores: f64,
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct MemberLoad {
+    /// The cores that its machine gives it.
+    pub cores: Trend,
+    pub busy_cores: Trend,
+    pub query_cores: Trend,
 }
 
 #[derive(Default)]
 pub(crate) struct Loads {
     /// What one writer usually takes.
     pub usual: u64,
-    by_database: BTreeMap<DatabaseId, Measure>,
-    by_epoch: BTreeMap<u32, Steady>,
-    query_cores: BTreeMap<DatabaseId, f32>,
+    pub(super) by_database: BTreeMap<DatabaseId, DatabaseLoad>,
+    pub(super) by_member: BTreeMap<MemberId, MemberLoad>,
     updated_at: Option<Duration>,
 }
 
@@ -54,95 +77,127 @@ impl Loads {
     }
 
     pub fn update(&mut self, map: &Map, roster: &Roster, now: Duration) {
+        // A new coordinator finds loads that have long been there.
         let elapsed = self.updated_at.replace(now).map(|at| now - at);
-        let kept = elapsed.map_or(0.0, |elapsed| (-elapsed.div_duration_f32(QUERY_MEMORY)).exp());
-        self.query_cores.retain(|id, cores| {
-            *cores *= kept;
-            self.by_database.contains_key(id)
-        });
-        for (id, cores) in roster.query_cores() {
-            *self.query_cores.entry(id).or_default() += cores * (1.0 - kept);
-        }
-
+        let kept = elapsed.map_or(0.0, |elapsed| (-elapsed.div_duration_f64(MEMORY)).exp());
+        self.update_members(roster, kept);
+        let query_cores = roster.query_cores();
         let mut known = std::mem::take(&mut self.by_database);
-        for database in map.awake() {
-            let Some(lease) = database.holding.leases().next() else { continue };
-            let token = lease.token;
-            let report = roster.report(database.id, lease);
-            let measure = match (known.remove(&database.id), report) {
-                (Some(last), _) if last.token != token => {
-                    Measure { token, moved_at: Some(now), ..last }
-                }
-                (Some(last), _) if last.moved_at.is_some_and(|at| now < at + WARM_UP) => last,
-                // An owner that has stopped for a handoff reports none.
-                (Some(last), _) if database.holding.is_moving() => last,
-                (_, Some(report)) => {
-                    Measure { load: report.load_bytes_per_second, token, moved_at: None }
-                }
-                (Some(last), None) => last,
-                (None, None) => continue,
-            };
-            self.by_database.insert(database.id, measure);
-        }
-
-        self.by_epoch.retain(|&id, _| map.epoch(id).is_some());
-        for (index, epoch) in map.listed_epochs().map(|index| (index, &map.epochs[index])) {
-            // Until it begins, its load is only seeds.
-            if epoch.start > map.time {
-                break;
+        for index in map.listed_epochs() {
+            // Until an epoch begins, its load is only seeds.
+            if map.epochs[index].start > map.time {
+                self.foresee(map, index);
+                continue;
             }
-            let loads = self.latest(map, index);
-            let sum = loads.iter().sum::<u64>();
-            let steady = self.by_epoch.entry(epoch.id).or_default();
-            if elapsed.is_none() {
-                // A new coordinator finds loads that have long been there.
-                steady.base = sum;
-                steady.loads = loads;
-            } else if sum > steady.base * 2 {
-                steady.base = sum;
-                steady.doubled_at = now;
-            } else if now >= steady.doubled_at + WARM_UP {
-                steady.base = steady.base.min(sum);
-                steady.loads = loads;
+            for database in map.databases_of(index).filter(|d| d.holding.dormant().is_none()) {
+                let reports = database.holding.leases().flat_map(|l| roster.report(database.id, l));
+                // An owner that is opening a database, or has stopped for a handoff, reports no load.
+                let served = reports.filter(|report| report.progress == Progress::Serving);
+                let writes = served.map(|report| report.load_bytes_per_second as f64).next();
+                let load = known.remove(&database.id);
+                let first = || DatabaseLoad {
+                    writes: Trend::steady(writes.unwrap_or(0.0)),
+                    ..DatabaseLoad::default()
+                };
+                let Some(mut load) = load.or(writes.map(|_| first())) else { continue };
+                load.writes.note(writes.unwrap_or(load.writes.recent), kept);
+                let cores = query_cores.get(&database.id).map_or(0.0, |&cores| f64::from(cores));
+                load.query_cores.note(cores, kept);
+                load.peak_query_cores = cores.max(load.peak_query_cores * kept);
+                self.by_database.insert(database.id, load);
             }
         }
     }
 
-    fn of_queries(&self, id: DatabaseId) -> u64 {
-        self.query_cores
-            .get(&id)
-            .map_or(0, |cores| (cores / USUAL_CORES * self.usual as f32) as u64)
+    fn update_members(&mut self, roster: &Roster, kept: f64) {
+        self.by_member.retain(|id, _| roster.peers.contains_key(id));
+        for (&id, peer) in &roster.peers {
+            let beat = &peer.last;
+            let cores = f64::from(beat.cores * beat.supply);
+            let busy_cores = f64::from(beat.cores * beat.busy);
+            let query_cores = beat.query_cores.iter().map(|&(_, cores)| f64::from(cores)).sum();
+            let load = self.by_member.entry(id).or_insert(MemberLoad {
+                cores: Trend::steady(cores),
+                busy_cores: Trend::default(),
+                query_cores: Trend::default(),
+            });
+            load.cores.note(cores, kept);
+            load.busy_cores.note(busy_cores, kept);
+            load.query_cores.note(query_cores, kept);
+        }
+    }
+
+    /// Gives an epoch that has not begun the loads of the one before. Ranges are cut by cost, so those
+    /// between two boundaries that both epochs have share equally what was there.
+    fn foresee(&mut self, map: &Map, index: usize) {
+        let Some(old) = index.checked_sub(1).map(|before| &map.epochs[before]) else { return };
+        let new = &map.epochs[index];
+        if old.is_archived() {
+            return;
+        }
+        let is_new_boundary = |first: &Key| old.firsts.binary_search(first).is_err();
+        let mut range = 0;
+        for run in new.firsts.chunk_by(|_, next| is_new_boundary(next)) {
+            let last = new.keys(range + run.len() - 1).last;
+            let mut writes = 0.0;
+            let mut query_cores = 0.0;
+            for ancestor in old.range_of(run[0])..=old.range_of(last) {
+                let load = self.load(old, ancestor).unwrap_or_default();
+                writes += load.writes.lasting / run.len() as f64;
+                query_cores += load.query_cores.lasting / run.len() as f64;
+            }
+            let load = DatabaseLoad {
+                writes: Trend::steady(writes),
+                query_cores: Trend::steady(query_cores),
+                peak_query_cores: 0.0,
+            };
+            for _ in run {
+                self.by_database.insert(DatabaseId { epoch: new.id, range: range as u32 }, load);
+                range += 1;
+            }
+        }
+    }
+
+    fn load(&self, epoch: &Epoch, range: usize) -> Option<DatabaseLoad> {
+        self.by_database.get(&DatabaseId { epoch: epoch.id, range: range as u32 }).copied()
+    }
+
+    fn as_writes(&self, query_cores: f64) -> f64 {
+        query_cores / USUAL_CORES * self.usual as f64
+    }
+
+    fn idle(&self) -> f64 {
+        (self.usual / IDLE_SHARE).max(1) as f64
     }
 
     /// Adds the cost of each range's queries to the keys that were written to it.
     pub fn add_queries(&self, map: &Map, samples: &mut [Sample]) {
         let Some(epoch) = map.epoch_at(map.time).map(|index| &map.epochs[index]) else { return };
         for sample in samples {
-            let id = DatabaseId { epoch: epoch.id, range: epoch.range_of(sample.key) as u32 };
-            let written =
-                self.by_database.get(&id).map_or(0, |measured| measured.load) + self.idle();
-            let more = sample.weight as f64 * self.of_queries(id) as f64 / written as f64;
-            sample.weight = sample.weight.saturating_add(more as u64);
+            let load = self.load(epoch, epoch.range_of(sample.key)).unwrap_or_default();
+            let per_byte =
+                self.as_writes(load.query_cores.lasting) / (load.writes.recent + self.idle());
+            sample.weight = sample.weight.saturating_add((sample.weight as f64 * per_byte) as u64);
         }
-    }
-
-    fn idle(&self) -> u64 {
-        (self.usual / IDLE_SHARE).max(1)
     }
 
     /// For each of an epoch's ranges. One that has not been measured gets the mean.
     pub fn latest(&self, map: &Map, index: usize) -> Vec<u64> {
-        let of_queries = |id| self.of_queries(id).min(self.usual / MOST_QUERY_SHARE);
-        let load = |id| self.by_database.get(&id).map(|measured| measured.load + of_queries(id));
-        let loads: Vec<_> = map.databases_of(index).map(|database| load(database.id)).collect();
-        let measured = loads.iter().flatten();
+        let epoch = &map.epochs[index];
+        let cost = |load: DatabaseLoad| {
+            let query_cores = load.query_cores.lasting.min(MOST_QUERY_CORES);
+            (load.writes.recent + self.as_writes(query_cores)) as u64
+        };
+        let loads = (0..epoch.firsts.len()).map(|range| self.load(epoch, range).map(cost));
+        let measured = loads.clone().flatten();
         let mean = measured.clone().sum::<u64>() / measured.count().max(1) as u64;
-        loads.into_iter().map(|load| load.unwrap_or(mean)).collect()
+        loads.map(|load| load.unwrap_or(mean)).collect()
     }
 
-    /// The same from before any sudden rise, which reaches ranges at different moments.
-    pub fn weights(&self, epoch: &Epoch) -> Vec<u64> {
-        let steady = self.by_epoch.get(&epoch.id).map_or(&[][..], |steady| &steady.loads);
-        (0..epoch.firsts.len()).map(|range| steady.get(range).unwrap_or(&0) + self.idle()).collect()
+    pub(super) fn cost(&self, id: DatabaseId) -> Cost {
+        let load = self.by_database.get(&id).copied().unwrap_or_default();
+        let mut cost = load.writes.as_cost(|bytes| bytes + self.idle());
+        cost += load.query_cores.as_cost(|cores| self.as_writes(cores.min(MOST_QUERY_CORES)));
+        cost
     }
 }

@@ -1,11 +1,10 @@
 //! Who should own and who should follow each database.
 //!
-//! All writers own databases, and so have a log, or half in a very large cluster.
-//! Each log has one standby. A database
-//! with many queries also gets replicas. A planned change is made before anything is broken: the
-//! new holder first follows as a replica, so that the database always has a warm standby.
+//! This module describes the cluster to the [`allocator`], which decides, and carries its answer out.
+//! Each log has one standby. A planned change is made before anything is broken: the new holder first
+//! follows as a replica, so that the database always has a warm standby.
 
-mod balance;
+mod allocator;
 mod failures;
 mod loads;
 mod moves;
@@ -15,33 +14,32 @@ mod standbys;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    ops::Range,
     time::Duration,
 };
 
-use balance::Balancer;
+use allocator::{Database, Node, Place};
 use failures::Failures;
 pub(crate) use loads::Loads;
 use moves::Moves;
-use owners::Owners;
 pub(crate) use owners::usual_owners;
-use replicas::Replicas;
+use replicas::{Demand, Querier};
 use standbys::Standbys;
-use treering_core::{DatabaseId, nanos};
-use treering_map::{Holding, Map, MemberId, Placement, message::Progress, timers::MAP_WRITE_GAP};
+use treering_core::{DatabaseId, Key, nanos};
+use treering_map::{Epoch, Holding, Lease, Map, MemberId, Placement, Token, message::Progress};
 
-use crate::Roster;
+use crate::{Roster, leases::may_follow};
 
-/// A member takes work from others only once it has been steady for this long.
+/// A member takes over from another only once it has been steady for this long.
 const SETTLE_IN: Duration = Duration::from_secs(2);
-/// Owners are evened once all new writers have settled in. If more keep coming for this long, a new owner
-/// takes one database. With more, it would have to pass most of them on again.
-const JOINING_FOR: Duration = Duration::from_secs(4);
 /// An epoch that ends this soon would be over before a move had paid.
 const ENDS_SOON: Duration = Duration::from_secs(15);
-/// A move costs its taker a loading, so otherwise only an imbalance that lasts is evened.
-const UNEVEN_FOR: Duration = Duration::from_secs(30);
-/// And only while the median writer's demand is below this, with a third of its cores to spare.
-const CALM_DEMAND: f32 = 2.0;
+/// A node that uses this share of its cores needs help, and gives none.
+const FULL: f64 = 0.75;
+/// Help is taken away again if a node would use under this share without it.
+const CALM: f64 = 0.5;
+/// A node whose queries use this share of their CPU while others queue has no more cores than it uses.
+const QUEUED: f64 = 0.1;
 
 /// The writers that may be given work, and for how long each has been steady.
 type Writers = BTreeMap<MemberId, Duration>;
@@ -55,42 +53,27 @@ impl Streak {
         self.0 = self.0.or(Some(now)).filter(|_| holds);
         self.0.is_some_and(|since| now >= since + length)
     }
-
-    /// The same, after which it starts over.
-    fn take_if_lasted(&mut self, holds: bool, length: Duration, now: Duration) -> bool {
-        self.has_lasted(holds, length, now) && self.0.take().is_some()
-    }
 }
 
 #[derive(Default)]
 pub(crate) struct Placer {
     pub loads: Loads,
     pub failures: Failures,
-    owners: Owners,
     moves: Moves,
     standbys: Standbys,
-    replicas: Replicas,
-    /// The writers that stay, and when they last changed, unless owners have been evened since.
-    staying: BTreeSet<MemberId>,
-    changed_at: Option<Duration>,
-    /// That change was one of writers that were told to stop.
-    is_shrinking: bool,
-    /// How many owners there were when they were last evened. A standby that takes its owner's place
-    /// changes nobody's share.
-    evened_among: Option<usize>,
-    uneven: Streak,
-    /// Moves that even the owners are under way. New owners' first databases hold up no others.
-    is_evening: bool,
+    /// The replicas that answer queries, oldest first. The map also lists those of moves.
+    replicas: BTreeMap<DatabaseId, Vec<MemberId>>,
 }
 
 impl Placer {
-    pub fn new(map: &Map, usual_load: u64, now: Duration) -> Self {
-        let standbys = Standbys::on(map);
-        let replicas = Replicas::on(map, now);
-        let owners =
-            BTreeSet::from_iter(map.awake().filter_map(|database| database.holding.owner()));
-        let evened_among = Some(owners.len());
-        Self { loads: Loads::new(usual_load), evened_among, standbys, replicas, ..Self::default() }
+    pub fn new(map: &Map, usual_load: u64) -> Self {
+        let replicas = map.replicas.iter().map(|(&id, all)| (id, all.iter().copied().collect()));
+        Self {
+            loads: Loads::new(usual_load),
+            standbys: Standbys::on(map),
+            replicas: replicas.collect(),
+            ..Self::default()
+        }
     }
 
     /// `map` already has its new members, and the holdings that their reports call for.
@@ -98,91 +81,221 @@ impl Placer {
         let writers = roster.available(map, now).filter(|(_, member, _)| member.roles.writer);
         let writers = Writers::from_iter(writers.map(|(id, _, steady_for)| (id, steady_for)));
         self.moves.prune(map, roster, &self.failures, now);
-        self.deal(map, roster, &writers, now);
-        self.moves.start(now);
+        let is_calm = !are_writers_changing(map, roster, now);
+        let owners = self.choose_owners(map, roster, &writers, is_calm);
+        let round = Round { roster, writers: &writers, owners, is_calm, now };
+        // Oldest first, since an epoch that has not begun follows the one before.
+        for index in Vec::from_iter(map.listed_epochs()) {
+            self.deal(map, index, &round);
+        }
         self.standbys.pair(map, roster, &writers, &self.moves);
-        map.replicas = self.replicas.update(map, roster, now);
-        moves::carry_out(map, roster, &self.moves, &self.standbys);
+        let queriers = self.queriers(map, roster, now);
+        let demands = self.demands(map, roster, &queriers);
+        self.replicas = replicas::replicate(queriers, demands);
+        let replicas = self.replicas.iter().map(|(&id, all)| (id, all.iter().copied().collect()));
+        let followed = std::mem::replace(&mut map.replicas, replicas.collect());
+        moves::carry_out(map, roster, &writers, &self.moves, &self.standbys, &followed);
     }
 
-    /// Finds an owner for each database that needs one, and plans the moves that even the owners.
-    fn deal(&mut self, map: &mut Map, roster: &Roster, writers: &Writers, now: Duration) {
-        let staying = map
-            .members
-            .iter()
-            .filter(|(id, member)| member.roles.writer && roster.stays(map, **id));
-        let staying = BTreeSet::from_iter(staying.map(|(&id, _)| id));
-        if staying != self.staying {
-            let is_leaving = |id| map.members.get(id).is_some_and(|member| member.leaving);
-            self.is_shrinking = self.staying.difference(&staying).any(is_leaving);
-            self.staying = staying;
-            self.changed_at = Some(now);
-            // A fault distorts the loads, and its takers have enough to do.
-            self.uneven = Streak::default();
-        }
-        let live =
-            Vec::from_iter((0..map.epochs.len()).filter(|&at| map.epoch_time(at).end > map.time));
-        let databases = || live.iter().flat_map(|&index| map.databases_of(index));
-        let is_served = |id, lease| {
-            roster.report(id, lease).is_some_and(|report| report.progress == Progress::Serving)
-        };
-        // One that never opens must not stop the others from being evened.
-        let is_opening = databases().any(|database| {
-            database.holding.owner().is_some_and(|owner| map.members[&owner].leaving)
-                || !database.holding.is_moving()
-                    && !database.holding.lease().is_some_and(|lease| is_served(database.id, lease))
-        });
-        self.is_evening &= !self.moves.is_empty();
-        let has_settled = |id| writers.get(id).is_some_and(|&steady_for| steady_for >= SETTLE_IN);
-        let wait = match self.staying.iter().all(has_settled) {
-            _ if is_opening || self.is_evening => UNEVEN_FOR,
-            true => MAP_WRITE_GAP,
-            false => JOINING_FOR,
-        };
-        let has_changed = self.changed_at.take_if(|at| now >= *at + wait).is_some();
-
-        let present = databases().filter_map(|database| {
+    fn choose_owners(
+        &self,
+        map: &Map,
+        roster: &Roster,
+        writers: &Writers,
+        is_calm: bool,
+    ) -> BTreeSet<MemberId> {
+        let is_staying = |&id: &MemberId| roster.stays(map, id) && map.members[&id].roles.writer;
+        let live = map.awake().filter(|database| database.bounds.time.end > map.time);
+        let present = live.filter_map(|database| {
             successor(map, roster, &database).or(self.moves.destination(&database))
         });
-        let present = BTreeSet::from_iter(present.filter(|id| self.staying.contains(id)));
-        let has_shrunk = has_changed && self.is_shrinking;
+        let present = BTreeSet::from_iter(present.filter(is_staying));
         // A newcomer cannot own until it has been called, and a standby would be made an owner in its place.
         let is_reached = |id: &MemberId| roster.peers.get(id).is_none_or(|peer| peer.is_reachable);
-        let reached = BTreeSet::from_iter(self.staying.iter().copied().filter(is_reached));
-        let (count, is_resized) =
-            self.owners.count(map, roster, &present, &reached, has_shrunk, now);
-        // A standby outside the active zone can take over though no writer has come or gone.
-        let is_reserve = |id: &MemberId| map.members[id].is_reserve;
-        if present.iter().any(is_reserve)
-            && writers.keys().any(|id| !is_reserve(id) && !present.contains(id) && has_settled(id))
-        {
-            self.changed_at.get_or_insert(now);
-        }
-        let may_retire = has_changed || is_resized;
-        let owners =
-            owners::choose(map, writers, present.clone(), count, &self.standbys, may_retire);
-        self.evened_among.take_if(|count| *count != present.len() || owners != present);
-        let has_changed = has_changed && self.evened_among.replace(owners.len()).is_none();
-
-        let mut balancer = Balancer::new(
-            map,
-            roster,
-            &self.loads,
-            &self.failures,
-            &mut self.moves,
-            writers,
-            &owners,
-        );
-        (0..map.epochs.len()).rev().for_each(|index| balancer.fill(map, index));
-        let is_uneven = live.first().is_some_and(|&index| balancer.is_uneven(map, index))
-            && roster.median_demand(map) < CALM_DEMAND;
-        let evens =
-            self.uneven.take_if_lasted(is_uneven, UNEVEN_FOR, now) || has_changed || is_resized;
-        self.is_evening |= evens;
-        let soon = map.time.plus_nanos(nanos(ENDS_SOON));
-        let lasting = live.into_iter().filter(|&index| map.epoch_time(index).end > soon);
-        lasting.for_each(|index| balancer.rebalance(map, index, evens));
+        let reached = map.members.keys().copied().filter(is_staying).filter(is_reached).collect();
+        let count = owners::count(map, roster, &self.loads, &present, &reached);
+        owners::choose(map, writers, present, count, &self.standbys, is_calm)
     }
+
+    /// Has the allocator deal one epoch. Each is dealt by itself, since its load comes at its own time.
+    fn deal(&mut self, map: &mut Map, index: usize, round: &Round) {
+        let epoch = &map.epochs[index];
+        if round.roster.leaving_archive.contains(&epoch.id)
+            || map.databases_of(index).all(|database| database.holding.dormant().is_some())
+        {
+            return;
+        }
+        let describe = |database| self.describe(map, index, &database, round);
+        let databases = Vec::from_iter(map.databases_of(index).map(describe));
+        if databases.iter().all(|database| matches!(database.place, Place::Fixed(_))) {
+            return;
+        }
+        let destinations = map.databases_of(index).filter_map(|d| self.moves.destination(&d));
+        let mut supplied = BTreeSet::from_iter(destinations);
+        for (range, member) in allocator::allocate(&self.nodes(map, index, round), &databases) {
+            let Placement { id, holding, .. } = map.placement(index, range);
+            let is_first = supplied.insert(member);
+            if let Place::Movable(owner) = databases[range].place {
+                // A newcomer that took its whole share at once would pass most of it on to later ones.
+                let is_settled = round.is_calm && round.writers.get(&member) >= Some(&SETTLE_IN);
+                if is_settled || is_first || databases[range].is_tied {
+                    self.moves.start(id, owner, member, round.now);
+                }
+            } else if holding == Holding::Vacant {
+                map.set_holding(id, Holding::owned(Lease { member, token: Token(map.generation) }));
+            } else {
+                map.hand_over(id, member);
+            }
+        }
+    }
+
+    fn nodes(&self, map: &Map, index: usize, round: &Round) -> BTreeMap<MemberId, Node> {
+        let takers = round.writers.iter().filter(|(id, _)| round.owners.contains(id));
+        let mut nodes = BTreeMap::from_iter(takers.map(|(&id, &steady_for)| {
+            let load = self.loads.by_member[&id];
+            let has_room = load.busy_cores.recent < load.cores.recent * FULL;
+            (id, Node { cores: load.cores.lasting, has_room, databases: 0, steady_for })
+        }));
+        let elsewhere = map.awake().filter(|database| database.id.epoch != map.epochs[index].id);
+        for owner in elsewhere.filter_map(|database| self.moves.destination(&database)) {
+            nodes.entry(owner).and_modify(|node| node.databases += 1);
+        }
+        nodes
+    }
+
+    fn describe(&self, map: &Map, index: usize, database: &Placement, round: &Round) -> Database {
+        let roster = round.roster;
+        let is_lasting =
+            |database: &Placement| database.bounds.time.end > map.time.plus_nanos(nanos(ENDS_SOON));
+        let is_available = |id: &MemberId| round.writers.contains_key(id);
+        let destination = self.moves.destination(database);
+        let place = match database.holding {
+            Holding::Vacant => Place::Wanted,
+            Holding::Owned { lease: Lease { member, .. }, is_moving: false, .. } => {
+                if map.members[&member].leaving && !roster.is_flushing(member) {
+                    Place::Wanted
+                } else if destination == Some(member)
+                    && is_available(&member)
+                    && is_lasting(database)
+                    && may_follow(map, roster, database)
+                {
+                    Place::Movable(member)
+                } else {
+                    Place::Fixed(destination)
+                }
+            }
+            _ => Place::Fixed(destination),
+        };
+        // The keys of an epoch that has not begun stay with their series and files, as far as they can.
+        let first = database.bounds.keys.first;
+        let before = index.checked_sub(1).filter(|_| database.bounds.time.start > map.time);
+        let ancestor =
+            before.map(|before| map.placement(before, map.epochs[before].range_of(first)));
+        let ancestral_home = ancestor.and_then(|ancestor| self.moves.destination(&ancestor));
+        let is_heir = ancestor.is_some_and(|ancestor| {
+            ancestor.bounds.keys.first == first && (is_lasting(&ancestor) || place == Place::Wanted)
+        });
+        let successor = successor(map, roster, database);
+        Database {
+            cost: self.loads.cost(database.id),
+            place,
+            home: successor.or(ancestral_home.filter(is_available)),
+            is_tied: successor.is_some() || is_heir,
+            kin: kin(&map.epochs[index], database.id.range as usize),
+            failures: self.failures.of(database.id),
+        }
+    }
+
+    fn queriers(&self, map: &Map, roster: &Roster, now: Duration) -> BTreeMap<MemberId, Querier> {
+        let queriers = roster.available(map, now).filter(|(_, member, _)| member.roles.querier);
+        let describe = |id| {
+            let beat = &roster.peers[&id].last;
+            let load = self.loads.by_member[&id];
+            let used = load.busy_cores.recent.max(load.query_cores.recent);
+            // Other programs and the network can leave a node fewer cores than it seems to have.
+            let queued: f64 = beat.spilled_cores.iter().map(|&(_, cores)| f64::from(cores)).sum();
+            let cores = load.cores.recent;
+            let cores = if queued > QUEUED * used { used.min(cores) } else { cores };
+            Querier {
+                cores,
+                level: used / cores,
+                lasting_level: load.busy_cores.lasting / cores,
+                memory: beat.memory.into(),
+            }
+        };
+        queriers.map(|(id, ..)| (id, describe(id))).collect()
+    }
+
+    fn demands(
+        &self,
+        map: &Map,
+        roster: &Roster,
+        queriers: &BTreeMap<MemberId, Querier>,
+    ) -> Vec<Demand> {
+        let mut log_readers = BTreeMap::<_, BTreeSet<_>>::new();
+        for Placement { id, holding, .. } in map.awake() {
+            log_readers.entry(holding.owner()).or_default().extend(map.followers(id));
+        }
+        let describe = |Placement { id, holding, .. }| {
+            let load = self.loads.by_database.get(&id)?;
+            let lease = holding.lease()?;
+            let holders = Vec::from_iter(holding.leases().map(|lease| lease.member));
+            let mut replicas = self.replicas.get(&id).cloned().unwrap_or_default();
+            replicas.retain(|member| roster.stays(map, *member) && !holders.contains(member));
+            if replicas.is_empty() && load.peak_query_cores == 0.0 {
+                return None;
+            }
+            let mut servers = holders;
+            servers.retain(|member| queriers.contains_key(member));
+            if servers.is_empty() {
+                let answers = |member: &&MemberId| {
+                    let mut queried = roster.peers[member].last.query_cores.iter();
+                    !replicas.contains(member) && queried.any(|&(database, _)| database == id)
+                };
+                servers.extend(queriers.keys().filter(answers));
+            }
+            // Its series, and as much again for its unflushed records.
+            let memory = roster.report(id, lease).map(|report| report.resident_share * 2.0);
+            let with_warmth = |member| (member, is_warm(map, roster, id, member));
+            Some(Demand {
+                id,
+                cores: load.query_cores.recent,
+                peak_cores: load.peak_query_cores,
+                memory: memory.map_or(f64::INFINITY, f64::from),
+                servers,
+                replicas: replicas.into_iter().map(with_warmth).collect(),
+                log_readers: log_readers[&holding.owner()].clone(),
+            })
+        };
+        map.awake().filter_map(describe).collect()
+    }
+}
+
+/// What all epochs are dealt by, in one call of the planner.
+struct Round<'a> {
+    roster: &'a Roster,
+    writers: &'a Writers,
+    /// The writers that should own databases.
+    owners: BTreeSet<MemberId>,
+    /// No writer is joining or leaving, so shares that are evened now will stand.
+    is_calm: bool,
+    now: Duration,
+}
+
+fn are_writers_changing(map: &Map, roster: &Roster, now: Duration) -> bool {
+    let mut writers = roster.peers.values().filter(|peer| peer.last.member.roles.writer);
+    let mut owners = map.awake().filter_map(|database| database.holding.next_owner());
+    writers.any(|peer| now < peer.joined_at + SETTLE_IN)
+        || owners.any(|owner| map.members.get(&owner).is_some_and(|member| member.leaving))
+}
+
+/// The ranges of the large names at either end of one. Nearly every boundary cuts some name in two.
+fn kin(epoch: &Epoch, range: usize) -> Range<usize> {
+    let keys = epoch.keys(range);
+    let names = [keys.first, keys.last].map(Key::of_same_name).into_iter();
+    let spans = names.map(|name| epoch.range_of(name.first)..epoch.range_of(name.last) + 1);
+    let large = spans.filter(|span| span.len() > 2);
+    large.reduce(|first, last| first.start..last.end).unwrap_or_default()
 }
 
 /// The standby to which an owner that is leaving can hand a database at once.

@@ -8,7 +8,7 @@ use std::{
 use treering_core::DatabaseId;
 use treering_map::{Holding, Map, MemberId, Placement};
 
-use super::{failures::Failures, is_warm, standbys::Standbys};
+use super::{SETTLE_IN, Writers, failures::Failures, is_warm, standbys::Standbys};
 use crate::{Roster, leases::may_follow};
 
 /// Moves under way in the whole cluster. Each opens connections to the store, and from every gateway.
@@ -21,19 +21,20 @@ const GIVE_UP_AFTER: Duration = Duration::from_secs(300);
 struct Move {
     from: MemberId,
     to: MemberId,
-    started_at: Option<Duration>,
+    started_at: Duration,
 }
 
 #[derive(Default)]
 pub(super) struct Moves(BTreeMap<DatabaseId, Move>);
 
 impl Moves {
-    pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
-    }
-
-    pub fn plan(&mut self, id: DatabaseId, from: MemberId, to: MemberId) {
-        self.0.insert(id, Move { from, to, started_at: None });
+    /// Starts a move, if there is room for it. Otherwise the allocator will ask again.
+    pub fn start(&mut self, id: DatabaseId, from: MemberId, to: MemberId, now: Duration) {
+        let loading = self.0.values().filter(|started| started.to == to);
+        if self.0.len() < MOST_MOVES && loading.count() < MOST_LOADING {
+            tracing::debug!(database = %id, %from, %to, "moving a database");
+            self.0.insert(id, Move { from, to, started_at: now });
+        }
     }
 
     /// A database's owner, once what is planned has been done.
@@ -47,34 +48,21 @@ impl Moves {
             map.holding(id).and_then(Holding::owner) == Some(planned.from)
                 && failures.last(id, planned.to).is_none()
                 && [planned.from, planned.to].iter().all(|&member| roster.stays(map, member))
-                && planned.started_at.is_none_or(|at| {
-                    now < at + GIVE_UP_AFTER
-                        && roster
-                            .peers
-                            .get(&planned.to)
-                            .is_some_and(|taker| taker.steady_since <= at)
-                })
+                && now < planned.started_at + GIVE_UP_AFTER
         });
-    }
-
-    /// Starts as many as there is room for.
-    pub fn start(&mut self, now: Duration) {
-        let (started, waiting): (Vec<_>, Vec<_>) =
-            self.0.values_mut().partition(|planned| planned.started_at.is_some());
-        let mut takers = Vec::from_iter(started.iter().map(|planned| planned.to));
-        for planned in waiting {
-            if takers.len() < MOST_MOVES
-                && takers.iter().filter(|&&taker| taker == planned.to).count() < MOST_LOADING
-            {
-                planned.started_at = Some(now);
-                takers.push(planned.to);
-            }
-        }
     }
 }
 
 /// Takes each database one step towards the owner and standby that it should have.
-pub(super) fn carry_out(map: &mut Map, roster: &Roster, moves: &Moves, standbys: &Standbys) {
+/// `followed` has the last map's replicas.
+pub(super) fn carry_out(
+    map: &mut Map,
+    roster: &Roster,
+    writers: &Writers,
+    moves: &Moves,
+    standbys: &Standbys,
+    followed: &BTreeMap<DatabaseId, BTreeSet<MemberId>>,
+) {
     let mut loading = BTreeMap::<MemberId, usize>::new();
     // A leaver cannot wait long, so those that load its databases load nothing else meanwhile.
     let mut awaited = BTreeSet::new();
@@ -85,8 +73,31 @@ pub(super) fn carry_out(map: &mut Map, roster: &Roster, moves: &Moves, standbys:
         awaited
             .extend(cold.filter(|_| is_leavers && holding.is_moving()).map(|lease| lease.member));
     }
-    let may_load =
-        |map: &Map, id, member| !awaited.contains(&member) || is_warm(map, roster, id, member);
+    // Relief waits for the takers of current databases, so they begin nothing that can wait.
+    let is_current = |map: &Map, id: DatabaseId| {
+        map.epoch(id.epoch).is_some_and(|epoch| epoch.start <= map.time)
+    };
+    let relieving = moves
+        .0
+        .iter()
+        .filter(|&(&id, planned)| is_current(map, id) && !is_warm(map, roster, id, planned.to));
+    let relieving = BTreeSet::from_iter(relieving.map(|(_, planned)| planned.to));
+    let is_guarded = |map: &Map, id| {
+        let standby = map.holding(id).and_then(Holding::standby);
+        standby.is_some_and(|lease| is_warm(map, roster, id, lease.member))
+    };
+    let may_load = |map: &Map, id, member| {
+        let can_wait = || {
+            is_guarded(map, id)
+                && !followed.get(&id).is_some_and(|replicas| replicas.contains(&member))
+                && !moves
+                    .0
+                    .get(&id)
+                    .is_some_and(|planned| planned.to == member && is_current(map, id))
+        };
+        is_warm(map, roster, id, member)
+            || !(awaited.contains(&member) || relieving.contains(&member) && can_wait())
+    };
     // A follower that began before a leaver's flush had ended would replay what that is to spare it.
     let may_change =
         |database: &Placement| database.holding.owner().is_some_and(|id| !roster.is_flushing(id));
@@ -102,11 +113,15 @@ pub(super) fn carry_out(map: &mut Map, roster: &Roster, moves: &Moves, standbys:
     let unready = BTreeSet::from_iter(unready);
     // The newest epochs take the writes, so they come first.
     for database @ Placement { id, holding, .. } in owned.into_iter().rev() {
-        let taker = moves
-            .0
-            .get(&id)
-            .filter(|planned| planned.started_at.is_some())
-            .map(|planned| planned.to);
+        if holding.is_moving() || !is_guarded(map, id) {
+            // A warm replica can stand in until the next standby has loaded the database.
+            let before = followed.get(&id).into_iter().flatten().copied();
+            let warm = before
+                .filter(|&member| roster.stays(map, member) && is_warm(map, roster, id, member));
+            let warm = Vec::from_iter(warm);
+            map.replicas.entry(id).or_default().extend(warm);
+        }
+        let taker = moves.0.get(&id).map(|planned| planned.to);
         let next_owner = holding.next_owner().filter(|_| holding.is_moving()).or(taker);
         if let Some(next_standby) =
             next_owner.and_then(|to| standbys.after_move(map, holding.owner()?, to))
@@ -146,11 +161,13 @@ pub(super) fn carry_out(map: &mut Map, roster: &Roster, moves: &Moves, standbys:
         let waits_for_rest = taker.is_none()
             && unready.contains(&holding.owner())
             && present.is_some_and(|candidate| candidate != wanted && roster.stays(map, candidate));
-        if (!is_ready || waits_for_rest)
-            && present.is_some_and(|candidate| is_warm(map, roster, id, candidate))
-        {
+        let is_unproven = taker.is_some() && writers.get(&wanted) < Some(&SETTLE_IN);
+        if is_unproven || (!is_ready || waits_for_rest) && is_guarded(map, id) {
             map.replicas.entry(id).or_default().insert(wanted);
         } else if taker.is_some() {
+            let displaced =
+                present.filter(|&member| roster.stays(map, member) && is_guarded(map, id));
+            map.replicas.entry(id).or_default().extend(displaced);
             map.hand_over(id, wanted);
         } else {
             map.appoint(id, wanted);

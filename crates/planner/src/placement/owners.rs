@@ -3,21 +3,12 @@
 //! Each owner's log costs a PUT a tick, and a standby that owns nothing has the cores to take a whole
 //! log over. `journal/fewer-logs.md` has the comparison.
 
-use std::{cmp::Reverse, collections::BTreeSet, time::Duration};
+use std::{cmp::Reverse, collections::BTreeSet};
 
 use treering_map::{Map, MemberId};
 
-use super::{SETTLE_IN, Streak, Writers, standbys::Standbys};
+use super::{CALM, FULL, Loads, SETTLE_IN, Writers, allocator::GAIN, standbys::Standbys};
 use crate::Roster;
-
-/// More writers own once the owners use this share of their cores apart from queries, and this
-/// multiple of all writers' mean, for this long.
-const STRAINED: f32 = 0.65;
-const UNEVEN: f32 = 1.25;
-const STRAINED_FOR: Duration = Duration::from_secs(8);
-/// Their number is then set for this share, and lowered once fewer would have done for this long.
-const AIM: f32 = 0.5;
-const SPARE_FOR: Duration = Duration::from_secs(90);
 
 /// How many of the `writers` own databases, unless the load needs more.
 pub(crate) fn usual_owners(writers: usize, ranges_per_writer: u32, roster: &Roster) -> usize {
@@ -27,45 +18,29 @@ pub(crate) fn usual_owners(writers: usize, ranges_per_writer: u32, roster: &Rost
     }
 }
 
-#[derive(Default)]
-pub(super) struct Owners {
-    strained: Streak,
-    spare: Streak,
-}
-
-impl Owners {
-    /// How many there should be, and whether their load has just changed that. If the cluster `has_shrunk`,
-    /// spare ones go at once, or databases would be evened now and again soon.
-    pub fn count(
-        &mut self,
-        map: &Map,
-        roster: &Roster,
-        present: &BTreeSet<MemberId>,
-        writers: &BTreeSet<MemberId>,
-        has_shrunk: bool,
-        now: Duration,
-    ) -> (usize, bool) {
-        let mean_of = |members: &BTreeSet<MemberId>| {
-            let heard = members.iter().filter_map(|id| Some(&roster.peers.get(id)?.last));
-            let shares = heard.map(|last| {
-                last.busy
-                    - last.query_cores.iter().map(|(_, cores)| cores).sum::<f32>() / last.cores
-            });
-            shares.sum::<f32>() / members.len().max(1) as f32
-        };
-        // An active zone that has half of the writers needs no others, even in a small cluster.
-        let active = writers.iter().filter(|id| !map.members[id].is_reserve).count();
-        let usual = usual_owners(writers.len(), map.ranges_per_writer, roster);
-        let usual = usual.min(active.max(writers.len().div_ceil(2)));
-        let mean = mean_of(present);
-        let needed =
-            ((mean * present.len() as f32 / AIM).ceil() as usize).clamp(usual, writers.len());
-        let is_strained = mean > STRAINED && mean > mean_of(writers) * UNEVEN;
-        let is_resized = self.strained.take_if_lasted(is_strained, STRAINED_FOR, now)
-            | self.spare.take_if_lasted(needed < present.len(), SPARE_FOR, now);
-        let kept = if has_shrunk { needed.min(present.len()) } else { present.len() };
-        (if is_resized { needed } else { usual.max(kept) }, is_resized)
-    }
+/// How many of the `writers` should own. Once the `present` owners are full apart from queries, and the
+/// others are not, there are as many as will be calm.
+pub(super) fn count(
+    map: &Map,
+    roster: &Roster,
+    loads: &Loads,
+    present: &BTreeSet<MemberId>,
+    writers: &BTreeSet<MemberId>,
+) -> usize {
+    let mean_level = |members: &BTreeSet<MemberId>| {
+        let known = members.iter().filter_map(|id| loads.by_member.get(id));
+        let levels = known
+            .map(|load| (load.busy_cores.lasting - load.query_cores.lasting) / load.cores.lasting);
+        levels.sum::<f64>() / members.len().max(1) as f64
+    };
+    // An active zone that has half of the writers needs no others, even in a small cluster.
+    let active = writers.iter().filter(|id| !map.members[id].is_reserve).count();
+    let usual = usual_owners(writers.len(), map.ranges_per_writer, roster);
+    let usual = usual.min(active.max(writers.len().div_ceil(2)));
+    let level = mean_level(present);
+    let needed = (level * present.len() as f64 / CALM).ceil() as usize;
+    let is_strained = level > FULL && mean_level(writers) < level * (1.0 - GAIN);
+    if is_strained { needed } else { needed.min(present.len()) }.clamp(usual, writers.len())
 }
 
 /// Adds to the present `owners` until they are `count`. If it `may_retire`, it also removes those that

@@ -61,7 +61,11 @@ impl Standbys {
         let next_owners = map.awake().filter_map(|database| moves.destination(&database));
         let next_owners = BTreeSet::from_iter(next_owners.filter(|&id| !roster.is_flushing(id)));
         let mut owners = next_owners.clone();
-        owners.extend(map.awake().filter_map(|database| database.holding.owner()));
+        let mut owned = BTreeMap::<_, usize>::new();
+        for owner in map.awake().filter_map(|database| database.holding.owner()) {
+            *owned.entry(owner).or_default() += 1;
+        }
+        owners.extend(owned.keys());
         self.by_owner
             .retain(|owner, standby| owners.contains(owner) && roster.stays(map, *standby));
         // The logs that each member will write or follow.
@@ -75,7 +79,10 @@ impl Standbys {
             let is_standby = logs[id] > usize::from(next_owners.contains(id));
             *unpaired.entry(&map.members[id].zone).or_default() += i32::from(!is_standby);
         }
-        for &owner in &next_owners {
+        // Where a standby has two logs, the one with less to load gets another.
+        let mut smallest_first = Vec::from_iter(next_owners.iter().copied());
+        smallest_first.sort_by_key(|owner| owned.get(owner));
+        for owner in smallest_first {
             let zone = &map.members[&owner].zone;
             let present = self.by_owner.get(&owner).copied();
             present.into_iter().for_each(|id| *logs.entry(id).or_default() -= 1);

@@ -119,7 +119,7 @@ impl Bench {
             delays: Default::default(),
             cores: 4.0,
             busy: 0.03,
-            stolen: 0.0,
+            supply: 1.0,
             memory: 0.0,
             warm_replicas: followed.map(|(&id, _)| id).collect(),
             query_cores: Vec::new(),

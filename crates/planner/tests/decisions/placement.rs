@@ -7,7 +7,7 @@ use treering_map::{
     ALL_OWN_UP_TO, Holding, Map, MemberId, heartbeat::Heartbeat, message::Progress,
 };
 
-use super::{Bench, HALF_OF_A_DOZEN, LAYOUTS, seconds};
+use super::{Adjust, Bench, HALF_OF_A_DOZEN, LAYOUTS, seconds};
 
 const HOT: DatabaseId = DatabaseId { epoch: 0, range: 0 };
 
@@ -78,7 +78,7 @@ fn half_of_the_writers_own_and_each_other_one_stands_by_for_one_log() {
 }
 
 #[test]
-fn writers_that_join_together_get_their_whole_shares_in_one_step() {
+fn writers_that_join_begin_to_load_at_once_and_have_their_whole_shares_within_7_s() {
     for (layout, moves) in [(ALL_OWN_UP_TO, 9), (HALF_OF_A_DOZEN, 6)] {
         let mut bench = Bench::owning(layout, 3);
         bench.run(seconds(10));
@@ -86,7 +86,10 @@ fn writers_that_join_together_get_their_whole_shares_in_one_step() {
         bench.join(3..12);
         bench.run(seconds(7));
         bench.assert_paired();
-        assert_eq!(bench.moves_since(first).iter().max(), Some(&moves));
+        assert_eq!(bench.moves_since(first).iter().sum::<usize>(), moves);
+        let (_, joined) =
+            bench.stored[first..].iter().find(|(_, map)| map.members.len() == 12).unwrap();
+        assert_eq!(joined.replicas.len(), bench.pairs().len() - 3, "one for each new owner");
     }
 }
 
@@ -114,17 +117,27 @@ fn a_promotion_moves_nothing_else_and_no_owner_becomes_the_next_standby() {
     let mut bench = Bench::owning(HALF_OF_A_DOZEN, 12);
     bench.run(seconds(20));
     let [lost, _] = bench.pairs().pop_last().unwrap();
-    bench.adjust = Box::new(|_, beat| {
-        let load = if beat.from.0 == 0 { 3 << 19 } else { 1 << 20 };
-        beat.leases.iter_mut().for_each(|report| report.load_bytes_per_second = load);
-    });
-    bench.run(seconds(20));
+    let with_first_at = |first_load| -> Adjust {
+        Box::new(move |_, beat| {
+            let load = if beat.from.0 == 0 { first_load } else { 1 << 20 };
+            beat.leases.iter_mut().for_each(|report| report.load_bytes_per_second = load);
+        })
+    };
+    bench.adjust = with_first_at(1 << 20);
+    bench.run(seconds(60));
     let first = bench.stored.len();
     bench.running.remove(&MemberId(lost));
-    bench.run(seconds(15));
+    // A fault distorts the loads for a while.
+    bench.adjust = with_first_at(3 << 19);
+    bench.run(seconds(10));
+    bench.adjust = with_first_at(1 << 20);
+    bench.run(seconds(60));
     assert_eq!(bench.moves_since(first).iter().sum::<usize>(), 8);
     let pairs = bench.pairs();
-    assert!(pairs.iter().all(|[_, standby]| pairs.iter().all(|[owner, _]| owner != standby)));
+    assert!(
+        pairs.iter().all(|[_, standby]| pairs.iter().all(|[owner, _]| owner != standby)),
+        "{pairs:?}"
+    );
 }
 
 #[test]

@@ -13,6 +13,7 @@ mod kept_files;
 mod limits;
 mod link;
 mod listener;
+mod machine;
 mod members;
 mod memory;
 mod page;
@@ -35,8 +36,8 @@ use std::{net::SocketAddr, sync::Arc, time::Duration};
 use anyhow::{Result, ensure};
 use axum::{Extension, Router};
 use object_store::ObjectStore;
-use treering_context::{Clock, Engines, Env, SystemClock};
-use treering_core::{Overrides, Timestamp};
+use treering_context::{Engines, Env};
+use treering_core::Overrides;
 use treering_engine::Backend;
 use treering_files::Cache;
 use treering_ingest::{Ingest, Ledger};
@@ -247,7 +248,7 @@ fn environment(
         store: args.store.connect(Traffic::Data)?,
         control_store,
         transport: Arc::new(Outgoing::new(peers)),
-        clock: Arc::new(SkewedClock(args.clock_skew_secs)),
+        clock: Arc::new(machine::Machine::watch(args.clock_skew_secs)?),
         spawner: Arc::new(threads.lanes()),
         seed: rand::random(),
         cache,
@@ -285,17 +286,4 @@ fn read_routes(backend: Arc<dyn Backend>) -> Router {
     treering_logql::router(backend.clone())
         .merge(span_metrics::routes(backend.clone()))
         .merge(treering_traceql::router(backend))
-}
-
-/// The system's clocks, with the time of day off by some seconds.
-struct SkewedClock(i64);
-
-impl Clock for SkewedClock {
-    fn monotonic(&self) -> Duration {
-        SystemClock.monotonic()
-    }
-
-    fn wall(&self) -> Timestamp {
-        SystemClock.wall().plus_nanos(Timestamp::from_secs(self.0).0)
-    }
 }

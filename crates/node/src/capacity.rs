@@ -1,0 +1,99 @@
+//! What this node's machine gives it, by measures that its own load cannot change.
+
+use std::{collections::VecDeque, sync::Arc, time::Duration};
+
+use parking_lot::Mutex;
+use treering_context::{Context, Lane, Supply};
+use treering_map::timers::HEARTBEAT_EVERY;
+
+/// Steal counts once it has lasted for so many seconds, since touching fresh memory brings bursts of it.
+const STEAL_SECONDS: usize = 15;
+/// No node counts as having under this share of its cores. One that cannot keep up with that is cordoned.
+const LEAST_SHARE: f32 = 0.5;
+/// Other programs count once they have left it under this share for so many seconds. Before that they
+/// may be working for it: a virtual network has taken nearly half of a busy node's cores.
+const CROWDED_SHARE: f32 = 1.0 / 3.0;
+const CROWDED_SECONDS: usize = 2;
+
+/// The clocks at one moment.
+#[derive(Clone, Copy)]
+struct Reading {
+    at: Duration,
+    used: Duration,
+    supply: Supply,
+}
+
+#[derive(Default)]
+struct State {
+    /// One a second, newest first.
+    readings: VecDeque<Reading>,
+    /// When the errand left that is waiting for a core, and how long the last one waited.
+    errand_since: Option<Duration>,
+    last_wait: Duration,
+}
+
+#[derive(Default)]
+pub(crate) struct Capacity(Mutex<State>);
+
+impl Capacity {
+    /// Reads the clocks, and sends an empty errand by the way that writes take to a core.
+    pub async fn keep_measuring(self: Arc<Self>, cx: Arc<Context>) {
+        loop {
+            let now = cx.now();
+            self.read_clocks(&cx, now);
+            if self.0.lock().errand_since.get_or_insert(now) == &now {
+                let capacity = self.clone();
+                let clock = cx.env.clock.clone();
+                let stopped = clock.stopped_time();
+                let errand = cx.clone();
+                cx.spawn(Lane::Ingest, async move {
+                    let stopped = clock.stopped_time().saturating_sub(stopped);
+                    let mut state = capacity.0.lock();
+                    state.errand_since = None;
+                    state.last_wait = errand.now().saturating_sub(now + stopped);
+                });
+            }
+            cx.sleep_until(now + HEARTBEAT_EVERY).await;
+        }
+    }
+
+    fn read_clocks(&self, cx: &Context, now: Duration) {
+        let newest = self.0.lock().readings.front().map(|reading| reading.at);
+        if newest.is_none_or(|at| now >= at + Duration::from_secs(1)) {
+            let clock = &cx.env.clock;
+            let reading = Reading { at: now, used: clock.cpu_time(), supply: clock.supply() };
+            let readings = &mut self.0.lock().readings;
+            readings.push_front(reading);
+            readings.truncate(STEAL_SECONDS + 1);
+        }
+    }
+
+    /// How long a write waits for a core.
+    pub fn core_wait(&self, now: Duration) -> Duration {
+        let state = self.0.lock();
+        state.last_wait.max(now.saturating_sub(state.errand_since.unwrap_or(now)))
+    }
+
+    /// The share of its `cores` that it could use.
+    pub fn share(&self, cores: f32) -> f32 {
+        let readings = &mut self.0.lock().readings;
+        let readings = &*readings.make_contiguous();
+        // The most that any of the last seconds gave.
+        let best_of = |seconds: usize, share: &dyn Fn(&Reading, &Reading) -> Option<f32>| {
+            let pairs = readings.get(..=seconds)?.windows(2);
+            pairs.map(|pair| share(&pair[0], &pair[1]).unwrap_or(1.0)).reduce(f32::max)
+        };
+        let unstolen = best_of(STEAL_SECONDS, &|new, old| {
+            let stolen = new.supply.stolen.saturating_sub(old.supply.stolen);
+            Some(1.0 - stolen.div_duration_f32(new.at - old.at))
+        });
+        let left = best_of(CROWDED_SECONDS, &|new, old| {
+            let left = (new.used + new.supply.idle?).saturating_sub(old.used + old.supply.idle?);
+            Some(left.div_duration_f32(new.at - old.at) / cores)
+        });
+        let quota = readings.first().and_then(|newest| newest.supply.quota_cores);
+        let limits =
+            [unstolen, left.filter(|&left| left < CROWDED_SHARE), quota.map(|q| q / cores)];
+        limits.into_iter().flatten().fold(1.0, f32::min).max(LEAST_SHARE)
+    }
+}
