@@ -66,17 +66,28 @@ impl Accumulator {
     }
 
     /// Adds one value to one step.
-    #[inline(always)]
+    #[inline]
     pub fn add_at(&mut self, step: usize, value: f64) {
-        match &mut self.cells {
-            Cells::Sums(sums) if !is_absent(value) => {
-                self.counts[step] += 1;
-                sums[step].add(value);
+        self.add_from(step, &[value]);
+    }
+
+    /// Adds each value to the step that lies its offset after `first`.
+    pub fn add_scattered(&mut self, first: usize, offsets: &[u32], values: &[f64]) {
+        let all = offsets.iter().zip(values);
+        let Cells::Sums(sums) = &mut self.cells else {
+            return all.for_each(|(&offset, &value)| self.add_at(first + offset as usize, value));
+        };
+        let sums = &mut sums[first..];
+        let counts = &mut self.counts[first..];
+        for (&offset, &value) in all {
+            if !is_absent(value) {
+                counts[offset as usize] += 1;
+                sums[offset as usize].add(value);
             }
-            _ => self.add_from(step, &[value]),
         }
     }
 
+    #[inline(always)]
     fn add_from(&mut self, first: usize, values: &[f64]) {
         #[inline(always)]
         fn each<T>(cells: &mut [T], values: &[f64], add: impl Fn(&mut T, f64)) {

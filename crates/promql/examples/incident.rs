@@ -3,6 +3,7 @@
 //! `cargo run --release -p treering-promql --example incident -- PODS HISTORY_MINUTES SECONDS`. A minute
 //! of calm is followed by five times the queries, while the pods triple in ten steps. Time is simulated,
 //! and queries run one at a time. One in 500 is checked against an evaluation that keeps nothing.
+//! `ONLY=cluster` asks one kind.
 
 use std::{collections::BTreeMap, ops::Range, sync::Arc, time::Duration};
 
@@ -181,6 +182,7 @@ async fn main() -> Result<()> {
     let mut random = StdRng::seed_from_u64(1);
     let mut costs = BTreeMap::<_, Cost>::new();
     let mut flush = None;
+    let only = std::env::var("ONLY").unwrap_or_default();
     for tick_ms in (present_ms..end_ms).step_by(TICK_MS as usize) {
         tokio::time::advance(Duration::from_millis(TICK_MS as u64)).await;
         write(&plain, &pods, tick_ms - TICK_MS..tick_ms).await?;
@@ -191,7 +193,7 @@ async fn main() -> Result<()> {
             since_ms if since_ms == 2 * FROZEN_MS => plain.compact(Phase::Live).await?,
             _ => {}
         }
-        for (name, per_second, text) in KINDS {
+        for (name, per_second, text) in KINDS.into_iter().filter(|kind| kind.0.contains(&only)) {
             let calm_share = if name == "overview" { 0.0 } else { 0.2 };
             let per_second = per_second * if tick_ms < surge_ms { calm_share } else { 1.0 };
             for now_ms in tick_ms..tick_ms + TICK_MS {

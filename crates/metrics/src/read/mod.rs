@@ -22,7 +22,7 @@ use futures::{
     future::{BoxFuture, try_join_all},
     stream::{self, BoxStream},
 };
-use treering_core::{KeySet, METRIC_NAME, Matcher, Result, Tenant, TimeRange, budget};
+use treering_core::{KeySet, LabelsRef, METRIC_NAME, Matcher, Result, Tenant, TimeRange, budget};
 use treering_engine::Shard;
 
 pub use hot::{Ends, MAX_HOT_SPAN_MS, Rising};
@@ -104,6 +104,13 @@ impl Part {
         if let Self::Hot(part) = self { Some(part.label_count) } else { None }
     }
 
+    /// If it is the selector's only part, the labels that have each [`Series::labels_number`], in order.
+    pub fn numbered_labels(&self) -> impl Iterator<Item = LabelsRef<'_>> {
+        let hot = if let Self::Hot(part) = self { Some(part) } else { None };
+        hot.into_iter()
+            .flat_map(|part| (0..part.label_count as u32).map(|number| part.labels(number)))
+    }
+
     pub fn read(&self) -> SeriesReader<'_> {
         match self {
             Self::Stored(part) => SeriesReader::Stored(part.read().into()),
@@ -131,7 +138,7 @@ impl SeriesReader<'_> {
             Self::Hot(reader) => {
                 while !reader.advance() {
                     budget::give_way().await;
-                    if !reader.turn_page(take_rising.as_deref_mut())? {
+                    if !reader.turn_page(take_rising.as_deref_mut()) {
                         return Ok(None);
                     }
                 }

@@ -2,7 +2,6 @@
 
 use std::{ops::Range, sync::Arc};
 
-use itertools::izip;
 use treering_eval::{ABSENT, Grid};
 use treering_metrics::{Ends, Rising};
 
@@ -89,15 +88,9 @@ impl RisingRates {
         Self { kind, ends: Box::default(), rates: Vec::new() }
     }
 
-    /// Gives the labels' number and the value of each series that has one in `(end - width, end]`.
-    /// They have the very bits that [`Change::column`] would give.
-    #[inline]
-    pub fn at(
-        &mut self,
-        series: &Rising<'_>,
-        end: i64,
-        width: i32,
-    ) -> impl Iterator<Item = (u32, f64)> {
+    /// Gives each series' labels' number, and its value in `(end - width, end]`, which may be absent.
+    /// The values have the very bits that [`Change::column`] would give.
+    pub fn at(&mut self, series: &Rising<'_>, end: i64, width: i32) -> (&[u32], &[f64]) {
         let count = series.find_ends(end - i64::from(width), end, &mut self.ends);
         let kind = self.kind;
         let ends = &*self.ends;
@@ -107,20 +100,22 @@ impl RisingRates {
                 [ends.before_ms[at].into(), sampled.into(), ends.after_ms[at].into(), width.into()];
             Reach::of(kind, millis, ends.gaps[at].into())
         };
+        self.rates.resize(count.min(ends.gaps.len()), 0.0);
         // This loop has no branch, and so divides for several series at once.
-        self.rates.resize(count, 0.0);
-        let mut is_any_near_zero = false;
-        for (at, rate) in (0..ends.gaps.len()).zip(&mut self.rates) {
-            let reach = reach(at);
-            *rate = ends.change[at] * reach.whole;
-            is_any_near_zero |=
-                (ends.gaps[at] > 0) & reach.is_near_zero(ends.first[at], ends.change[at]);
+        for (at, rate) in self.rates.iter_mut().enumerate() {
+            *rate = ends.change[at] * reach(at).whole;
         }
-        for (at, rate) in self.rates.iter_mut().enumerate().filter(|_| is_any_near_zero) {
-            *rate = ends.change[at] * reach(at).factor(kind, ends.first[at], ends.change[at]);
+        for (at, rate) in self.rates.iter_mut().enumerate() {
+            let first = ends.first[at];
+            let change = ends.change[at];
+            if ends.gaps[at] == 0 {
+                *rate = ABSENT;
+            } else if first * f64::from(ends.gaps[at]) < 3.0 * change {
+                // A reach is at most 1.1 gaps, so only these can be near zero.
+                *rate = change * reach(at).factor(kind, first, change);
+            }
         }
-        let all = izip!(&self.rates, &ends.gaps, &ends.labels_numbers);
-        all.filter(|(_, gaps, _)| **gaps > 0).map(|(&rate, _, &number)| (number, rate))
+        (&ends.labels_numbers[..count], &self.rates)
     }
 }
 
@@ -252,16 +247,11 @@ impl Reach {
         if kind == Change::Rate { factor / self.width } else { factor }
     }
 
-    /// Whether a counter could have been zero within the reach before its first sample.
-    #[inline(always)]
-    fn is_near_zero(&self, first: f64, change: f64) -> bool {
-        first * self.sampled < 2.0 * self.before * change
-    }
-
     /// What to multiply the sampled change by. A counter is not extrapolated back below zero.
     #[inline]
     fn factor(&self, kind: Change, first: f64, change: f64) -> f64 {
-        if self.is_near_zero(first, change) && kind.is_counter() && change > 0.0 && first >= 0.0 {
+        let near_zero = first * self.sampled < 2.0 * self.before * change;
+        if near_zero && kind.is_counter() && change > 0.0 && first >= 0.0 {
             return self.factor_from(kind, self.before.min(self.sampled * (first / change)));
         }
         self.whole

@@ -10,8 +10,8 @@ use treering_core::{LabelsRef, METRIC_NAME, Query, Result, TimeRange, budget, wi
 use treering_engine::Shard;
 use treering_metrics::{self as metrics, Needs, Part, Rising};
 
-use super::{Context, Extent, Read, Reduce, Scan, replicas};
-use crate::{functions::rate::RisingRates, notes::Notes, values::Values};
+use super::{Context, Reduce, Scan, replicas, rising::Tally};
+use crate::{notes::Notes, values::Values};
 
 /// Enough parts to keep the cores busy.
 const PARTS_IN_FLIGHT: usize = 16;
@@ -47,8 +47,6 @@ struct Seat<'a> {
     known: Vec<Option<(u32, u32)>>,
     /// No other part has groups to share with it.
     is_alone: bool,
-    /// Set if its task is an aggregate of rates, and the part may offer rising series.
-    rates: Option<RisingRates>,
 }
 
 /// The reply of each of some tasks, which must have the same selector.
@@ -99,11 +97,15 @@ impl Job {
         let mut seats: Vec<_> =
             self.members.iter().map(|member| member.seat(query, &part)).collect();
         let mut reader = part.read();
-        let takes_rising = seats.iter().all(|seat| seat.rates.is_some());
+        // The reader copies a series for all members or for none.
+        let tallies =
+            self.members.iter().map(|member| Tally::new(query, &member.scan, &member.empty, &part));
+        let tallies = tallies.map(Result::transpose).collect::<Option<Result<Vec<_>>>>();
+        let mut tallies = tallies.transpose()?.unwrap_or_default();
+        let takes_rising = !tallies.is_empty();
         loop {
-            let mut take = |series: &Rising<'_>| {
-                seats.iter_mut().try_for_each(|seat| seat.add_rising(query, series))
-            };
+            let mut take =
+                |series: &Rising<'_>| tallies.iter_mut().for_each(|tally| tally.add(series));
             let take = takes_rising.then_some(&mut take as _);
             let Some(series) = reader.next_besides(take).await? else { break };
             for seat in &mut seats {
@@ -128,6 +130,9 @@ impl Job {
                 }
             }
         }
+        for (tally, seat) in tallies.into_iter().zip(&mut seats) {
+            tally.finish(query, &part, &mut seat.reduce, &mut seat.context.notes)?;
+        }
         query.release(scratch_bytes);
         seats
             .into_iter()
@@ -141,15 +146,6 @@ impl Member {
         let idle = self.idle.lock().pop();
         let (reduce, context) = idle.unwrap_or_else(|| (self.empty.clone(), Context::new(query)));
         let is_alone = part.label_count().is_some();
-        let knows_all_groups = part.label_count().is_some_and(|count| count <= MAX_KNOWN_GROUPS);
-        let rates = match &self.scan.source.read {
-            Read::Windows(windows)
-                if knows_all_groups && self.scan.stages.is_empty() && self.empty.is_aggregate() =>
-            {
-                windows.rising_rates()
-            }
-            _ => None,
-        };
         Seat {
             member: self,
             reduce,
@@ -157,7 +153,6 @@ impl Member {
             values: Values::default(),
             known: vec![None; known_groups(part)],
             is_alone,
-            rates,
         }
     }
 
@@ -189,34 +184,9 @@ impl Seat<'_> {
         (number == labels_number).then_some(group as usize)
     }
 
-    /// Takes in some series by the ends of their windows, if the seat has [`Self::rates`].
-    fn add_rising(&mut self, query: &Query, series: &Rising<'_>) -> Result<()> {
-        let Read::Windows(windows) = &self.member.scan.source.read else { return Ok(()) };
-        let Some(mut rates) = self.rates.take() else { return Ok(()) };
-        let Extent { ends, width, .. } = windows.extent;
-        for (step, end) in ends.times().enumerate() {
-            for (labels_number, rate) in rates.at(series, end, width as i32) {
-                if let Some(group) = self.known_group(labels_number) {
-                    self.reduce.add_float_at(group, step, rate);
-                    continue;
-                }
-                let labels = series.labels(labels_number);
-                self.values.reset(ends.len);
-                self.values.drops_name = true;
-                self.values.floats[step] = rate;
-                windows.check_counter(&labels, &self.values, &mut self.context.notes);
-                self.add(query, labels, labels_number)?;
-            }
-        }
-        self.rates = Some(rates);
-        Ok(())
-    }
-
     /// Takes in the column that was made of a series whose group is not known.
     fn add(&mut self, query: &Query, labels: LabelsRef<'_>, number: u32) -> Result<()> {
-        let Self {
-            member, reduce, context: Context { notes, .. }, values, known, is_alone, ..
-        } = self;
+        let Self { member, reduce, context: Context { notes, .. }, values, known, is_alone } = self;
         let place = number as usize & (known.len() - 1);
         match reduce.overflow(&labels).filter(|_| !*is_alone) {
             None => {

@@ -12,6 +12,7 @@ mod raw;
 mod reduce;
 mod replicas;
 mod reuse;
+mod rising;
 mod shared;
 mod source;
 mod stage;

@@ -143,10 +143,20 @@ impl Reduce {
         Ok(())
     }
 
-    /// [`Self::add_at`] for one float of a column that is like an earlier one of its group.
-    #[inline(always)]
-    pub fn add_float_at(&mut self, group: usize, step: usize, value: f64) {
-        self.groups.at(group).floats.add_at(step, value);
+    /// Takes in the aggregate of some series of rates that have these labels.
+    pub fn add_rates(
+        &mut self,
+        query: &Query,
+        labels: LabelsRef<'_>,
+        floats: Accumulator,
+    ) -> Result<()> {
+        let Some(Fold { grouping, .. }) = &self.fold else { return Ok(()) };
+        let mut rates = Some(Group { floats, histograms: Vec::new(), drops_name: true });
+        let text_bytes = labels.packed().len();
+        let group = self.groups.group(grouping, labels, || rates.take().expect("it is taken once"));
+        let bytes = if rates.is_none() { text_bytes + group.memory_bytes() } else { 0 };
+        rates.into_iter().for_each(|rates| group.merge(rates));
+        self.charge(query, bytes)
     }
 
     #[inline]
@@ -261,9 +271,9 @@ impl Reduce {
         }
     }
 
-    /// Whether it keeps nothing but an aggregate for each group.
-    pub fn is_aggregate(&self) -> bool {
-        self.plain_fold().is_some()
+    /// Its aggregation, if it keeps nothing but that for each group.
+    pub fn aggregation(&self) -> Option<Aggregation> {
+        self.plain_fold().map(|fold| fold.aggregation)
     }
 
     pub fn has_histograms(&self) -> bool {

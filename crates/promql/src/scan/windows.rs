@@ -9,7 +9,7 @@ use super::{Budget, Context};
 use crate::{
     functions::{
         Evaluation, Function, Samples, Window, arguments_at,
-        rate::{Change, Frames, RisingRates},
+        rate::{Change, Frames},
     },
     notes::{Note, Notes},
     syntax::{Edges, Position},
@@ -20,8 +20,6 @@ use crate::{
 const WINDOW_POINTS: usize = 4;
 /// A column this short costs little beside the series, for which its reader yields.
 const MAX_UNPACED_STEPS: usize = 64;
-/// So many steps of a hot selector's page are about a millisecond of work.
-const MAX_RISING_STEPS: usize = 256;
 const COUNTER_SUFFIXES: [&str; 4] = ["_total", "_sum", "_count", "_bucket"];
 
 pub fn is_named_like_a_counter(metric: &str) -> bool {
@@ -122,14 +120,6 @@ impl Windows {
             self.check_counter(&series.labels, out, &mut context.notes);
         }
         true
-    }
-
-    /// The quickest way to its columns, if they are rates of plain windows.
-    pub fn rising_rates(&self) -> Option<RisingRates> {
-        let Evaluation::Rate(kind) = self.function?.evaluation else { return None };
-        let is_plain = self.extent.edges == Edges::Plain && !self.is_counter;
-        // A page of a hot selector is read without a pause.
-        (is_plain && self.extent.ends.len <= MAX_RISING_STEPS).then(|| RisingRates::new(kind))
     }
 
     pub fn drops_name(&self) -> bool {

@@ -196,7 +196,7 @@ mod tests {
         add(&mut decoded, 20..100);
         assert!(decoded.add_samples(series, &[5], &[-1.0]).is_err());
         let mut reader = part.read();
-        assert!(reader.turn_page(None).unwrap() && reader.advance());
+        assert!(reader.turn_page(None) && reader.advance());
         assert_eq!(reader.series().values, Vec::from_iter((2..20).map(f64::from)));
         drop(reader);
         drop(part);

@@ -2,7 +2,7 @@
 
 use std::{ops::Range, sync::Arc};
 
-use treering_core::{LabelsRef, Query, Result};
+use treering_core::{LabelsRef, Query};
 
 use super::{
     decoded::Shared,
@@ -31,12 +31,12 @@ pub struct Rising<'a> {
 }
 
 /// What takes the rising series of each page in place of their reader, if anything does.
-pub type TakeRising<'a, 'b> = Option<&'a mut (dyn FnMut(&Rising<'_>) -> Result<()> + Send + 'b)>;
+pub type TakeRising<'a, 'b> = Option<&'a mut (dyn FnMut(&Rising<'_>) + Send + 'b)>;
 
 /// The first and the last sample that each of some [`Rising`] series has in one window. The
 /// lists are apart so that arithmetic on them is vectorised.
 pub struct Ends {
-    /// One less than the number of samples. With 0 there may be none, and the other lists say nothing.
+    /// One less than the number of samples. With 0 there may be none, and the times and values say nothing.
     pub gaps: [i32; PAGE_SERIES],
     /// From the window's start to the first sample.
     pub before_ms: [i32; PAGE_SERIES],
@@ -84,11 +84,7 @@ impl Hint {
     }
 }
 
-impl<'a> Rising<'a> {
-    pub fn labels(&self, labels_number: u32) -> LabelsRef<'a> {
-        LabelsRef::from_packed(&self.part.shared.texts[labels_number as usize])
-    }
-
+impl Rising<'_> {
     /// Finds the ends of the window `(start_ms, end_ms]`, which lies within the query's time. Returns
     /// the number of series, which is how much of each list it has filled.
     pub fn find_ends(&self, start_ms: i64, end_ms: i64, ends: &mut Ends) -> usize {
@@ -101,6 +97,7 @@ impl<'a> Rising<'a> {
             let column = self.page.column(series);
             let samples = hint.find(column, retained_after, end);
             ends.gaps[at] = samples.len().saturating_sub(1) as i32;
+            ends.labels_numbers[at] = column.labels_number();
             if ends.gaps[at] > 0 {
                 let (first_time, first) = column.sample(samples.start);
                 let (last_time, last) = column.sample(samples.end - 1);
@@ -108,7 +105,6 @@ impl<'a> Rising<'a> {
                 ends.after_ms[at] = end - last_time;
                 ends.first[at] = first;
                 ends.change[at] = last - first;
-                ends.labels_numbers[at] = column.labels_number();
             }
         }
         ends.hint = hint;
@@ -136,6 +132,10 @@ struct Copied {
 }
 
 impl HotPart {
+    pub(in crate::read) fn labels(&self, labels_number: u32) -> LabelsRef<'_> {
+        LabelsRef::from_packed(&self.shared.texts[labels_number as usize])
+    }
+
     pub fn read(&self) -> HotReader<'_> {
         HotReader {
             part: self,
@@ -153,11 +153,11 @@ impl HotPart {
 impl HotReader<'_> {
     /// Reads the next page, if there is one. It gives the rising series to `take_rising` and copies the
     /// others, so that the page is locked only during this call.
-    pub(in crate::read) fn turn_page(&mut self, take_rising: TakeRising<'_, '_>) -> Result<bool> {
+    pub(in crate::read) fn turn_page(&mut self, take_rising: TakeRising<'_, '_>) -> bool {
         let part @ HotPart { shared, window, .. } = self.part;
         let left = part.series_count.saturating_sub(self.pages_read * PAGE_SERIES);
         if left == 0 {
-            return Ok(false);
+            return false;
         }
         let page = shared.pages[self.pages_read].read();
         self.pages_read += 1;
@@ -184,11 +184,11 @@ impl HotReader<'_> {
             }
         }
         if let Some(take) = take_rising {
-            take(&Rising { part, page: &page, series: &self.rising })?;
+            take(&Rising { part, page: &page, series: &self.rising });
         }
         let scanned = 2 * self.rising.len() + self.times.len();
         part.query.record(|stats| stats.records_scanned += scanned as u64);
-        Ok(true)
+        true
     }
 
     /// Goes to the next series that was copied from the page, if there is one.
@@ -203,7 +203,7 @@ impl HotReader<'_> {
         let Copied { labels_number, samples } = &self.copies[self.given - 1];
         let values = &self.values[samples.clone()];
         Series {
-            labels: LabelsRef::from_packed(&self.part.shared.texts[*labels_number as usize]),
+            labels: self.part.labels(*labels_number),
             labels_number: *labels_number,
             never_falls: never_falls(values),
             times: &self.times[samples.clone()],

@@ -31,7 +31,7 @@ impl Columns {
     /// Whether it is a graph of an aggregate whose steps lie on whole seconds, a few apart. Its steps must be alike.
     pub(super) fn may_stand(&self) -> bool {
         let ends = self.ends();
-        self.reduce.is_aggregate()
+        self.reduce.aggregation().is_some()
             && ends.len > 1
             && ends.start % SECOND_MS == 0
             && ends.step % SECOND_MS == 0
