@@ -44,7 +44,7 @@ def total(metrics: dict[str, float], name: str) -> float:
 def measure(binary: str, port: int, case: str) -> None:
     nodes, ranges, flags = CASES[case]
     # The wide shape scrapes every 30 s.
-    warm_seconds = 40 if "wide" in flags else 25
+    warm_seconds = 40 if "wide" in flags or ranges > 100 else 25
     an_hour_ago = time.strftime("%FT%TZ", time.gmtime(time.time() - 3600))
     with cluster(binary, port, nodes, dev_flags=f"--history {an_hour_ago}={ranges}") as running:
         time.sleep(3)
