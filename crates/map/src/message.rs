@@ -27,12 +27,12 @@ const PREFIX_BYTES: usize = 5;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Request {
-    /// The parts' bytes follow, in order. Gives [`Written`].
+    /// The parts' bytes follow, in order. Gives a [`Written`] for them, and one for each of its tickets.
     Write(Waybill),
     /// A write whose parts are in the bucket.
     WriteStaged(Waybill, Staged),
-    /// Asks for more of a write's outcomes. Gives [`Written`].
-    Await { ticket: u64 },
+    /// Asks for more of earlier writes' outcomes. Gives a [`Written`] for each ticket.
+    Await { tickets: Vec<u64> },
     /// Gives [`Listed`], and the unflushed records after it. What is `known` to the reader may
     /// include a standby that the owner has not heard of.
     Read {
@@ -202,6 +202,9 @@ pub struct Waybill {
     pub shares: Vec<Share>,
     #[serde(with = "compact")]
     pub pieces: Vec<Piece>,
+    /// Those of earlier messages, which saves a [`Request::Await`].
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub tickets: Vec<u64>,
 }
 
 /// Lists that may be long go without the names of their fields.
@@ -492,7 +495,7 @@ mod tests {
             (Request::Ping, "Ping"),
             (Request::EndEpoch(3), "EndEpoch"),
             (Request::Write(Waybill::default()), "Write"),
-            (Request::Await { ticket: 7 }, "Await"),
+            (Request::Await { tickets: vec![7] }, "Await"),
         ] {
             assert_eq!(kind_of(head(&request)).unwrap(), kind);
             assert_eq!(kind_of(addressed_head(&request, Some(MemberId(9)))).unwrap(), kind);
@@ -502,7 +505,8 @@ mod tests {
 
     #[test]
     fn a_request_may_name_its_addressee() {
-        let message = addressed_head(&Request::Await { ticket: 7 }, Some(MemberId(u64::MAX)));
+        let message =
+            addressed_head(&Request::Await { tickets: vec![7] }, Some(MemberId(u64::MAX)));
         assert_eq!(split_request(message).unwrap().1, Some(MemberId(u64::MAX)));
         assert_eq!(split_request(head(&Request::Report)).unwrap().1, None);
     }

@@ -17,9 +17,12 @@
 //! A part with no rows seeds its series. In their place it has for each a signed number: twice the
 //! tick of its newest sample, plus 1 if that was in the epoch before.
 
-use std::{cell::Cell, ops::Range};
+use std::{
+    cell::{Cell, RefCell},
+    ops::Range,
+};
 
-use bytes::Bytes;
+use bytes::{Bytes, BytesMut};
 use treering_core::{Error, LabelsRef, Result, Tenant, Timestamp};
 use treering_engine::Bounds;
 
@@ -43,9 +46,30 @@ const MAX_RESERVED_ROWS: usize = 4 << 10;
 
 const MAX_SPARE_BYTES: usize = 64 << 10;
 
+/// Parts up to this size are cut from a block of the second, which saves two allocations each.
+const SMALL_PART_BYTES: usize = 1 << 10;
+const BLOCK_BYTES: usize = 8 << 10;
+
 thread_local! {
     /// The buffers of this thread's last part. A request has hundreds, of a few rows each.
     static SPARE: Cell<(Vec<u8>, Vec<u64>, Vec<u8>)> = Cell::default();
+    /// Where a part is put together, and what is left of the block.
+    static OUTPUT: RefCell<(Vec<u8>, BytesMut)> = RefCell::default();
+}
+
+fn written(write: impl FnOnce(&mut Vec<u8>)) -> Bytes {
+    OUTPUT.with_borrow_mut(|(out, block)| {
+        out.clear();
+        write(out);
+        if out.len() > SMALL_PART_BYTES {
+            return std::mem::take(out).into();
+        }
+        if block.capacity() < out.len() {
+            *block = BytesMut::with_capacity(BLOCK_BYTES);
+        }
+        block.extend_from_slice(out);
+        block.split().freeze()
+    })
 }
 
 /// What a series adds to its group's checksum, by its position there. The factor tells two series that changed places.
@@ -129,30 +153,32 @@ impl PartWriter {
     pub fn finish(mut self, tenant: &Tenant) -> Bytes {
         let sections = [&self.prefixes, &self.labels, &self.codes].map(Vec::len);
         let others = tenant.as_str().len() + 8 * self.checksums.len() + 32;
-        let mut out = Vec::with_capacity(sections.iter().sum::<usize>() + others);
-        out.put_bytes(tenant.as_str().as_bytes());
-        out.put_varint(self.prefixes.len() as u64 / 4);
-        out.put_varint(self.rows as u64);
-        out.extend_from_slice(&self.prefixes);
-        self.checksums.iter().for_each(|checksum| out.extend(checksum.to_le_bytes()));
-        out.put_varint(self.labelled as u64);
-        out.extend_from_slice(&self.labels);
-        out.extend_from_slice(&self.codes);
-        out.extend(PADDING);
+        let part = written(|out| {
+            out.reserve_exact(sections.iter().sum::<usize>() + others);
+            out.put_bytes(tenant.as_str().as_bytes());
+            out.put_varint(self.prefixes.len() as u64 / 4);
+            out.put_varint(self.rows as u64);
+            out.extend_from_slice(&self.prefixes);
+            self.checksums.iter().for_each(|checksum| out.extend(checksum.to_le_bytes()));
+            out.put_varint(self.labelled as u64);
+            out.extend_from_slice(&self.labels);
+            out.extend_from_slice(&self.codes);
+            out.extend(PADDING);
+        });
         if self.codes.capacity() + self.prefixes.capacity() <= MAX_SPARE_BYTES {
             self.prefixes.clear();
             self.checksums.clear();
             self.codes.clear();
             SPARE.set((self.prefixes, self.checksums, self.codes));
         }
-        out.into()
+        part
     }
 }
 
 /// One part with the rows of several, if they are of one tenant.
 pub fn join(parts: &mut dyn Iterator<Item = &Bytes>) -> Option<Bytes> {
     let mut tenant = None;
-    let mut pieces = Vec::new();
+    let mut pieces = Vec::with_capacity(parts.size_hint().0);
     for part in parts {
         let mut cursor = Cursor(part);
         let part_tenant = cursor.bytes().ok()?;
@@ -167,9 +193,13 @@ pub fn join(parts: &mut dyn Iterator<Item = &Bytes>) -> Option<Bytes> {
 }
 
 fn assemble(tenant: &[u8], pieces: &[&[u8]]) -> Bytes {
-    let mut start = Vec::new();
-    start.put_bytes(tenant);
-    [&[&start[..]], pieces, &[&PADDING]].concat().concat().into()
+    let bytes: usize = pieces.iter().map(|piece| piece.len()).sum();
+    written(|out| {
+        out.reserve_exact(tenant.len() + bytes + 2 * PADDING.len());
+        out.put_bytes(tenant);
+        pieces.iter().for_each(|piece| out.extend_from_slice(piece));
+        out.extend(PADDING);
+    })
 }
 
 pub struct Row {

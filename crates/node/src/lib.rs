@@ -258,7 +258,7 @@ impl Parts {
                     Err(error) => reply::<()>(Err(error)),
                 }
             }
-            Request::Await { ticket } => reply(writer.await_ticket(ticket).await),
+            Request::Await { tickets } => reply(writer.await_tickets(&tickets).await),
             Request::Read { target, selection, known_version, .. } => {
                 let read =
                     writer.read_for_other(target, selection, known_version, Query::guest()).await;

@@ -118,3 +118,33 @@ fn a_retry_in_new_company_is_not_stored_again() {
         }
     });
 }
+
+#[test]
+fn a_ticket_goes_with_the_parts_that_are_sent_again() {
+    simulate(async {
+        let cluster = Cluster::start(4, 2, Config::new("")).await;
+        sleep(seconds(5)).await;
+        let Cluster { world, clients } = &cluster;
+        let gateway = &world.hosts()[0];
+        let send = async |more: Vec<Record>| {
+            let records = [clients.records(200, 16, world.now()), more].concat();
+            clients.expect(Signal::Metrics, &records);
+            clients.try_send(gateway, Signal::Metrics, &records).await.unwrap();
+        };
+        let is_remote = |record: &Record| {
+            let map = world.store.map().unwrap();
+            let epoch = map.epochs.last().unwrap();
+            let owner = epoch.holdings[epoch.range_of(record.key)].owner().unwrap();
+            world.host_at(map.address(owner).unwrap()).machine != gateway.machine
+        };
+        send(Vec::new()).await;
+        *world.write_messages.lock() = 0;
+        for _ in 0..20 {
+            // One database asks for labels, while its writer's others store their parts.
+            let new = clients.records(64, 1 << 30, world.now()).into_iter().find(is_remote);
+            send(vec![new.unwrap()]).await;
+        }
+        assert_eq!(*world.write_messages.lock(), 2 * 20);
+        assert_eq!(cluster.audit(0).await, 21 * 200 + 20);
+    });
+}

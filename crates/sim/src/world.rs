@@ -282,7 +282,7 @@ impl World {
         hosts[self.pick(0..hosts.len() as u64) as usize].clone()
     }
 
-    fn host_at(&self, address: &str) -> Arc<Host> {
+    pub fn host_at(&self, address: &str) -> Arc<Host> {
         self.hosts.lock()[address.parse::<usize>().expect("an address is a number")].clone()
     }
 

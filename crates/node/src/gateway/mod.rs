@@ -5,6 +5,7 @@ mod bundle;
 mod credit;
 mod damage;
 mod outbox;
+mod part;
 mod receipts;
 mod route;
 mod sampler;
@@ -17,12 +18,13 @@ use std::{sync::Arc, time::Duration};
 
 pub use ack_times::{AckTimes, Awaited};
 use ack_times::{RoundTrip, Timeline};
-use bundle::{Parcel, Sender, Waiter, pack};
+use bundle::{Parcel, Sender, Waiter};
 use credit::{Credits, PART_COST};
 use damage::Sightings;
 use futures::{StreamExt, TryFutureExt, stream::FuturesUnordered};
 use outbox::Outbox;
 use parking_lot::Mutex;
+use part::Part;
 use receipts::{Receipt, Receipts};
 use sampler::Sampler;
 pub(crate) use staging::fetch as fetch_staged;
@@ -30,8 +32,8 @@ use tally::Tally;
 use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 use treering_context::{Context, view::Seen, within};
 use treering_core::{
-    Batch, DatabaseId, Error, Reason, Refusals, Result, Signal, Tenant, TimeRange, Timestamp,
-    nanos, quota::DEAL_EVERY,
+    Batch, Error, Reason, Refusals, Result, Signal, Tenant, TimeRange, Timestamp, nanos,
+    quota::DEAL_EVERY,
 };
 use treering_database::repair::is_damage;
 use treering_engine::Outcome;
@@ -40,51 +42,12 @@ use treering_map::{
     message::{Sample, Target, load_of},
     timers::{MAP_WRITE_GAP, WRITE_DEADLINE},
 };
-use treering_wal::Packed;
-use xxhash_rust::xxh3::xxh3_128;
 
 use crate::{membership::Membership, owners::Attempts, reader::Reader, writer::Writer};
 
 const WAKING: &str = "dormant ones wake in turn, as the writers' memory allows";
 /// After this a part is sent with no receipt, since this node may have lost the bucket.
 const RECEIPT_WITHIN: Duration = Duration::from_millis(1500);
-
-/// One database's rows of a batch.
-#[derive(Clone)]
-struct Part {
-    database: DatabaseId,
-    rows: Vec<u32>,
-    oldest: Timestamp,
-    newest: Timestamp,
-    /// Left plain if it is small, for the outbox to join with others.
-    encoded: Packed,
-    digest: Option<u128>,
-}
-
-impl Part {
-    fn new(
-        batch: &dyn Batch,
-        sender: &Sender,
-        database: DatabaseId,
-        rows: Vec<u32>,
-    ) -> Result<Self> {
-        let places = batch.places();
-        let times = rows.iter().map(|&row| places[row as usize].1);
-        let (oldest, newest) =
-            times.fold((Timestamp::MAX, Timestamp::MIN), |a, t| (a.0.min(t), a.1.max(t)));
-        let plain = batch.encode(&rows, &[]);
-        // A rule that gives an earlier result again may be revising a later one.
-        let is_of_rule = sender.fence.is_some_and(|fence| fence.queriers.is_some());
-        let digest = (!is_of_rule).then(|| xxh3_128(&plain) ^ u128::from(sender.tenant));
-        let encoded = pack(plain, rows.len());
-        batch.hold(encoded.bytes.len())?;
-        Ok(Self { database, rows, oldest, newest, encoded, digest })
-    }
-
-    fn is_dormant(&self, map: &Map) -> bool {
-        matches!(map.holding(self.database), Some(Holding::Dormant(_)))
-    }
-}
 
 pub(crate) struct Gateway {
     cx: Arc<Context>,
@@ -134,9 +97,9 @@ impl Gateway {
         let mut refusals = Refusals::default();
         let routed = route::route(&map, writable, batch.places(), &mut refusals);
         let sender = Sender::of(batch, deadline);
-        let mut parts = Vec::with_capacity(routed.len());
-        for (database, rows) in routed {
-            parts.push(Part::new(batch, &sender, database, rows)?);
+        let mut parts = Vec::with_capacity(routed.iter().len());
+        for (database, rows) in routed.iter() {
+            parts.push(Part::new(batch, &sender, database, rows.into())?);
         }
         self.note_load(batch, &parts);
         let posted_at = self.cx.now();
@@ -170,7 +133,7 @@ impl Gateway {
         let claim =
             parts.first().filter(has_stayed_open).map(|_| self.credits.claim(flow, cost.sum()));
         let tally = Arc::new(Tally::new(sender, parts.len(), claim));
-        let written = self.write_parts(&map, batch, &parts, &tally, deadline).await;
+        let written = self.write_parts(&map, batch, &mut parts, &tally).await;
         tally.end(written.as_ref().err());
         let (refused, last, trip) = written?;
         note_times(parts.get(last), trip);
@@ -183,29 +146,30 @@ impl Gateway {
         &self,
         map: &Arc<Map>,
         batch: &dyn Batch,
-        parts: &[Part],
+        parts: &mut [Part<'_>],
         tally: &Arc<Tally>,
-        deadline: Instant,
     ) -> Result<(Refusals, usize, Option<RoundTrip>)> {
-        // Nearly every part is stored at its first attempt, and needs no future of its own.
+        // Nearly every part is stored at its first attempt or with its labels at its second, and needs
+        // no future of its own.
         let mut refusals = Refusals::default();
         let mut further = FuturesUnordered::new();
+        let deadline = tally.sender.deadline;
         let targets = self.post(map, parts, tally);
         let mut is_counting = true;
-        let mut replacements = std::pin::pin!(self.settle_replaced(targets.clone(), tally));
+        let mut replacements = std::pin::pin!(self.settle_replaced(&targets, tally));
         let mut last_retried = None;
         let mut late = std::pin::pin!(sleep_until(deadline));
         while is_counting || !further.is_empty() {
             tokio::select! {
                 biased;
-                unusual = tally.next_unusual(), if is_counting => match unusual {
-                    Some((at, outcome)) => {
+                unusual = tally.take_unusual(), if is_counting => {
+                    is_counting = !unusual.is_empty();
+                    for (at, outcome) in self.post_completed(batch, parts, &targets, tally, unusual)? {
                         let first = targets[at].map(|target| (target, outcome));
-                        let delivery = self.deliver(batch, &parts[at], first, deadline);
+                        let delivery = self.deliver(batch, parts[at].clone(), first, deadline);
                         further.push(delivery.map_ok(move |refused| (at, refused)));
                     }
-                    None => is_counting = false,
-                },
+                }
                 Some(delivered) = further.next() => {
                     let (at, refused) = delivered?;
                     refusals.merge(refused);
@@ -227,14 +191,54 @@ impl Gateway {
         }
         let (last, trip) = tally.last();
         let at = last_retried.unwrap_or(last);
-        Ok((refusals, at, trip.filter(|_| at == last)))
+        Ok((
+            refusals,
+            at,
+            trip.filter(|_| {
+                at == last && parts.get(at).is_some_and(|part| part.complete.is_empty())
+            }),
+        ))
+    }
+
+    /// Sends again, together, the parts that only lack something, and returns the other outcomes.
+    fn post_completed(
+        &self,
+        batch: &dyn Batch,
+        parts: &mut [Part<'_>],
+        targets: &[Option<Target>],
+        tally: &Arc<Tally>,
+        outcomes: Vec<(usize, Result<Outcome>)>,
+    ) -> Result<Vec<(usize, Result<Outcome>)>> {
+        if outcomes.is_empty() {
+            return Ok(outcomes);
+        }
+        let map = self.cx.view.map();
+        let mut others = Vec::new();
+        let mut parcels = Vec::with_capacity(outcomes.len());
+        for (at, outcome) in outcomes {
+            let owner = self.cx.view.owner(parts[at].database);
+            match (targets[at].zip(owner), outcome) {
+                (Some((target, owner)), Ok(Outcome { incomplete, .. }))
+                    if owner.token == target.token && !incomplete.is_empty() =>
+                {
+                    parts[at].add_complete(batch, &incomplete)?;
+                    tally.await_again(at);
+                    let waiter = Waiter { tally: tally.clone(), part: at };
+                    parcels.push((owner.member, Parcel::new(target, &parts[at], map.time, waiter)));
+                }
+                (_, outcome) => others.push((at, outcome)),
+            }
+        }
+        self.cx.count(|counters| counters.incomplete_parts += parcels.len() as u64);
+        self.outbox.post_again(&map, parcels);
+        Ok(others)
     }
 
     /// Keeps giving up on the parts whose owners are replaced, since a paused owner never answers.
-    async fn settle_replaced(&self, mut targets: Vec<Option<Target>>, tally: &Tally) {
+    async fn settle_replaced(&self, targets: &[Option<Target>], tally: &Tally) {
         let settle = |seen: &Seen| {
-            for (at, target) in targets.iter_mut().enumerate() {
-                if let Some(replaced) = target.take_if(|target| seen.is_replaced(*target)) {
+            for (at, target) in targets.iter().enumerate() {
+                if let Some(replaced) = target.filter(|&target| seen.is_replaced(target)) {
                     tally.settle(at, Err(replaced.moved()), None);
                 }
             }
@@ -247,7 +251,7 @@ impl Gateway {
     async fn write_waking(
         &self,
         batch: &dyn Batch,
-        parts: &[Part],
+        parts: &[Part<'_>],
         deadline: Instant,
     ) -> Result<Refusals> {
         let names = Vec::from_iter(parts.iter().map(|part| Receipt::of(batch, part)));
@@ -265,7 +269,7 @@ impl Gateway {
             if is_retained && removal.is_some() && removal <= stored_after {
                 return Ok(Refusals::default());
             }
-            let refusals = self.deliver(batch, part, None, deadline).await?;
+            let refusals = self.deliver(batch, part.clone(), None, deadline).await?;
             if let Some(removal) = removal.filter(|_| refusals.is_empty()) {
                 self.receipts.keep(receipt.clone(), removal, self.cx.now());
             }
@@ -288,7 +292,7 @@ impl Gateway {
         Ok(refusals)
     }
 
-    fn note_load(&self, batch: &dyn Batch, parts: &[Part]) {
+    fn note_load(&self, batch: &dyn Batch, parts: &[Part<'_>]) {
         let mut sampler = self.sampler.lock();
         let places = batch.places();
         let now = self.cx.now();
@@ -301,7 +305,7 @@ impl Gateway {
 
     /// Posts each part whose database has an owner, and returns where each went. The
     /// others count as unusual at once.
-    fn post(&self, map: &Map, parts: &[Part], tally: &Arc<Tally>) -> Vec<Option<Target>> {
+    fn post(&self, map: &Map, parts: &[Part<'_>], tally: &Arc<Tally>) -> Vec<Option<Target>> {
         let mut parcels = Vec::with_capacity(parts.len());
         let target = |(at, part @ &Part { database, .. }): (usize, &Part)| {
             let Some(lease) = self.cx.view.owner(database) else {
@@ -370,21 +374,20 @@ impl Gateway {
     async fn deliver(
         &self,
         batch: &dyn Batch,
-        part @ &Part { database, oldest, .. }: &Part,
+        mut part: Part<'_>,
         first: Option<(Target, Result<Outcome>)>,
         deadline: Instant,
     ) -> Result<Refusals> {
         let places = batch.places();
         let signal = batch.signal();
         let sender = Sender::of(batch, deadline);
-        let mut part = part.clone();
+        let Part { database, oldest, .. } = part;
         let time = |row: &u32| places[*row as usize].1;
 
         let mut attempts = Attempts::new(&self.cx, database);
         let mut first_outcome =
             first.and_then(|(to, outcome)| attempts.unless_declined(to, outcome));
         let mut refusals = Refusals::default();
-        let mut complete = Vec::new();
         loop {
             let mut map = self.cx.view.map();
             let expires =
@@ -393,12 +396,11 @@ impl Gateway {
                 map = self.cx.current_map().await?;
             }
             if expires(&map) {
-                let expired = part.rows.extract_if(.., |row| time(row) < map.floor);
+                let expired = part.rows.to_mut().extract_if(.., |row| time(row) < map.floor);
                 expired.for_each(|row| route::refuse(&map, row, time(&row), &mut refusals));
                 if part.rows.is_empty() {
                     return Ok(refusals);
                 }
-                complete.clear();
                 part = Part::new(batch, &sender, database, part.rows)?;
             }
             if let Some(Holding::Dormant(_)) = map.holding(database) {
@@ -412,8 +414,9 @@ impl Gateway {
                 let tally = Arc::new(Tally::new(sender, 1, None));
                 let waiter = Waiter { tally: tally.clone(), part: 0 };
                 let parcel = Parcel::new(target, &part, map.time, waiter);
-                self.outbox.post_again(&map, lease.member, parcel);
-                tally.next_unusual().await.map_or(Ok(Outcome::default()), |(_, outcome)| outcome)
+                self.outbox.post_again(&map, [(lease.member, parcel)]);
+                let unusual = tally.take_unusual().await.pop();
+                unusual.map_or(Ok(Outcome::default()), |(_, outcome)| outcome)
             };
             let mut outcome = match attempts.ask(&map, send).await {
                 Ok(Some(outcome)) => outcome,
@@ -445,18 +448,7 @@ impl Gateway {
                 return Ok(refusals);
             }
             self.cx.count(|counters| counters.incomplete_parts += 1);
-            let before = complete.len();
-            complete
-                .extend(outcome.incomplete.iter().filter(|&&at| (at as usize) < part.rows.len()));
-            complete.sort_unstable();
-            complete.dedup();
-            if complete.len() == before {
-                let cause = format!("database {database} asked again for what it was just sent");
-                return Err(Error::Unavailable(cause));
-            }
-            let held = part.encoded.bytes.len();
-            part.encoded = pack(batch.encode(&part.rows, &complete), part.rows.len());
-            batch.hold(part.encoded.bytes.len().saturating_sub(held))?;
+            part.add_complete(batch, &outcome.incomplete)?;
         }
     }
 }

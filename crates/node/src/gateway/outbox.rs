@@ -7,12 +7,12 @@ use bytes::Bytes;
 use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::{sync::Notify, time::timeout};
-use treering_context::{Context, Lane, within};
+use treering_context::{Context, Lane};
 use treering_core::{Error, Result, Timestamp};
 use treering_engine::Outcome;
 use treering_map::{
     Map, MemberId, layout,
-    message::{Request, Written, load_of},
+    message::{Request, Waybill, Written, load_of},
     timers::WRITE_DEADLINE,
 };
 
@@ -30,6 +30,8 @@ const FULL_MESSAGE_BYTES: usize = 128 << 10;
 const HELD_BYTES: usize = 2 << 20;
 /// A part that is not yet packed counts as this many times smaller, if it is text.
 const TEXT_SHRINKAGE: usize = 3;
+/// After a reply that sends parts back, its ticket waits this long for them to leave again.
+const HOLD_TICKET_FOR: Duration = Duration::from_millis(5);
 const FORGET_AFTER: Duration = Duration::from_secs(60);
 
 pub(super) struct Outbox {
@@ -53,7 +55,9 @@ struct Queue {
     timetable: Timetable,
     parcels: Vec<Parcel>,
     bytes: usize,
-    /// Set while there are parcels.
+    /// Earlier messages, whose tickets go with the next.
+    flights: Vec<Flight>,
+    /// Set while there are parcels or flights.
     due_at: Option<Duration>,
 }
 
@@ -61,6 +65,16 @@ struct Trip {
     writer: MemberId,
     address: Arc<str>,
     began_at: Timestamp,
+    earlier: Vec<Flight>,
+}
+
+/// A message that has been sent, and lacks some outcomes.
+struct Flight {
+    bundle: Bundle,
+    began_at: Timestamp,
+    sent_at: Duration,
+    /// From its last reply.
+    ticket: Option<u64>,
 }
 
 impl Queue {
@@ -68,7 +82,8 @@ impl Queue {
         self.bytes = 0;
         self.due_at = None;
         self.timetable.note_sent(now.monotonic);
-        let trip = Trip { writer, address: self.address.clone(), began_at: now.wall };
+        let earlier = take(&mut self.flights);
+        let trip = Trip { writer, address: self.address.clone(), began_at: now.wall, earlier };
         (trip, take(&mut self.parcels))
     }
 }
@@ -89,9 +104,13 @@ impl Outbox {
         outbox
     }
 
-    /// Sends a parcel that has come back, without holding it again.
-    pub fn post_again(self: &Arc<Self>, map: &Map, writer: MemberId, parcel: Parcel) {
-        self.queue(map, [(writer, parcel)], true);
+    /// Sends parcels that have come back, without holding them again.
+    pub fn post_again(
+        self: &Arc<Self>,
+        map: &Map,
+        parcels: impl IntoIterator<Item = (MemberId, Parcel)>,
+    ) {
+        self.queue(map, parcels, true);
     }
 
     /// Sends each parcel in time for its writer's next tick.
@@ -184,7 +203,7 @@ impl Outbox {
         let deliveries = writers.into_iter().zip(bundles).map(|(writer, bundle)| {
             // The call fails if the writer has left the map.
             let address = map.address(writer).unwrap_or_default().into();
-            self.clone().deliver(Trip { writer, address, began_at }, bundle)
+            self.clone().deliver(Trip { writer, address, began_at, earlier: Vec::new() }, bundle)
         });
         join_all(Vec::from_iter(deliveries)).await;
         cx.data.delete(vec![layout::staged(object)]).await;
@@ -211,57 +230,99 @@ impl Outbox {
         queues.next_look
     }
 
-    async fn deliver(self: Arc<Self>, trip: Trip, mut bundle: Bundle) {
-        let sent_at = self.cx.now();
+    async fn deliver(self: Arc<Self>, mut trip: Trip, mut bundle: Bundle) {
+        let mut flights = take(&mut trip.earlier);
+        let tickets =
+            |flights: &[Flight]| flights.iter().filter_map(|flight| flight.ticket).collect();
+        let waybill = Waybill { tickets: tickets(&flights), ..take(&mut bundle.waybill) };
+        let (request, parts) = match bundle.staged.take() {
+            _ if waybill.heads.is_empty() => {
+                (Request::Await { tickets: waybill.tickets }, Vec::new())
+            }
+            Some(staged) => (Request::WriteStaged(waybill, staged), Vec::new()),
+            None => (Request::Write(waybill), take(&mut bundle.parts)),
+        };
+        if !matches!(request, Request::Await { .. }) {
+            let sent_at = self.cx.now();
+            flights.insert(0, Flight { bundle, began_at: trip.began_at, sent_at, ticket: None });
+        }
+        let last_sent_at = flights.iter().map(|flight| flight.sent_at).max().unwrap_or_default();
+        let time_left = (last_sent_at + WRITE_DEADLINE).saturating_sub(self.cx.now());
         let exchanges = async {
-            let mut written = self.write(&trip, &mut bundle).await?;
+            let mut replies = self.exchange(&trip, request, parts).await?;
             loop {
-                self.learn(&trip, &written);
-                let times =
-                    RoundTrip { sent_at, answered_at: self.cx.now(), at_writer: written.times };
-                for (piece, outcome) in written.outcomes {
-                    bundle.settle(
-                        piece,
-                        outcome.map_or(Ok(Outcome::default()), |outcome| *outcome),
-                        times,
-                    );
+                let are_sent_back = self.take_in(&trip, &mut flights, replies);
+                if flights.is_empty() || are_sent_back && self.hold(trip.writer, &mut flights) {
+                    return Result::<()>::Ok(());
                 }
-                let Some(ticket) = written.ticket else { return Result::<()>::Ok(()) };
-                written = self.exchange(&trip, Request::Await { ticket }, Vec::new()).await?;
+                let request = Request::Await { tickets: tickets(&flights) };
+                replies = self.exchange(&trip, request, Vec::new()).await?;
             }
         };
-        let ended = within(WRITE_DEADLINE, "a writer", exchanges).await.flatten();
-        let skipped = || Error::Stale("a writer skipped a part".into());
-        bundle.fail_rest(|| ended.clone().err().unwrap_or_else(skipped));
-    }
-
-    async fn write(&self, trip: &Trip, bundle: &mut Bundle) -> Result<Written> {
-        let waybill = take(&mut bundle.waybill);
-        let parts = take(&mut bundle.parts);
-        if trip.writer == self.cx.id {
-            return self.own_writer.write_parts(waybill, parts).await;
+        let ended = timeout(time_left, exchanges).await;
+        let late = || Error::Unavailable(format!("waited {WRITE_DEADLINE:?} for a writer"));
+        if let Err(error) = ended.unwrap_or_else(|_| Err(late())) {
+            flights.into_iter().for_each(|flight| flight.bundle.fail_rest(|| error.clone()));
         }
-        let request = match bundle.staged.take() {
-            Some(staged) => Request::WriteStaged(waybill, staged),
-            None => Request::Write(waybill),
-        };
-        self.exchange(trip, request, parts).await
     }
 
-    async fn exchange(&self, trip: &Trip, request: Request, parts: Vec<Bytes>) -> Result<Written> {
-        let (written, _) = self.cx.exchange::<Written>(&trip.address, &request, parts).await?;
-        Ok(written)
-    }
-
-    fn learn(&self, trip: &Trip, written: &Written) {
-        let mut queues = self.queues.lock();
-        let Some(Queue { timetable, .. }) = queues.by_writer.get_mut(&trip.writer) else { return };
-        if let Some(receipt) = written.receipt {
-            timetable.note_receipt(trip.began_at, receipt);
+    async fn exchange(
+        &self,
+        trip: &Trip,
+        request: Request,
+        parts: Vec<Bytes>,
+    ) -> Result<Vec<Written>> {
+        match request {
+            Request::Write(waybill) if trip.writer == self.cx.id => {
+                self.own_writer.write_parts(waybill, parts).await
+            }
+            request => Ok(self.cx.exchange(&trip.address, &request, parts).await?.0),
         }
-        let unusual = written.outcomes.iter().filter_map(|outcome| outcome.1.as_deref()).flatten();
-        timetable
-            .note_new_series(unusual.map(|outcome| outcome.incomplete.len()).sum(), self.cx.now());
+    }
+
+    /// Settles what a reply has of each flight, and keeps those that are not over. Returns whether any
+    /// part must be sent again with more.
+    fn take_in(&self, trip: &Trip, flights: &mut Vec<Flight>, replies: Vec<Written>) -> bool {
+        let answered_at = self.cx.now();
+        let mut lacking_rows = 0;
+        let mut receipts = Vec::new();
+        flights.iter_mut().for_each(|flight| flight.ticket = None);
+        for (flight, written) in flights.iter_mut().zip(replies) {
+            let times =
+                RoundTrip { sent_at: flight.sent_at, answered_at, at_writer: written.times };
+            for (piece, outcome) in written.outcomes {
+                let outcome = outcome.map_or(Ok(Outcome::default()), |outcome| *outcome);
+                lacking_rows += outcome.as_ref().map_or(0, |outcome| outcome.incomplete.len());
+                flight.bundle.settle(piece, outcome, times);
+            }
+            receipts.extend(written.receipt.map(|receipt| (flight.began_at, receipt)));
+            flight.ticket =
+                written.ticket.filter(|_| answered_at < flight.sent_at + WRITE_DEADLINE);
+        }
+        for over in flights.extract_if(.., |flight| flight.ticket.is_none()) {
+            over.bundle.fail_rest(|| Error::Stale("a writer skipped a part".into()));
+        }
+        if let Some(Queue { timetable, .. }) = self.queues.lock().by_writer.get_mut(&trip.writer) {
+            receipts
+                .into_iter()
+                .for_each(|(began_at, receipt)| timetable.note_receipt(began_at, receipt));
+            timetable.note_new_series(lacking_rows, answered_at);
+        }
+        lacking_rows > 0
+    }
+
+    /// Leaves flights to the writer's next message, unless it has no queue.
+    fn hold(&self, writer: MemberId, flights: &mut Vec<Flight>) -> bool {
+        let Queues { by_writer, next_look } = &mut *self.queues.lock();
+        let Some(queue) = by_writer.get_mut(&writer) else { return false };
+        queue.flights.append(flights);
+        let latest = self.cx.now() + HOLD_TICKET_FOR;
+        let due_at = *queue.due_at.insert(queue.due_at.map_or(latest, |due_at| due_at.min(latest)));
+        if next_look.is_none_or(|next_look| due_at < next_look) {
+            *next_look = Some(due_at);
+            self.sooner.notify_one();
+        }
+        true
     }
 
     fn now(&self) -> Moment {

@@ -1,37 +1,44 @@
 //! Splitting a batch by database, on each record's own key and time.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, ops::Range};
 
 use treering_core::{DatabaseId, Key, Reason, Refusals, TimeRange, Timestamp};
 use treering_map::{Epoch, Map};
 
-/// Rows, dealt to the databases of one epoch.
-pub(super) struct Split<'a> {
-    epoch: &'a Epoch,
-    ranges: Vec<Vec<u32>>,
+/// A batch's rows, in the order of their databases.
+#[derive(Default)]
+pub(super) struct Routed {
+    rows: Vec<u32>,
+    /// Each database that got any, with the place of its rows.
+    databases: Vec<(DatabaseId, Range<usize>)>,
 }
 
-impl<'a> Split<'a> {
-    /// Makes room for `even_rows` rows whose keys are spread evenly.
-    pub fn new(epoch: &'a Epoch, even_rows: usize) -> Self {
-        let each = even_rows / epoch.firsts.len();
-        let ranges = epoch
-            .firsts
-            .iter()
-            .map(|_| Vec::with_capacity(each + each / 4 + each.min(16)))
-            .collect();
-        Self { epoch, ranges }
+impl Routed {
+    /// Deals rising rows to the databases of one epoch, by their keys.
+    pub fn add(&mut self, epoch: &Epoch, rows: &[Range<u32>], places: &[(Key, Timestamp)]) {
+        let mut ranges = Vec::with_capacity(rows.iter().map(Range::len).sum());
+        let keys = rows.iter().cloned().flatten().map(|row| places[row as usize].0);
+        keys.for_each(|key| ranges.push(epoch.range_of(key) as u32));
+        // First each range's count, and then where its next row goes.
+        let mut next = vec![0; epoch.firsts.len()];
+        ranges.iter().for_each(|&range| next[range as usize] += 1);
+        let mut end = self.rows.len();
+        self.databases.reserve(ranges.len().min(next.len()));
+        for (range, count) in (0..).zip(&mut next).filter(|(_, count)| **count > 0) {
+            let start = end;
+            end += std::mem::replace(count, start);
+            self.databases.push((DatabaseId { epoch: epoch.id, range }, start..end));
+        }
+        self.rows.resize(end, 0);
+        for (row, range) in rows.iter().cloned().flatten().zip(ranges) {
+            self.rows[next[range as usize]] = row;
+            next[range as usize] += 1;
+        }
     }
 
-    #[inline]
-    pub fn add(&mut self, row: u32, key: Key) {
-        self.ranges[self.epoch.range_of(key)].push(row);
-    }
-
-    /// Each database that got rows, in key order.
-    pub fn finish(self) -> impl Iterator<Item = (DatabaseId, Vec<u32>)> {
-        let databases = (0..).map(|range| DatabaseId { epoch: self.epoch.id, range });
-        databases.zip(self.ranges).filter(|(_, rows)| !rows.is_empty())
+    /// Each database that got rows, by epoch and then by key.
+    pub fn iter(&self) -> impl ExactSizeIterator<Item = (DatabaseId, &[u32])> {
+        self.databases.iter().map(|(database, place)| (*database, &self.rows[place.clone()]))
     }
 }
 
@@ -42,25 +49,25 @@ pub(super) fn route(
     writable: TimeRange,
     places: &[(Key, Timestamp)],
     refusals: &mut Refusals,
-) -> Vec<(DatabaseId, Vec<u32>)> {
-    let mut by_epoch = BTreeMap::new();
+) -> Routed {
+    let mut by_epoch = BTreeMap::<_, Vec<_>>::new();
     let mut row = 0;
-    while let Some(&(_, time)) = places.get(row) {
+    while let Some(&(_, time)) = places.get(row as usize) {
         let Some(index) = map.epoch_at(time).filter(|_| writable.contains(time)) else {
-            refuse(map, row as u32, time, refusals);
+            refuse(map, row, time, refusals);
             row += 1;
             continue;
         };
         // Nearly every batch is a single run of rows in one epoch.
-        let epoch = &map.epochs[index];
         let times = map.epoch_time(index).intersect(writable);
-        let split = by_epoch.entry(index).or_insert_with(|| Split::new(epoch, places.len() - row));
-        while let Some(&(key, _)) = places.get(row).filter(|place| times.contains(place.1)) {
-            split.add(row as u32, key);
-            row += 1;
-        }
+        let run = places[row as usize..].iter().take_while(|(_, time)| times.contains(*time));
+        let end = row + run.count() as u32;
+        by_epoch.entry(index).or_default().push(row..end);
+        row = end;
     }
-    by_epoch.into_values().flat_map(Split::finish).collect()
+    let mut routed = Routed::default();
+    by_epoch.iter().for_each(|(&index, runs)| routed.add(&map.epochs[index], runs, places));
+    routed
 }
 
 /// Refuses a record that is too old, or past the horizon.

@@ -16,7 +16,7 @@ use treering_engine::Seeds;
 use treering_map::{Epoch, Map, timers::WRITE_DEADLINE};
 use treering_wal::Packed;
 
-use super::{Gateway, Part, route::Split};
+use super::{Gateway, Part, route::Routed};
 
 /// What a database gains is still sent for so long after the cutover.
 const LAST_UNTIL: Duration = Duration::from_secs(60);
@@ -39,16 +39,19 @@ const MOST_ATTEMPTS: usize = 3;
 type Stuck = Mutex<BTreeSet<DatabaseId>>;
 
 /// One old range's rows go to a few new ones.
-fn parts(next: &Epoch, batch: &dyn Batch) -> Vec<Part> {
-    let mut split = Split::new(next, 0);
-    (0..).zip(batch.places()).for_each(|(row, place)| split.add(row, place.0));
-    let part = |(database, rows): (DatabaseId, Vec<u32>)| {
-        let encoded = Packed::of_rows(batch.encode(&rows, &[]), rows.len());
-        let oldest = Timestamp::MAX;
-        let newest = Timestamp::MIN;
-        Part { database, rows, oldest, newest, encoded, digest: None }
+fn parts(next: &Epoch, batch: &dyn Batch) -> Vec<Part<'static>> {
+    let mut routed = Routed::default();
+    routed.add(next, std::slice::from_ref(&(0..batch.places().len() as u32)), batch.places());
+    let part = |(database, rows): (DatabaseId, &[u32])| Part {
+        database,
+        rows: rows.to_vec().into(),
+        oldest: Timestamp::MAX,
+        newest: Timestamp::MIN,
+        encoded: Packed::of_rows(batch.encode(rows, &[]), rows.len()),
+        digest: None,
+        complete: Vec::new(),
     };
-    split.finish().map(part).collect()
+    routed.iter().map(part).collect()
 }
 
 /// The epoch after a database's, while that takes its seeds from the ordinal `since` on.
@@ -129,7 +132,7 @@ impl Gateway {
             }
         });
         let missed = &Mutex::new(None);
-        let send = async |(batch, parts, _room): (Box<dyn Batch>, Vec<Part>, _)| {
+        let send = async |(batch, parts, _room): (Box<dyn Batch>, Vec<Part<'static>>, _)| {
             try_join_all(parts.iter().map(|part| self.deliver_seeds(&*batch, part, stuck))).await?;
             if let Some(part) = parts.iter().find(|part| stuck.lock().contains(&part.database)) {
                 *missed.lock() = Some(part.database);
@@ -142,13 +145,13 @@ impl Gateway {
     }
 
     /// Sends a part again while its owner is busy or changing, and in the end calls its database `stuck`.
-    async fn deliver_seeds(&self, batch: &dyn Batch, part: &Part, stuck: &Stuck) -> Result<()> {
+    async fn deliver_seeds(&self, batch: &dyn Batch, part: &Part<'_>, stuck: &Stuck) -> Result<()> {
         for _ in 0..MOST_ATTEMPTS {
             if stuck.lock().contains(&part.database) {
                 break;
             }
             let deadline = Instant::now() + WRITE_DEADLINE;
-            match timeout_at(deadline, self.deliver(batch, part, None, deadline)).await {
+            match timeout_at(deadline, self.deliver(batch, part.clone(), None, deadline)).await {
                 Ok(Err(error)) if error.is_transient() => sleep_until(deadline).await,
                 Ok(outcome) => return outcome.map(drop),
                 Err(_) => {}

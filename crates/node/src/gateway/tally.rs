@@ -54,7 +54,7 @@ impl Tally {
         Self { sender, state }
     }
 
-    /// Only a part's first outcome counts.
+    /// Only the first outcome counts, until the part is awaited again.
     pub fn settle(&self, part: usize, outcome: Result<Outcome>, trip: Option<RoundTrip>) {
         self.state.update_quietly_unless(|state| {
             if !std::mem::take(&mut state.is_awaited[part]) {
@@ -81,9 +81,17 @@ impl Tally {
         self.state.read(|state| state.last)
     }
 
-    /// Waits for a part that was not simply stored. Gives `None` once there can be no other.
-    pub async fn next_unusual(&self) -> Option<(usize, Result<Outcome>)> {
+    /// Counts a part that is sent again.
+    pub fn await_again(&self, part: usize) {
+        self.state.update_quietly_unless(|state| {
+            state.awaited += usize::from(!std::mem::replace(&mut state.is_awaited[part], true));
+            false
+        });
+    }
+
+    /// Waits for parts that were not simply stored. Gives none once there can be no other.
+    pub async fn take_unusual(&self) -> Vec<(usize, Result<Outcome>)> {
         self.state.until(|state| state.awaited == 0 || !state.unusual.is_empty()).await;
-        self.state.update(|state| state.unusual.pop())
+        self.state.update(|state| std::mem::take(&mut state.unusual))
     }
 }

@@ -1,7 +1,8 @@
 //! Answers a gateway's message of many parts, without making quick parts wait for slow ones.
 //!
 //! A part that must be sent again is known at once, and one for a database that is opening may
-//! take seconds. So a reply holds the outcomes that are ready, and a ticket for the rest.
+//! take seconds. So a reply holds the outcomes that are ready, and a ticket for the rest. The ticket comes
+//! back with the parts that were sent again, or else by itself.
 
 use std::{collections::BTreeMap, ops::Range, sync::Arc, time::Duration};
 
@@ -20,7 +21,9 @@ use treering_wal::Packed;
 
 use super::{Writer, incoming::Incoming};
 
-/// Parts in one slot finish together, give or take the scheduler.
+/// A reply waits this long for the other parts of its slot, each of which its own database applies.
+const AWAIT_APPLY_FOR: Duration = Duration::from_millis(50);
+/// A reply waits this long for any part.
 const GATHER_FOR: Duration = Duration::from_millis(3);
 
 /// What has become of one message, and is not yet in a reply.
@@ -33,9 +36,20 @@ pub(super) struct Progress {
     queued_at: Duration,
     /// Of the log's last stored slot when a part last ended, which is nearly always that part's.
     flight: Range<Duration>,
+    /// When each part that waits for its record to be applied joined the log's queue.
+    logged: Vec<Duration>,
 }
 
 impl Progress {
+    fn has_news(&self) -> bool {
+        !self.outcomes.is_empty() || self.unfinished == 0
+    }
+
+    /// Whether a part is yet to be applied that left no later than one which has ended.
+    fn awaits_apply(&self) -> bool {
+        self.logged.iter().any(|&queued_at| queued_at < self.flight.start)
+    }
+
     fn times(&self, now: Duration) -> WriterTimes {
         let Self { arrived_at, queued_at, ref flight, .. } = *self;
         // A part that needed no slot has spent all its time with its table.
@@ -58,8 +72,45 @@ pub(super) type Pending = Arc<Watched<Progress>>;
 #[derive(Default)]
 pub(super) struct Inbox(Mutex<BTreeMap<u64, (Duration, Pending)>>);
 
+impl Inbox {
+    /// A message that has been forgotten counts as finished, so its gateway sends the rest again.
+    fn redeem(&self, tickets: &[u64]) -> Vec<Pending> {
+        let redeem = |ticket| self.0.lock().remove(ticket).unwrap_or_default().1;
+        tickets.iter().map(redeem).collect()
+    }
+}
+
+/// Says, until it is dropped, that a part waits for its record to be applied.
+pub(super) struct Logged<'a>(&'a Incoming);
+
+impl<'a> Logged<'a> {
+    pub fn note(part: &'a Incoming) -> Self {
+        part.pending.update_quietly_unless(|progress| {
+            progress.logged.push(part.taken_at);
+            false
+        });
+        Self(part)
+    }
+}
+
+impl Drop for Logged<'_> {
+    fn drop(&mut self) {
+        let Self(part) = self;
+        part.pending.update_quietly_unless(|progress| {
+            let was_awaited = progress.awaits_apply();
+            let position = progress.logged.iter().position(|&at| at == part.taken_at);
+            progress.logged.swap_remove(position.expect("it has been noted"));
+            was_awaited && !progress.awaits_apply()
+        });
+    }
+}
+
 impl Writer {
-    pub async fn write_all(self: &Arc<Self>, waybill: Waybill, mut tail: Bytes) -> Result<Written> {
+    pub async fn write_all(
+        self: &Arc<Self>,
+        waybill: Waybill,
+        mut tail: Bytes,
+    ) -> Result<Vec<Written>> {
         let mut parts = Vec::with_capacity(waybill.heads.len());
         for head in &waybill.heads {
             if head.length > tail.len() as u64 {
@@ -79,9 +130,9 @@ impl Writer {
     /// The parts are written to the end, even if this future is dropped.
     pub async fn write_parts(
         self: &Arc<Self>,
-        Waybill { heads, shares, pieces }: Waybill,
+        Waybill { heads, shares, pieces, tickets }: Waybill,
         parts: Vec<Bytes>,
-    ) -> Result<Written> {
+    ) -> Result<Vec<Written>> {
         let unfinished = pieces.len();
         let arrived_at = self.cx.now();
         let outcomes = Vec::with_capacity(unfinished);
@@ -115,7 +166,7 @@ impl Writer {
             true => writes.for_each(|write| self.spawn_writes([write], &pending)),
             false => self.spawn_writes(writes, &pending),
         }
-        self.gather(pending).await
+        self.gather([pending].into_iter().chain(self.inbox.redeem(&tickets)).collect()).await
     }
 
     fn spawn_writes(
@@ -165,16 +216,25 @@ impl Writer {
         Receipt { queued_at: self.cx.env.clock.wall() }
     }
 
-    pub async fn await_ticket(&self, ticket: u64) -> Result<Written> {
-        let found = self.inbox.0.lock().remove(&ticket);
-        self.gather(found.ok_or_else(|| Error::Stale("a write was forgotten".into()))?.1).await
+    pub async fn await_tickets(&self, tickets: &[u64]) -> Result<Vec<Written>> {
+        self.gather(self.inbox.redeem(tickets)).await
     }
 
-    async fn gather(&self, pending: Pending) -> Result<Written> {
-        let has_news =
-            |progress: &Progress| !progress.outcomes.is_empty() || progress.unfinished == 0;
-        within(WRITE_DEADLINE, "the log", pending.until(has_news)).await?;
-        let _ = timeout(GATHER_FOR, pending.until(|progress| progress.unfinished == 0)).await;
+    /// Waits for news of any of some messages, and gives what there is of each.
+    async fn gather(&self, messages: Vec<Pending>) -> Result<Vec<Written>> {
+        let news = messages.iter().map(|pending| pending.until(Progress::has_news));
+        within(WRITE_DEADLINE, "the log", FuturesUnordered::from_iter(news).next()).await?;
+        let until_each = async |holds: fn(&Progress) -> bool| {
+            for pending in &messages {
+                pending.until(holds).await;
+            }
+        };
+        let _ = timeout(AWAIT_APPLY_FOR, until_each(|progress| !progress.awaits_apply())).await;
+        let _ = timeout(GATHER_FOR, until_each(|progress| progress.unfinished == 0)).await;
+        Ok(messages.into_iter().map(|pending| self.take_news(pending)).collect())
+    }
+
+    fn take_news(&self, pending: Pending) -> Written {
         let (outcomes, receipt, times, unfinished) = pending.update(|progress| {
             let outcomes = std::mem::take(&mut progress.outcomes);
             let times = progress.times(self.cx.now());
@@ -188,6 +248,6 @@ impl Writer {
             tickets.retain(|_, (issued, _)| now < *issued + WRITE_DEADLINE);
             tickets.insert(ticket, (now, pending));
         }
-        Ok(Written { outcomes, ticket, receipt, times })
+        Written { outcomes, ticket, receipt, times }
     }
 }

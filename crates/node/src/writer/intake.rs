@@ -38,6 +38,7 @@ use treering_wal::Packed;
 
 use super::{
     Writer,
+    inbox::Logged,
     incoming::{Incoming, divide, rows_of},
 };
 
@@ -263,10 +264,12 @@ impl Writer {
             }
         }
         let together = async {
+            let logged = Logged::note(part);
             let durable = if let Poll::Ready(ended) = first_poll { ended } else { durable.await };
             for (pieces, outcome) in decided {
                 self.answer_share(part, pieces, durable.clone().map(|()| outcome));
             }
+            drop(logged);
             let finish = async |(pieces, check)| {
                 let outcome = async { durable.clone().map(|()| check)?.await };
                 self.answer_share(part, pieces, outcome.await);
