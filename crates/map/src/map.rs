@@ -209,7 +209,7 @@ pub struct Map {
     pub floor: Timestamp,
     /// When an epoch last expired.
     pub expired_at: Timestamp,
-    /// Until then the horizon keeps close, so that the first load can soon cut the ranges anew.
+    /// Until then the horizon keeps close, so that writers that start late soon get ranges.
     pub young_until: Timestamp,
     pub retention: Duration,
     /// A command has set the retention, so flags no longer lengthen it.

@@ -4,6 +4,7 @@
 //! maps. Reports go into the [`Roster`], and [`Planner::next`] says what to do about them.
 
 mod claims;
+mod cuts;
 mod health;
 mod keepers;
 mod leases;
@@ -187,18 +188,25 @@ impl Planner {
             .scale
             .take_if(|request| self.last_changes.have_overtaken_scale(request, base));
         match (self.scaler.due(map, &self.roster, &self.placer.loads, now), self.samples.take()) {
-            (Some(ranges), None) => {
+            (Some(due), None) => {
                 let gateways = map.members.values().filter(|member| member.roles.gateway);
                 let gateways = Vec::from_iter(gateways.map(|member| member.address.clone()));
-                let limit = SAMPLES_PER_RANGE * ranges / gateways.len().max(1) as u32;
+                let limit = SAMPLES_PER_RANGE * due.ranges.start() / gateways.len().max(1) as u32;
                 return Some(Step::Sample {
                     gateways,
                     limit: limit.max(LEAST_SAMPLES_PER_GATEWAY),
                 });
             }
-            (Some(ranges), Some(mut samples)) => {
+            (Some(due), Some(mut samples)) => {
                 self.placer.loads.add_queries(map, &mut samples);
-                scaling::open_epoch(map, scaling::boundaries(samples, ranges));
+                let last = map.epochs.last().map_or(&[][..], |epoch| &epoch.firsts);
+                let firsts = cuts::boundaries(last, samples, due.ranges);
+                if due.is_for_splits && firsts.iter().all(|first| last.binary_search(first).is_ok())
+                {
+                    self.scaler.note_futile();
+                } else {
+                    scaling::open_epoch(map, firsts);
+                }
             }
             (None, _) => {}
         }

@@ -1,9 +1,9 @@
-//! When to open a new epoch, and where to put its boundaries.
+//! When to open a new epoch, and with how many ranges.
 
-use std::time::Duration;
+use std::{ops::RangeInclusive, time::Duration};
 
 use treering_core::{Key, Timestamp, nanos};
-use treering_map::{Epoch, Map, Scaling, message::Sample, ranges_for, timers::HORIZON_STEP};
+use treering_map::{Epoch, MAX_RANGES, Map, Scaling, ranges_for, timers::HORIZON_STEP};
 
 use super::{
     placement::{Loads, Streak, usual_owners},
@@ -17,23 +17,39 @@ use super::{
 const SETTLE_SHORT: Duration = Duration::from_secs(8);
 const SETTLE_UP: Duration = Duration::from_secs(900);
 const SETTLE_DOWN: Duration = Duration::from_secs(300);
-/// A cutover costs about as much as a cold start, so ranges are cut anew only while the median
-/// writer's demand is below this, and only once one has had twice the mean load for this long.
+/// A range is too large at this multiple of its share: of the mean range's load in calm hours, and of
+/// the mean owner's in a surge.
+const TOO_LARGE: f64 = 1.5;
+/// A cutover registers every series again. So it usually waits until the median writer's demand is
+/// below this, and a range has been too large for this long.
 const CALM_DEMAND: f32 = 1.5;
 const RECUT_AFTER: Duration = Duration::from_secs(900);
-/// Or for this long, if it is most of the load of a writer with this demand.
-const URGENT_RECUT_AFTER: Duration = Duration::from_secs(180);
+/// A range has outgrown its node once its owner has had this demand for this long, in which moves and
+/// replicas would have helped if they could. The cut then waits for no calm.
 const OVERLOADED_DEMAND: f32 = 2.4;
-/// Ranges that were cut with no keys to go by are judged after this much load, if the writers'
-/// demand is so low that a cutover is nothing to them.
-const SAMPLE_FOR: Duration = Duration::from_secs(12);
-const LIGHT_DEMAND: f32 = 0.4;
-/// Such a load is at least this share of one writer's usual.
+const OUTGROWN_AFTER: Duration = Duration::from_secs(30);
+/// A cluster is young until it has had a load for this long, of at least this share of one writer's usual.
+const YOUNG_LOAD_FOR: Duration = Duration::from_secs(12);
 const TELLING_SHARE: u64 = 64;
+/// Below this demand, a young cluster has too few series for a cutover to matter.
+const LIGHT_DEMAND: f32 = 0.4;
 
 /// An epoch with a bloated database is replaced by one of the same size. Seldom, because the
 /// series may all be active, and each epoch adds requests to long queries.
 const RENEW_AFTER: Duration = Duration::from_secs(6 * 3600);
+
+/// An epoch that is due.
+pub(super) struct Due {
+    pub ranges: RangeInclusive<u32>,
+    /// Whether its only purpose is to split ranges that are too large.
+    pub is_for_splits: bool,
+}
+
+impl Due {
+    fn with(ranges: u32) -> Self {
+        Self { ranges: ranges..=ranges, is_for_splits: false }
+    }
+}
 
 /// Remembers how long the number of writers, and the newest epoch's loads, have held.
 #[derive(Default)]
@@ -42,18 +58,18 @@ pub(super) struct Scaler {
     since: Duration,
     loaded: Streak,
     uneven: Streak,
-    overloaded: Streak,
+    outgrown: Streak,
 }
 
 impl Scaler {
-    /// The number of ranges for a new epoch, if one is due. Takes in an operator's request.
+    /// Whether a new epoch is due. Takes in an operator's request.
     pub fn due(
         &mut self,
         map: &mut Map,
         roster: &Roster,
         loads: &Loads,
         now: Duration,
-    ) -> Option<u32> {
+    ) -> Option<Due> {
         let writers = map.members.values().filter(|member| member.roles.writer && !member.leaving);
         let writers = writers.count() as u32;
         let each = map.ranges_per_writer;
@@ -62,7 +78,7 @@ impl Scaler {
             self.wanted = wanted;
             self.since = now;
         }
-        let Some(last) = map.epochs.last() else { return Some(wanted) };
+        let Some(last) = map.epochs.last() else { return Some(Due::with(wanted)) };
         if !map.is_founded() {
             return None;
         }
@@ -71,7 +87,8 @@ impl Scaler {
         if let Some(request) = roster.requests.scale {
             map.scaling = request.scaling;
             if let Scaling::Fixed(fixed) = request.scaling {
-                return (last.id <= request.after_epoch || ranges != fixed).then_some(fixed);
+                return (last.id <= request.after_epoch || ranges != fixed)
+                    .then(|| Due::with(fixed));
             }
         }
 
@@ -87,7 +104,8 @@ impl Scaler {
         let owners = usual_owners(writers as usize, each, roster) as u32;
         let held_for = now - self.since;
         let demand = roster.median_demand(map);
-        let (is_judged, is_lopsided) = self.judge(map, roster, loads, owners, now);
+        let is_lopsided = self.is_lopsided(map, roster, loads, owners, now);
+        let is_loaded = has_begun && is_telling(&loads.latest(map, index), loads.usual);
 
         // With several ranges for each writer, their number may drift by nearly a factor of two.
         let exceeds = |more: u32, fewer: u32| more * each > fewer * (2 * each - 1);
@@ -99,49 +117,66 @@ impl Scaler {
             && held_for >= SETTLE_SHORT
             || has_grown && held_for >= SETTLE_UP && demand < CALM_DEMAND
             || exceeds(ranges, wanted) && has_begun && writers > 0 && held_for >= SETTLE_DOWN;
-        if is_judged {
+        if self.loaded.has_lasted(is_loaded, YOUNG_LOAD_FOR, now) {
             map.young_until = Timestamp::MIN;
         }
         let is_automatic = map.scaling == Scaling::Automatic;
-        (is_automatic && is_due)
-            .then_some(wanted)
-            .or((is_automatic && is_lopsided || is_worn || is_damaged).then_some(ranges))
+        if is_automatic && is_due {
+            Some(Due::with(wanted))
+        } else if is_worn || is_damaged {
+            Some(Due::with(ranges))
+        } else if is_automatic && is_lopsided {
+            // With more, the next epoch would be due for having too many.
+            let most = (wanted * (2 * each - 1) / each).min(MAX_RANGES);
+            Some(Due { ranges: ranges.min(wanted)..=ranges.max(most), is_for_splits: true })
+        } else {
+            None
+        }
     }
 
-    /// Whether the newest epoch has had a load to be judged by, and whether it should be cut anew.
-    fn judge(
+    /// Takes in that the keys allow no better boundaries, so that a range must be too large all over again.
+    pub fn note_futile(&mut self) {
+        self.uneven = Streak::default();
+        self.outgrown = Streak::default();
+    }
+
+    /// Whether the newest epoch's largest range should be split.
+    fn is_lopsided(
         &mut self,
         map: &Map,
         roster: &Roster,
         loads: &Loads,
         owners: u32,
         now: Duration,
-    ) -> (bool, bool) {
+    ) -> bool {
         let index = map.epochs.len() - 1;
         let epoch = &map.epochs[index];
         let usual_load = loads.usual;
         let loads = loads.latest(map, index);
         let (hottest, range) = loads.iter().copied().zip(0..).max().unwrap_or_default();
         let total = loads.iter().sum::<u64>();
+        let is_loaded = epoch.start <= map.time && is_telling(&loads, usual_load);
+        let is_too_large_among =
+            |shares: usize| is_loaded && hottest as f64 * shares as f64 >= total as f64 * TOO_LARGE;
+
         let demand = roster.median_demand(map);
-        let is_loaded = epoch.start <= map.time && total > usual_load / TELLING_SHARE;
-        let is_over = |share: f64, parts: usize| {
-            is_loaded && hottest as f64 * parts as f64 >= total as f64 * share
-        };
-        let is_judged = self.loaded.has_lasted(is_loaded, SAMPLE_FOR, now);
         let is_blind = epoch.firsts == Epoch::even_firsts(loads.len() as u32);
         let matters = is_blind || hottest >= usual_load / 2 / u64::from(map.ranges_per_writer);
-        let is_uneven = matters && is_over(2.0, loads.len()) && demand < CALM_DEMAND;
+        let is_uneven = matters && is_too_large_among(loads.len()) && demand < CALM_DEMAND;
+
+        // If the other owners are as busy, only more writers can help.
         let owner = epoch.holdings[range].owner().and_then(|owner| roster.peers.get(&owner));
-        let is_overloaded = is_uneven
-            && is_over(1.5, owners as usize)
-            && owner.is_some_and(|owner| owner.last.demand >= OVERLOADED_DEMAND);
-        let is_cheap = is_blind && map.time < map.young_until && demand < LIGHT_DEMAND;
-        let is_lopsided = self.uneven.has_lasted(is_uneven, RECUT_AFTER, now)
-            | self.overloaded.has_lasted(is_overloaded, URGENT_RECUT_AFTER, now)
-            | (is_judged && is_cheap && is_over(1.3, loads.len()));
-        (is_judged, is_lopsided)
+        let has_outgrown = is_too_large_among(owners as usize)
+            && owner.is_some_and(|owner| owner.last.demand >= OVERLOADED_DEMAND)
+            && demand < OVERLOADED_DEMAND;
+        self.uneven.has_lasted(is_uneven, RECUT_AFTER, now)
+            | self.outgrown.has_lasted(has_outgrown, OUTGROWN_AFTER, now)
     }
+}
+
+/// Whether ranges with these loads have enough to be judged by.
+fn is_telling(loads: &[u64], usual_load: u64) -> bool {
+    loads.iter().sum::<u64>() > usual_load / TELLING_SHARE
 }
 
 /// Adds an epoch. `map` must still have the horizon of the generation that it replaces.
@@ -153,62 +188,4 @@ pub(super) fn open_epoch(map: &mut Map, firsts: Vec<Key>) {
     tracing::info!(epoch = id, ranges = firsts.len(), "opening an epoch");
     let announced = map.time.max(start.plus_nanos(-nanos(USUAL_LEAD)));
     map.epochs.push(Epoch { announced, ..Epoch::new(id, start, firsts) }.into());
-}
-
-/// The first keys of `ranges` ranges of equal weight, or of equal width if too few keys are known.
-pub(super) fn boundaries(mut samples: Vec<Sample>, ranges: u32) -> Vec<Key> {
-    samples.sort_unstable();
-    samples.dedup_by(|next, kept| {
-        let is_same = next.key == kept.key;
-        kept.weight = kept.weight.saturating_add(if is_same { next.weight } else { 0 });
-        is_same
-    });
-    let ranges = ranges as usize;
-    if samples.len() < 2 * ranges {
-        return Epoch::even_firsts(ranges as u32);
-    }
-    let mut firsts = vec![Key(0)];
-    let mut weight_left: u128 = samples.iter().map(|sample| u128::from(sample.weight)).sum();
-    let mut filled = 0;
-    for (index, sample) in samples.iter().enumerate() {
-        // The goal is a share of what is left, so that one very hot key skews no other range.
-        let weight = u128::from(sample.weight);
-        let cuts_left = ranges - firsts.len();
-        let is_full = filled + weight / 2 > weight_left / (cuts_left as u128 + 1);
-        if index > 0 && cuts_left > 0 && (is_full || samples.len() - index == cuts_left) {
-            firsts.push(sample.key);
-            weight_left -= std::mem::take(&mut filled);
-        }
-        filled += weight;
-    }
-    firsts
-}
-
-#[cfg(test)]
-mod tests {
-    use rand::{Rng, SeedableRng, rngs::StdRng};
-
-    use super::*;
-
-    #[test]
-    fn boundaries_always_rise_from_zero_and_are_as_many_as_asked() {
-        let mut random = StdRng::seed_from_u64(2);
-        for _ in 0..2000 {
-            let ranges = random.random_range(1..20);
-            let samples = (0..random.random_range(0..100)).map(|_| Sample {
-                key: Key(random.random_range(0..60)),
-                weight: random.random::<u64>() >> random.random_range(0..64),
-            });
-            let firsts = boundaries(samples.collect(), ranges);
-            assert_eq!((firsts.len(), firsts[0]), (ranges as usize, Key(0)));
-            assert!(firsts.is_sorted_by(|a, b| a < b), "{firsts:?}");
-        }
-    }
-
-    #[test]
-    fn a_hot_key_gets_a_range_of_its_own_and_the_rest_are_even() {
-        let weight = |key| if key == 300 { 5000 } else { 1 };
-        let samples = (0..900).map(|key| Sample { key: Key(key), weight: weight(key) });
-        assert_eq!(boundaries(samples.collect(), 4), [0, 300, 301, 601].map(Key));
-    }
 }

@@ -15,7 +15,7 @@ const MEMBER_SKEW: Duration = Duration::from_secs(120);
 /// The horizon stays this far ahead, unless a sender's clock is faster: enough to seed a new epoch
 /// with every series, and for writes to outlast a missing coordinator.
 pub const USUAL_LEAD: Duration = Duration::from_secs(120);
-/// Or this far, until the cluster has had a load to cut its ranges by, or for `YOUNG_FOR`.
+/// The lead of a new cluster, whose writers may still be starting: until its first load, or for `YOUNG_FOR`.
 const YOUNG_LEAD: Duration = Duration::from_secs(30);
 const YOUNG_FOR: Duration = Duration::from_secs(600);
 

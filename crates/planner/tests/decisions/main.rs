@@ -1,5 +1,6 @@
 //! The planner alone, among members that do at once whatever the map says. No cluster runs.
 
+mod epochs;
 mod health;
 mod overload;
 mod placement;
@@ -7,7 +8,7 @@ mod placement;
 use std::{collections::BTreeMap, time::Duration};
 
 use rand::{Rng, SeedableRng, rngs::StdRng};
-use treering_core::{Key, Timestamp, nanos};
+use treering_core::{Key, KeyRange, Timestamp, nanos};
 use treering_map::{
     ALL_OWN_UP_TO, Holding, Lease, Map, Member, MemberId, Roles, Scaling, Settings, SettingsChange,
     Token,
@@ -35,6 +36,8 @@ type Adjust = Box<dyn Fn(&Map, &mut Heartbeat)>;
 struct Bench {
     /// Changes what an idle member would report.
     adjust: Adjust,
+    /// Gateways see ten times as much of each of these keys as of the others.
+    hot_keys: Option<KeyRange>,
     all_own_up_to: usize,
     planner: Planner,
     now: Duration,
@@ -62,7 +65,8 @@ impl Bench {
         let running = (0..count).map(|id| (MemberId(id), Settings::default())).collect();
         let adjust = Box::new(adjust);
         let stored = vec![(Duration::ZERO, map)];
-        let mut bench = Self { adjust, all_own_up_to, planner, now, running, stored };
+        let mut bench =
+            Self { adjust, hot_keys: None, all_own_up_to, planner, now, running, stored };
         bench.run(seconds(5));
         bench
     }
@@ -154,7 +158,9 @@ impl Bench {
                     self.stored.push((now, *map));
                 }
                 Step::Sample { .. } => {
-                    let samples = self.keys().map(|key| Sample { key, weight: 1 }).collect();
+                    let is_hot = |key| self.hot_keys.is_some_and(|hot| hot.contains(key));
+                    let sample = |key| Sample { key, weight: if is_hot(key) { 10 } else { 1 } };
+                    let samples = self.keys().map(sample).collect();
                     self.planner.hear_samples(samples);
                 }
                 Step::Wait(_) | Step::Idle => {}

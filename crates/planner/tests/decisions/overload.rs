@@ -50,8 +50,8 @@ fn cold_start(layout: usize, first_owner: State, others: State) -> (usize, usize
 }
 
 #[test]
-fn a_calm_cluster_relieves_a_starved_owner_and_cuts_its_ranges_anew() {
-    assert_eq!(after_a_cold_start(STARVED, CALM), (1, 2));
+fn a_calm_cluster_relieves_a_starved_owner_and_opens_no_second_epoch() {
+    assert_eq!(after_a_cold_start(STARVED, CALM), (1, 1));
 }
 
 #[test]

@@ -398,7 +398,7 @@ fn a_new_epoch_cuts_a_much_queried_range_finer_and_keeps_other_keys_on_their_nod
     bench.run(seconds(100));
     bench.scale(24);
     bench.run(seconds(5));
-    assert_eq!(bench.map().epochs[2].range_of(keys.last), 12, "it is half of all cost");
+    assert_eq!(bench.map().epochs[2].range_of(keys.last), 11, "it is half of all cost");
 }
 
 #[test]
