@@ -85,13 +85,13 @@ fn grow_and_shrink(config: &Config, owners: usize, moved_twice: u64) {
                 assert!(spread.0 == owners && spread.1 < limit, "{spread:?}");
             };
             let story = async {
-                // The cut that a calm quarter of an hour would bring.
+                // The counts below are for equal ranges, which a cut gives only if it keeps no boundary.
                 sleep(seconds(10)).await;
-                for scaling in [Scaling::Fixed(48), Scaling::Automatic] {
+                for scaling in [Scaling::Fixed(1), Scaling::Fixed(48), Scaling::Automatic] {
                     cluster.node(0).scale(scaling).await.unwrap();
                 }
-                sleep(seconds(50)).await;
-                assert_eq!(cluster.ranges(), [48, 48]);
+                sleep(seconds(65)).await;
+                assert_eq!(cluster.ranges(), [48, 1, 48]);
                 assert_even(owners, 1.15);
                 sleep(seconds(30)).await;
                 clients.history.lock().waits.clear();
@@ -131,7 +131,7 @@ fn grow_and_shrink(config: &Config, owners: usize, moved_twice: u64) {
             let longest = clients.history.lock().waits.iter().copied().max().unwrap();
             println!("the longest write from 12 writers to 48 and back: {longest:?}");
             assert!(longest < Duration::from_millis(500));
-            assert_eq!((cluster.ranges(), cluster.client_errors()), (vec![48, 48], 0));
+            assert_eq!((cluster.ranges(), cluster.client_errors()), (vec![48, 1, 48], 0));
             cluster.audit(0).await;
         });
     }
