@@ -11,6 +11,7 @@ use std::{
 };
 
 use cpu_time::ProcessTime;
+use itertools::Itertools;
 use object_store::throttle::{ThrottleConfig, ThrottledStore};
 use treering_core::{Labels, Matcher, Query, Result, Sink, Tenant, TimeRange, Timestamp};
 use treering_engine::{Phase, local::Local};
@@ -251,6 +252,26 @@ impl World {
         Ok(())
     }
 
+    /// Looks up a label's values in the last five minutes, at all times, and in an earlier five minutes.
+    async fn look_up(&self, label: &str, count: usize) -> Result<()> {
+        for (start_s, end_s) in [(-300, 0), (-86_400, 0), (-500, -200)] {
+            let [start, end] =
+                [start_s, end_s].map(|s| Timestamp::from_millis(self.end_ms + s * 1000));
+            let mut cpus = Vec::new();
+            for _ in 0..9 {
+                let shard = self.local.shard(&Query::default());
+                let cpu = ProcessTime::now();
+                let time = TimeRange::new(start, end);
+                let values = treering_metrics::label_values(&shard, label, &[], time).await?;
+                cpus.push(cpu.elapsed());
+                assert_eq!(values.len(), count);
+            }
+            cpus.sort();
+            println!("values of {label:22} {start_s:6} to {end_s:4} s | warm CPU {:8.2?}", cpus[4]);
+        }
+        Ok(())
+    }
+
     async fn list_series(&self, app: &str) -> Result<()> {
         let query = Query::default();
         let started = Instant::now();
@@ -381,5 +402,15 @@ async fn main() -> Result<()> {
     world.sum("bucket panel, large", &[buckets, large], 60, (21, 15)).await?;
     world.sum("namespace", &[("k8s_namespace_name", "team-150")], 300, instant).await?;
     world.sum("pod", &[("k8s_pod_name", &world.pods[slots / 2].name())], 300, instant).await?;
-    world.list_series(small.1).await
+    world.list_series(small.1).await?;
+    for layout in ["partly unflushed", "compacted"] {
+        println!("{layout}:");
+        world.look_up("k8s_pod_name", world.pods.len()).await?;
+        world
+            .look_up("__name__", world.metrics.iter().unique_by(|metric| &metric.0).count())
+            .await?;
+        world.local.flush().await?;
+        world.local.compact(Phase::Closed).await?;
+    }
+    Ok(())
 }

@@ -1,10 +1,10 @@
 //! Lists series, label names and label values.
 //!
 //! A series counts only if it has a sample in the range, so that the answer does not depend on
-//! how the data lies in epochs and files. Labels are read newest first, and a series is dropped as
-//! soon as it can add nothing to the answer.
+//! how the data lies in epochs and files. A look-up of names or values first tries one series of each,
+//! which nearly always has a sample, and looks at the others only for those that it leaves in doubt.
 
-use std::{mem, ops::Range, sync::Arc};
+use std::{ops::Range, sync::Arc};
 
 use foldhash::{HashMap, HashSet};
 use futures::TryStreamExt;
@@ -37,6 +37,8 @@ const ENTRY_BYTES: usize = 48;
 const BYTES_PER_HIT: usize = 64;
 /// A wave of labels takes one of this many shares of the query's memory.
 const SHARES: u64 = 8;
+/// Of the series of doubted texts, one in this many is tried before the rest.
+const FIRST_TRIED_OF: usize = 61;
 const RECENT_MS: i64 = 600_000;
 
 /// One matching series of one database.
@@ -146,22 +148,29 @@ impl Wave {
     async fn find(
         plan: &Plan,
         places: &[Place],
-        is_useful: impl Fn(&Dictionary) -> bool,
-        mut narrow: impl FnMut(&Unflushed, &NewSeries) -> Option<NewSeries>,
+        mut picker: Option<Picker<'_, '_>>,
     ) -> Result<Self> {
         let mut blocks = Vec::new();
         let mut hits = Vec::new();
         let mut charge = Charge::new(&plan.query);
         let prefixes = plan.prefixes();
         let mut pacer = MatchPacer::default();
-        for (&Place { source, has_orphans, .. }, page) in
-            places.iter().zip(plan.pages(places).await?)
-        {
+        let mut pages = Vec::from_iter(places.iter().zip(plan.pages(places).await?));
+        if let Some(label) = picker.as_ref().and_then(|picker| picker.texts.label) {
+            // Where each value has few series, the blocks of samples that prove them are few too.
+            pages.sort_by_cached_key(|(_, page)| match page {
+                Page::Stored(block) => block.ids.len() / block.column(label).len().max(1),
+                Page::New(_) => 0,
+            });
+        }
+        for (&Place { source, has_orphans, .. }, page) in pages {
             let block = match page {
                 Page::Stored(block) => block,
                 Page::New(page) => {
                     let Source { unflushed, new_series, .. } = &plan.sources[source as usize];
-                    let some = narrow(unflushed, &new_series[page]);
+                    let some = picker
+                        .as_ref()
+                        .and_then(|picker| picker.narrow(unflushed, &new_series[page]));
                     if some.as_ref().is_some_and(|narrowed| narrowed.count == 0) {
                         treering_core::budget::give_way().await;
                         continue;
@@ -169,11 +178,13 @@ impl Wave {
                     Arc::new(dictionary_of(unflushed, some.as_ref().unwrap_or(&new_series[page]))?)
                 }
             };
-            let rows = if is_useful(&block) {
-                plan.matching(source, &block, &prefixes, &mut pacer).await
-            } else {
-                Vec::new()
-            };
+            let mut rows = Vec::new();
+            if picker.as_ref().is_none_or(|picker| picker.may_pick_from(&block, plan)) {
+                rows = plan.matching(source, &block, &prefixes, &mut pacer).await;
+                if let Some(picker) = &mut picker {
+                    picker.pick(&block, plan, &mut rows)?;
+                }
+            }
             if !rows.is_empty() {
                 charge.add(block.weight_bytes() + rows.len() * BYTES_PER_HIT)?;
                 let hit = |row| Hit {
@@ -206,7 +217,7 @@ pub async fn series(shard: &Shard, matchers: &[Matcher], time: TimeRange) -> Res
     let places = plan.places(&plan.prefixes());
     let mut buffers = Default::default();
     for places in waves(&places, plan.share_bytes(SHARES)) {
-        let mut wave = Wave::find(&plan, places, |_| true, |_, _| None).await?;
+        let mut wave = Wave::find(&plan, places, None).await?;
         for round in ROUNDS {
             for hit in take_shown(&plan, &wave.blocks, &mut wave.hits, round).await? {
                 let packed = hit.shown(&plan, &wave.blocks, &mut buffers);
@@ -271,16 +282,18 @@ async fn texts(
         let mut places = plan.places(&plan.prefixes());
         let mut unsettled = KeySet::default();
         places.reverse();
-        if texts.try_new_series(&plan, &places).await? {
-            places.retain(|place| !place.is_new());
-        }
-        for places in waves(&places, plan.share_bytes(SHARES)) {
-            let is_useful = |block: &Dictionary| texts.has_unconfirmed(block, &plan);
-            let narrow = |all: &Unflushed, some: &NewSeries| {
-                all.with_values(some, label?, |value| !texts.is_confirmed(value))
-            };
-            let wave = Wave::find(&plan, places, is_useful, narrow).await?;
-            unsettled = unsettled.union(&texts.confirm(&plan, wave).await?);
+        for pick in [Pick::Witnesses, Pick::Doubted] {
+            for places in waves(&places, plan.share_bytes(SHARES)) {
+                if pick == Pick::Doubted && !texts.confirmed.contains(&false) {
+                    break;
+                }
+                let wave =
+                    Wave::find(&plan, places, Some(Picker { texts: &mut texts, pick })).await?;
+                let families = texts.confirm(&plan, wave, pick).await?;
+                if pick == Pick::Doubted {
+                    unsettled = unsettled.union(&families);
+                }
+            }
         }
         shard = shard.within(&unsettled);
     }
@@ -290,12 +303,81 @@ async fn texts(
     Ok(found)
 }
 
-/// The names or values that a look-up has met, and which of them a present series has.
+/// The names or values that some matching series has, and which of them a present series has.
 #[derive(Default)]
 struct Texts<'a> {
     label: Option<&'a str>,
     numbers: HashMap<String, usize>,
     confirmed: Vec<bool>,
+}
+
+/// Which of the matching series a pass over the labels looks for samples of.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Pick {
+    /// The first series of each text.
+    Witnesses,
+    /// Every series of the texts whose witness had no sample.
+    Doubted,
+}
+
+struct Picker<'a, 'b> {
+    texts: &'a mut Texts<'b>,
+    pick: Pick,
+}
+
+impl Picker<'_, '_> {
+    fn wants(&self, text: &str) -> bool {
+        match self.texts.numbers.get(text) {
+            Some(&number) => self.pick == Pick::Doubted && !self.texts.confirmed[number],
+            None => true,
+        }
+    }
+
+    fn may_pick_from(&self, block: &Dictionary, plan: &Plan) -> bool {
+        // The witnesses were sought in every block, so any text that was not met has no matching series.
+        let is_met = |text| self.pick == Pick::Witnesses || self.texts.numbers.contains_key(text);
+        self.texts.of(block, plan).into_iter().any(|(text, _)| self.wants(text) && is_met(text))
+    }
+
+    /// Labels that are in no file yet are dear to spell, so this leaves only the series that may be picked.
+    fn narrow(&self, all: &Unflushed, some: &NewSeries) -> Option<NewSeries> {
+        let mut met = HashSet::<String>::default();
+        all.with_values(some, self.texts.label?, |value| match self.pick {
+            Pick::Witnesses => {
+                !met.contains(value) && self.wants(value) && met.insert(value.into())
+            }
+            Pick::Doubted => self.wants(value),
+        })
+    }
+
+    /// Keeps those of a block's matching rows that it wants, and numbers their texts.
+    fn pick(&mut self, block: &Dictionary, plan: &Plan, rows: &mut Vec<u32>) -> Result<()> {
+        let texts = if rows.is_empty() { Vec::new() } else { self.texts.of(block, plan) };
+        let mut positions = vec![None; block.pair_count()];
+        for (position, (_, pairs)) in texts.iter().enumerate() {
+            positions[pairs.start as usize..pairs.end as usize].fill(Some(position));
+        }
+        let mut is_wanted = Vec::from_iter(texts.iter().map(|(text, _)| self.wants(text)));
+        let mut is_met = vec![false; texts.len()];
+        rows.retain(|&row| {
+            let mut is_picked = false;
+            for position in block.labels(row).iter().filter_map(|&pair| positions[pair as usize]) {
+                is_picked |= is_wanted[position];
+                is_met[position] |= is_wanted[position];
+                is_wanted[position] &= self.pick == Pick::Doubted;
+            }
+            is_picked
+        });
+        let Texts { numbers, confirmed, .. } = &mut *self.texts;
+        for ((text, _), is_met) in texts.into_iter().zip(is_met) {
+            if is_met && !numbers.contains_key(text) {
+                plan.query.charge(text.len() + ENTRY_BYTES)?;
+                numbers.insert(text.to_owned(), confirmed.len());
+                confirmed.push(false);
+            }
+        }
+        Ok(())
+    }
 }
 
 impl Texts<'_> {
@@ -312,68 +394,34 @@ impl Texts<'_> {
         block.column(label).map(|pair| (block.label(pair).1, pair..pair + 1)).collect()
     }
 
-    fn is_confirmed(&self, text: &str) -> bool {
-        self.numbers.get(text).is_some_and(|&number| self.confirmed[number])
-    }
-
-    fn has_unconfirmed(&self, block: &Dictionary, plan: &Plan) -> bool {
-        self.of(block, plan).into_iter().any(|(text, _)| !self.is_confirmed(text))
-    }
-
-    /// Labels that are in no file yet are dear to spell, so this tries only one such series of each value.
-    /// Returns whether the others can add nothing.
-    async fn try_new_series(&mut self, plan: &Plan, places: &[Place]) -> Result<bool> {
-        let Some(label) = self.label else { return Ok(false) };
-        let places = Vec::from_iter(places.iter().filter(|place| place.is_new()).cloned());
-        let mut met = HashSet::<String>::default();
-        let mut are_settled = true;
-        for places in waves(&places, plan.share_bytes(SHARES)) {
-            let narrow = |all: &Unflushed, some: &NewSeries| {
-                all.with_values(some, label, |value| {
-                    !met.contains(value) && met.insert(value.into())
-                })
-            };
-            let wave = Wave::find(plan, places, |_| true, narrow).await?;
-            are_settled &= self.confirm(plan, wave).await?.is_empty();
-        }
-        Ok(are_settled && met.iter().all(|value| self.is_confirmed(value)))
-    }
-
     /// The number of the text that each pair of a block would add, if any.
-    fn number(&mut self, block: &Dictionary, plan: &Plan) -> Result<Vec<Option<u32>>> {
+    fn numbers_in(&self, block: &Dictionary, plan: &Plan) -> Vec<Option<u32>> {
         let mut numbers = vec![None; block.pair_count()];
         for (text, pairs) in self.of(block, plan) {
-            if !self.numbers.contains_key(text) {
-                plan.query.charge(text.len() + ENTRY_BYTES)?;
-                self.numbers.insert(text.to_owned(), self.confirmed.len());
-                self.confirmed.push(false);
-            }
-            numbers[pairs.start as usize..pairs.end as usize].fill(Some(self.numbers[text] as u32));
+            let number = self.numbers.get(text).map(|&number| number as u32);
+            numbers[pairs.start as usize..pairs.end as usize].fill(number);
         }
-        Ok(numbers)
+        numbers
     }
 
     /// Confirms the texts of a wave's present series. Returns the families that have others.
-    async fn confirm(&mut self, plan: &Plan, wave: Wave) -> Result<KeySet> {
+    async fn confirm(&mut self, plan: &Plan, wave: Wave, pick: Pick) -> Result<KeySet> {
         let Wave { blocks, mut hits, _charge } = wave;
-        let numbers = blocks.iter().map(|block| self.number(block, plan));
-        let numbers = numbers.collect::<Result<Vec<_>>>()?;
+        let numbers = Vec::from_iter(blocks.iter().map(|block| self.numbers_in(block, plan)));
         let texts_of = |hit: Hit| {
             let numbers = &numbers[hit.block as usize];
             let pairs = blocks[hit.block as usize].labels(hit.row);
             pairs.iter().filter_map(|&pair| numbers[pair as usize].map(|text| text as usize))
         };
-        // One series of each text is probably present, which settles all the others.
-        let mut claimed = self.confirmed.clone();
-        let is_first = |&hit: &Hit| {
-            texts_of(hit).filter(|&text| !mem::replace(&mut claimed[text], true)).count() > 0
-        };
-        let mut witnesses: Vec<_> = hits.iter().copied().filter(is_first).collect();
-        for round in ROUNDS {
-            for is_witnesses in [true, false] {
-                let tried = if is_witnesses { &mut witnesses } else { &mut hits };
+        // A text with many series is probably in doubt only because its witness has ended.
+        let mut some = Vec::new();
+        if pick == Pick::Doubted {
+            some.extend(hits.iter().step_by(FIRST_TRIED_OF));
+        }
+        for tried in [&mut some, &mut hits] {
+            for round in ROUNDS {
                 tried.retain(|&hit| texts_of(hit).any(|text| !self.confirmed[text]));
-                for hit in take_shown(plan, &blocks, tried, round.clone()).await? {
+                for hit in take_shown(plan, &blocks, tried, round).await? {
                     texts_of(hit).for_each(|text| self.confirmed[text] = true);
                 }
             }

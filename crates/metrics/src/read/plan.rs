@@ -99,12 +99,6 @@ pub struct Place {
     at: At,
 }
 
-impl Place {
-    pub fn is_new(&self) -> bool {
-        matches!(self.at, At::New(_))
-    }
-}
-
 #[derive(Clone)]
 enum At {
     /// A block of one of the source's files of labels.
