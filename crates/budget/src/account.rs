@@ -276,7 +276,12 @@ impl Account {
             }
         }
         let Some(usage) = self.usage() else { return Ok(self.spawn(query).await) };
-        let mut task = self.spawn(query);
+        let account = self.clone();
+        let mut task = self.spawn(async move {
+            let output = query.await;
+            account.charge_poll();
+            output
+        });
         self.budget().with_queue(|queue| queue.room.redeem(usage.kind()));
         let cancel = CancelOnDrop(self);
         let outcome = tokio::select! {

@@ -4,6 +4,7 @@
 //! the cores to every other program on the machine, and does nothing about a cgroup's quota.
 
 use std::{
+    cell::Cell,
     io,
     sync::{
         Arc,
@@ -17,7 +18,7 @@ use parking_lot::{Mutex, MutexGuard};
 use rustix::time::{ClockId, clock_gettime};
 
 use crate::{
-    Budget, Class, Credit, Rank, Refusal, WriteThreads,
+    Account, Budget, Class, Credit, Rank, Refusal, WriteThreads,
     queue::Queue,
     room::{Kind, Order, Room},
     task::Runnable,
@@ -42,6 +43,11 @@ const WIDEN_AFTER: Duration = Duration::from_millis(2);
 const LONG_POLL: Duration = Duration::from_millis(20);
 /// How often queues and memory are looked at for queries to refuse.
 const REVIEW_EVERY: Duration = Duration::from_millis(50);
+
+thread_local! {
+    /// This thread's CPU time, up to which the poll under way has been charged to its account.
+    static CHARGED_UNTIL: Cell<Duration> = const { Cell::new(Duration::ZERO) };
+}
 
 pub(crate) struct Cores {
     count: usize,
@@ -299,11 +305,12 @@ impl Budget {
             };
             let account = runnable.metadata().clone();
             crate::task::POLLED_AT.set(Some(Instant::now()));
+            CHARGED_UNTIL.set(cpu_time);
             account.enter(|| _ = runnable.run());
             // Not the time that passed, or a busy machine would make every query heavy.
             used = thread_time() - cpu_time;
             cpu_time += used;
-            account.usage().inspect(|usage| usage.spend(used));
+            account.usage().inspect(|usage| usage.spend(cpu_time - CHARGED_UNTIL.get()));
         }
     }
 
@@ -383,6 +390,17 @@ impl State {
                 self.running[Class::Heavy as usize] += 1;
                 poll.class = Class::Heavy;
             }
+        }
+    }
+}
+
+impl Account {
+    /// Charges a query for the poll under way, which is else charged only at its end. A task that
+    /// reports its cost in its last poll would leave that poll out, and a short task has no other.
+    pub fn charge_poll(&self) {
+        if let Some(usage) = self.usage().filter(|_| self.is_current()) {
+            let now = thread_time();
+            usage.spend(now - CHARGED_UNTIL.replace(now));
         }
     }
 }

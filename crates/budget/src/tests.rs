@@ -213,6 +213,17 @@ async fn a_query_takes_room_while_it_waits_for_the_link_and_none_while_it_waits_
 }
 
 #[tokio::test]
+async fn a_task_of_one_poll_can_tell_what_it_has_used() {
+    let account = query(&budget(Config::default()), 0);
+    let task = account.clone();
+    let told = account.spawn(async move {
+        task.charge_poll();
+        task.rank().unwrap().used
+    });
+    assert!(told.await > Duration::ZERO);
+}
+
+#[tokio::test]
 async fn of_too_many_unlike_heavy_queries_the_youngest_are_stopped() {
     let budget = budget(Config::default());
     let heavy: Vec<_> = (0..40).map(|_| query(&budget, 100_000)).collect();

@@ -201,6 +201,12 @@ impl Query {
         self.account().map(Account::cost).unwrap_or_default()
     }
 
+    /// What the query has used on this node, [with the poll under way](Account::charge_poll).
+    pub fn used_by_now(&self) -> Duration {
+        self.account().inspect(|account| account.charge_poll());
+        self.rank().used
+    }
+
     pub fn rank(&self) -> Rank {
         self.account().and_then(Account::rank).unwrap_or_default()
     }

@@ -103,9 +103,9 @@ impl Worker {
     pub(super) async fn run(self, query: Query, assignment: Assignment) -> Result<Bytes> {
         let node = self.node.clone();
         let keys = assignment.keys.clone();
-        let before = query.rank().used;
+        let before = query.used_by_now();
         // A task that is cancelled was demand too.
-        let used = || query.rank().used - before;
+        let used = || query.used_by_now() - before;
         let has_queued = self.budget.credit().waiting > 0;
         defer!(node.note_query_cost(&query.stats().databases, &keys, used(), has_queued));
         self.compute(&query, assignment).await

@@ -4,6 +4,7 @@ use std::{
     fs,
     ops::Range,
     process::Command,
+    sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
     thread,
     time::{Duration, Instant},
 };
@@ -261,6 +262,45 @@ fn many_heavy_queries_and_clients_that_read_nothing_stay_within_the_memory() {
     let answer: Value = serde_json::from_str(&text).unwrap();
     assert_eq!(only_value(&answer["data"]["result"]) as u64, SERIES);
     assert_within_memory(&cluster);
+}
+
+#[test]
+fn a_flood_is_refused_before_it_starts_and_keeps_no_other_query_out() {
+    let cluster = Cluster::start(2, &[("TREERING_CORES", "1")]);
+    let url = cluster.url(0);
+    let millis = now_millis() - 1000;
+    let samples = Vec::from_iter((-600..0).map(|at| (millis + at * 100, at as f64)));
+    let one = |id: u64| series(&[("__name__", &format!("m{id}")), ("job", "flood")], &samples);
+    assert_eq!(deliver(remote_write(url, (0..2000).map(one).collect())).0, 204);
+    let ask = |text: &str| {
+        let request = HTTP.get(format!("{url}/api/v1/query")).query(&[("query", text)]);
+        attempt(request.header("cache-control", "no-store"))
+    };
+    let refusals = AtomicUsize::new(0);
+    let is_over = AtomicBool::new(false);
+    thread::scope(|scope| {
+        let _ends_the_flood = scopeguard::guard((), |()| is_over.store(true, Relaxed));
+        for _ in 0..200 {
+            scope.spawn(|| {
+                while !is_over.load(Relaxed) {
+                    let (status, text) = ask(r#"count(last_over_time({job="flood"}[10m:1s]))"#);
+                    assert!(status == 200 || text.contains("busy with earlier"), "{status} {text}");
+                    refusals.fetch_add(usize::from(status == 503), Relaxed);
+                }
+            });
+        }
+        eventually("refusals", || {
+            assert_eq!(ask("count(m7)").0, 200);
+            (refusals.load(Relaxed) > 200).then_some(())
+        });
+    });
+    let seconds = |outcome: &str| {
+        let name = format!("treering_query_cpu_seconds_sum{{outcome={outcome:?}}} ");
+        let (_, text) = attempt(HTTP.get(format!("{url}/metrics")));
+        text.lines().find_map(|line| line.strip_prefix(&name)?.parse::<f64>().ok()).unwrap()
+    };
+    let [answered, failed] = ["answered", "failed"].map(seconds);
+    assert!(failed < answered / 20.0, "{failed} s went to refusals, and {answered} s to answers");
 }
 
 #[test]
