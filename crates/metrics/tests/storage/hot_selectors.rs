@@ -110,6 +110,22 @@ fn scrape(pods: std::ops::Range<i64>, time_ms: i64) -> Vec<Row> {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_view_goes_on_across_a_cutover_with_no_file_read_again() {
+    let local = local().await.reusing_results();
+    let matchers = [Matcher::equal("__name__", "hot")];
+    write(&local, &scrape(0..1000, 10_000)).await;
+    local.flush().await.unwrap();
+    local.scale(Timestamp::from_secs(100), 2).await.unwrap();
+    for scrapes in 2..16 {
+        let shard = shard(&local, &Tenant::default());
+        write(&local, &scrape(0..1000, scrapes * 10_000)).await;
+        let found = read(&shard, &matchers, millis(0, scrapes * 10_000)).await.unwrap();
+        assert!(found.len() == 1000 && found.values().all(|all| all.len() as i64 == scrapes));
+        assert_eq!(shard.query.stats().files_read > 0, scrapes < 5, "after {scrapes} scrapes");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_view_outlasts_late_writes_to_an_ended_epoch_on_another_node() {
     let local = local().await.reusing_results();
     let matchers = [Matcher::equal("__name__", "hot")];

@@ -54,6 +54,8 @@ struct Followed {
     /// The retention's floor, or the database's start.
     start: Timestamp,
     list: FileList,
+    /// Whether the series of its files have been added, with what those have of them.
+    has_read_files: bool,
     tailers: Vec<Tailer>,
 }
 
@@ -65,6 +67,16 @@ impl From<Error> for Unfit {
 }
 
 impl Followed {
+    fn new(snapshot: &Snapshot) -> Self {
+        Self {
+            id: snapshot.database,
+            start: snapshot.bounds.time.start,
+            list: snapshot.list.clone(),
+            has_read_files: false,
+            tailers: generations_of(snapshot).map(Tailer::new).collect(),
+        }
+    }
+
     /// If it has read all that a snapshot has outside its generations, how many of its own have been
     /// flushed since.
     fn flushed_by(&self, snapshot: &Snapshot) -> Option<usize> {
@@ -124,22 +136,16 @@ impl View {
         labels: Option<&[String]>,
         most_bytes: usize,
     ) -> Result<Self, Unfit> {
-        let follow = |snapshot: &Snapshot| Followed {
-            id: snapshot.database,
-            start: snapshot.bounds.time.start,
-            list: snapshot.list.clone(),
-            tailers: generations_of(snapshot).map(Tailer::new).collect(),
-        };
         let mut view = Self {
             decoded: Decoded::new(Millis::within(selector.time).first - SLACK_MS),
-            databases: snapshots.iter().map(follow).collect(),
+            databases: Vec::new(),
             labels: labels.map(Vec::from),
             built_series: 0,
             updates: 0,
             starts: Starts::default(),
             most_bytes,
         };
-        view.read(selector, snapshots, true).await?;
+        view.read(selector, snapshots).await?;
         view.built_series = view.decoded.series_count();
         view.databases.drain(
             ..snapshots.partition_point(|snapshot| snapshot.bounds.time.end <= followed_from),
@@ -149,10 +155,16 @@ impl View {
 
     /// Whether [`Self::update`] would give it all that the snapshots have at that time.
     pub fn covers(&self, snapshots: &[Snapshot], time: TimeRange) -> bool {
-        self.decoded.from_ms <= Millis::within(time).first
-            && snapshots
-                .iter()
-                .all(|new| self.databases.iter().any(|followed| followed.flushed_by(new).is_some()))
+        let covers = |new: &Snapshot| match self.followed(new.database) {
+            Some(followed) => followed.flushed_by(new).is_some(),
+            // A cutover adds a database, and its series are joined with those that are here.
+            None => generations_of(new).next().is_some(),
+        };
+        self.decoded.from_ms <= Millis::within(time).first && snapshots.iter().all(covers)
+    }
+
+    fn followed(&self, id: DatabaseId) -> Option<&Followed> {
+        self.databases.iter().find(|followed| followed.id == id)
     }
 
     /// Whether so many series have come and gone that a view built anew would be half as large.
@@ -164,7 +176,7 @@ impl View {
     /// If it is cancelled, the next call does the rest.
     pub async fn update(&mut self, selector: &Selector, all: &[Snapshot]) -> Result<(), Unfit> {
         self.updates += 1;
-        self.read(selector, all, false).await
+        self.read(selector, all).await
     }
 
     pub fn memory_bytes(&self) -> usize {
@@ -179,16 +191,11 @@ impl View {
             .expect("it covers the snapshots")
     }
 
-    async fn read(
-        &mut self,
-        selector: &Selector,
-        snapshots: &[Snapshot],
-        is_first: bool,
-    ) -> Result<(), Unfit> {
+    async fn read(&mut self, selector: &Selector, snapshots: &[Snapshot]) -> Result<(), Unfit> {
         let first_ms = self.starts.earliest_with(Millis::within(selector.time).first);
         self.decoded.expire_before(first_ms - SLACK_MS);
         let time = TimeRange::new(Timestamp::from_millis(self.decoded.from_ms), Timestamp::MAX);
-        self.add_series(Selector { time, ..selector.clone() }, snapshots, is_first).await?;
+        self.add_series(Selector { time, ..selector.clone() }, snapshots).await?;
         for snapshot in snapshots {
             let at = self.position(snapshot.database);
             let window = Millis::within(snapshot.bounds.time);
@@ -213,12 +220,15 @@ impl View {
         &mut self,
         selector: Selector,
         snapshots: &[Snapshot],
-        has_stored: bool,
     ) -> Result<(), Unfit> {
         let mut scoped = Vec::new();
         for snapshot in snapshots {
+            if self.followed(snapshot.database).is_none() {
+                self.databases.push(Followed::new(snapshot));
+            }
             let at = self.position(snapshot.database);
             self.databases[at].go_on_to(snapshot);
+            let has_stored = !self.databases[at].has_read_files;
             let both = self.databases[at].tailers.iter().zip(generations_of(snapshot));
             let rows =
                 Vec::from_iter(both.map(|(tailer, new)| tailer.rows_seen..new.postings.end()));
@@ -229,6 +239,7 @@ impl View {
         self.add_found(selector, scoped.clone()).await?;
         for (snapshot, Scope { rows, .. }) in scoped {
             let at = self.position(snapshot.database);
+            self.databases[at].has_read_files = true;
             let both = self.databases[at].tailers.iter_mut().zip(rows.into_iter().flatten());
             both.for_each(|(tailer, rows)| tailer.rows_seen = rows.end);
         }
