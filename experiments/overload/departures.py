@@ -41,12 +41,17 @@ def total(metrics: dict[str, float], name: str) -> float:
     return sum(value for key, value in metrics.items() if key.startswith(f"treering_{name}"))
 
 
+def history(ranges: int) -> str:
+    """The flag that founds a cluster with so many ranges."""
+    an_hour_ago = time.strftime("%FT%TZ", time.gmtime(time.time() - 3600))
+    return f"--history {an_hour_ago}={ranges}"
+
+
 def measure(binary: str, port: int, case: str) -> None:
     nodes, ranges, flags = CASES[case]
     # The wide shape scrapes every 30 s.
     warm_seconds = 40 if "wide" in flags or ranges > 100 else 25
-    an_hour_ago = time.strftime("%FT%TZ", time.gmtime(time.time() - 3600))
-    with cluster(binary, port, nodes, dev_flags=f"--history {an_hour_ago}={ranges}") as running:
+    with cluster(binary, port, nodes, dev_flags=history(ranges)) as running:
         time.sleep(3)
         duration = warm_seconds + MEASURED_SECONDS + 5
         bench = running.bench(f"{flags} --steps send --dashboards 0 --duration {duration}s")

@@ -2,6 +2,7 @@
 //! series that one query derives. Nothing flushes or compacts unless it is told to.
 
 mod helped;
+mod together;
 
 use std::{
     collections::BTreeMap,

@@ -2,8 +2,9 @@
 
 use std::{ops::Range, sync::Arc, time::Duration};
 
+use rand::{Rng, SeedableRng, rngs::StdRng};
 use treering_core::{
-    Labels, LabelsRef, Query, Reason, SERVICE_NAME, Sink, Tenant, TimeRange, Timestamp,
+    Batch, Labels, LabelsRef, Query, Reason, SERVICE_NAME, Sink, Tenant, TimeRange, Timestamp,
 };
 use treering_engine::local::Local;
 use treering_logs::{LogBatchBuilder, LogEngine, volumes};
@@ -125,4 +126,28 @@ async fn known_issue_two_runaways_that_have_not_shown_themselves_displace_no_est
     let services = [("wild", 0..400), ("wilder", 0..400), ("api", 0..490)];
     let refused = send(&local, "anonymous", &services).await;
     assert_eq!(refused, 0, "a new owner cannot tell which service is established");
+}
+
+#[tokio::test(start_paused = true)]
+async fn tenants_that_share_records_get_what_each_would_alone() {
+    for seed in 0..10 {
+        let random = &mut StdRng::seed_from_u64(seed);
+        let mut request = |round: i64, tenant: u32| {
+            let mut builder = LogBatchBuilder::new(&Tenant::from_stored(&format!("t{tenant}")));
+            for _ in 0..4 {
+                // The later tenants pass their limit. Some lines are late, and repeat earlier ones.
+                let id = random.random_range(0..=2 * tenant).to_string();
+                builder.stream(Labels::from_pairs([(SERVICE_NAME, "cart"), ("id", &id)]).iter());
+                let time =
+                    if random.random_bool(0.2) { random.random_range(0..=round) } else { round };
+                let line = format!("line {}", random.random_range(0..3));
+                builder.push(Timestamp::from_secs(time), &line, LabelsRef::default());
+            }
+            Arc::new(builder.finish()) as Arc<dyn Batch>
+        };
+        let round = |round| Vec::from_iter((0..6).map(|tenant| request(round, tenant)));
+        let rounds = Vec::from_iter((0..30).map(round));
+        let engine = || Arc::new(LogEngine::new(10)) as _;
+        assert!(Local::compare_together_with_apart(engine, &rounds).await.unwrap() > 0);
+    }
 }

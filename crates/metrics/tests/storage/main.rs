@@ -19,6 +19,7 @@ mod pairs;
 mod reading;
 mod revisions;
 mod seeds;
+mod together;
 mod unchecked;
 mod variants;
 mod volume;

@@ -1,5 +1,7 @@
 //! What a request may hold, and how it may be spelled.
 
+use std::sync::Arc;
+
 use opentelemetry_proto::tonic::{
     common::v1::{AnyValue, ArrayValue, KeyValueList, any_value::Value},
     trace::v1::{
@@ -8,8 +10,9 @@ use opentelemetry_proto::tonic::{
     },
 };
 use prost::{Message, encoding};
+use rand::{Rng, SeedableRng, rngs::StdRng};
 use treering_core::{Batch, Error, Reason, Tenant};
-use treering_engine::{Engine, Phase};
+use treering_engine::{Engine, Phase, local::Local};
 use treering_traces::{MAX_NESTING, MAX_SPAN_BYTES, Search, SpanBatch, SpanEngine};
 
 use crate::support::*;
@@ -166,4 +169,23 @@ async fn a_span_resent_with_any_attributes_in_another_order_counts_once() {
         assert_eq!(count, 2);
     }
     assert_eq!(local.verify().await.unwrap(), 2);
+}
+
+#[tokio::test]
+async fn tenants_that_share_records_store_what_each_would_alone() {
+    let random = &mut StdRng::seed_from_u64(0);
+    let mut batch = |round: u64, tenant: u32| {
+        // All tenants have the same ids, and some spans repeat those of earlier rounds.
+        let single = |_| {
+            let id = random.random_range(1..5 + 3 * round);
+            Single::new(&format!("service{}", id % 3), span(id / 4 + 1, id, START + id * SECOND))
+        };
+        let body = request(&Vec::from_iter((0..4).map(single)));
+        let tenant = Tenant::from_stored(&format!("t{tenant}"));
+        Arc::new(SpanBatch::decode(tenant, body.into()).unwrap().0) as Arc<dyn Batch>
+    };
+    let round = |round| Vec::from_iter((0..6).map(|tenant| batch(round, tenant)));
+    let rounds = Vec::from_iter((0..30).map(round));
+    let engine = || Arc::new(SpanEngine::default()) as _;
+    assert_eq!(Local::compare_together_with_apart(engine, &rounds).await, Ok(0));
 }
