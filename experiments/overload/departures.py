@@ -24,6 +24,25 @@ CASES = {
     "plain": (2, 24, MIXED),
     "wide": (2, 24, f"{MIXED} --shape wide --tenants 1000"),
 }
+# Each protocol's signal, and the scale that gives 30,000 records a second.
+PROTOCOLS = {
+    "rw1": ("metrics", "rw1,loki,otlp-http", 0.01),
+    "rw2": ("metrics", "rw2,loki,otlp-http", 0.01),
+    "otlp-samples": ("metrics", "otlp-http,loki,otlp-http", 0.01),
+    "loki": ("logs", "rw1,loki,otlp-http", 0.12),
+    "otlp-lines": ("logs", "rw1,otlp-http,otlp-http", 0.12),
+    "otlp-spans": ("traces", "rw1,loki,otlp-http", 0.075),
+}
+CASES |= {
+    f"{name}-{size}": (
+        1,
+        12,
+        f"--signals {signal} --protocols {protocols} --scale {scale} "
+        f"--request-size {size},{size},{size}",
+    )
+    for name, (signal, protocols, scale) in PROTOCOLS.items()
+    for size in (10, 1000)
+}
 MEASURED_SECONDS = 15
 
 
@@ -50,7 +69,7 @@ def history(ranges: int) -> str:
 def measure(binary: str, port: int, case: str) -> None:
     nodes, ranges, flags = CASES[case]
     # The wide shape scrapes every 30 s.
-    warm_seconds = 40 if "wide" in flags or ranges > 100 else 25
+    warm_seconds = 40 if "wide" in flags or ranges > 100 else 9 if "-" in case else 25
     with cluster(binary, port, nodes, dev_flags=history(ranges)) as running:
         time.sleep(3)
         duration = warm_seconds + MEASURED_SECONDS + 5
