@@ -1,5 +1,7 @@
 # Late writes accuse a node, and do not convict it
 
+Late writes have since been [dropped as evidence altogether](one-allocator.md).
+
 **Problem.** [The test for slow nodes](slow-nodes.md) compared each owner's delay with its peers', and excused owners whose CPU looked busy. In the first incident at full size, on separate machines of four cores, it cordoned 49 times, with one fault meant for it.
 Each cordon was a promotion, and some went to standbys that were still loading, which stopped all writes for 25 to 59 s. The cluster never recovered.
 

@@ -90,6 +90,6 @@ Failing `/ready` exposed another fault in the random simulation: an outlier that
 
 **Still missed: a node that loses CPU and keeps up.** With half of its time, one was not cordoned in 15 s, in which about 2 s of writes were late, against 1.5 s in a stretch without that fault. Its readings were mostly normal.
 Probably its parts miss their tick, and the wait for a tick is taken off every reading. Counting from the tick that the gateway aimed at would show that, but would also raise the peers' longest delays. It was not tried.
-`sim::slow_nodes::known_issue_and_one_that_loses_half_of_its_time_and_keeps_up` shows it.
+[Timing the process's stops](one-allocator.md) has since found it.
 
 At full size these guards were not enough. [Late writes now only accuse a node](load-is-not-slowness.md).

@@ -1,4 +1,4 @@
-# Of several writers that turn slow together, one can keep its databases (open)
+# Of several writers that turn slow together, one can keep its databases (fixed)
 
 **Found by** running the test of stolen CPU on the default layout, in which all 24 nodes own databases. It had run only where half do.
 
@@ -9,7 +9,6 @@ In about one seed of twenty only one was. With seed 8 the other was even handed 
 That happens only while a failover counts as futile, here because more than one writer seemed far behind with no stolen CPU to explain it. The third is one. The other is probably the first, which counts as crowded out only while it owns
 databases, and then its standby, whose openings took 0.7 s. Two seconds later the second writer was excused as the taker of a handoff.
 
-**Not fixed,** and nothing was tried. How long it lasts beyond those 5 s was not measured, nor whether it also happens where half own.
+**Fix.** No excuse was mended: [the test of late writes is gone](../one-allocator.md), with its excuses. Each owner is now judged by its own machine and its standby's, so one verdict cannot hold back another.
 
-**Test.** `known_issue_each_of_two_late_writers_that_lose_cpu_is_cordoned_within_5_s`. It searches seeds, since any change to the simulation's draws moves the few that fail.
-Making the first writer late 0.4 or 0.8 s before the others did not make it reliable.
+**Test.** `each_of_two_late_writers_that_lose_cpu_is_cordoned_within_5_s`, on 40 seeds.

@@ -19,7 +19,7 @@ use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
 use quick_cache::{Weighter, sync};
 
-use crate::files::Fetcher;
+use crate::files::{Copies, Fetcher};
 use large::Large;
 use treering_core::{Extent, Result};
 use written::Written;
@@ -57,11 +57,13 @@ pub trait Disk: Send + Sync + 'static {
     async fn clear(&self);
 }
 
-/// A second tier for the files that this node writes. It gives the very bytes that it was given, or none.
+/// A second tier for the whole files that this node writes or copies. It gives the very bytes that it was given, or none.
 #[async_trait]
 pub trait Shelf: Send + Sync + 'static {
     /// Returns at once.
     fn keep(&self, file: u128, bytes: Bytes);
+
+    fn has(&self, file: u128) -> bool;
 
     async fn read(&self, file: u128, range: Range<u64>) -> Option<Bytes>;
 
@@ -129,6 +131,7 @@ struct Tiers {
     shelf: OnceLock<Box<dyn Shelf>>,
     authors: OnceLock<Box<dyn Authors>>,
     fetcher: Arc<Fetcher>,
+    copies: Copies,
     written: RwLock<Written>,
     large: Mutex<Large>,
     capacity_bytes: AtomicU64,
@@ -153,6 +156,7 @@ impl Cache {
             fetcher,
             written,
             large,
+            copies: Copies::default(),
             capacity_bytes: capacity_bytes.into(),
         }))
     }
@@ -189,7 +193,7 @@ impl Cache {
         self.share_bytes(LARGE_PERCENT / 2)
     }
 
-    fn share_bytes(&self, percent: u64) -> u64 {
+    pub(crate) fn share_bytes(&self, percent: u64) -> u64 {
         self.0.capacity_bytes.load(Ordering::Relaxed) / 100 * percent
     }
 
@@ -309,6 +313,18 @@ impl Cache {
 
     pub(crate) fn disk(&self) -> Option<&dyn Disk> {
         self.0.disk.get().map(|disk| &**disk)
+    }
+
+    pub(crate) fn shelf(&self) -> Option<&dyn Shelf> {
+        self.0.shelf.get().map(|shelf| &**shelf)
+    }
+
+    pub fn has_shelf(&self) -> bool {
+        self.shelf().is_some()
+    }
+
+    pub(crate) fn copies(&self) -> &Copies {
+        &self.0.copies
     }
 
     pub(crate) fn fetcher(&self) -> &Arc<Fetcher> {

@@ -1,12 +1,14 @@
 //! Reads and writes one database's files: checksummed, cached and coalesced.
 
 mod coalesce;
+mod copies;
 mod fetch;
 #[cfg(test)]
 mod tests;
 
 use std::{
     iter,
+    marker::PhantomData,
     ops::Range,
     sync::{
         Arc, Weak,
@@ -17,6 +19,7 @@ use std::{
 
 use bytes::Bytes;
 use coalesce::coalesce;
+pub(crate) use copies::Copies;
 pub(crate) use fetch::Fetcher;
 use fetch::Flight;
 use futures::{StreamExt, TryStreamExt, future::join_all, stream};
@@ -52,10 +55,13 @@ impl Weigh for Block {
     }
 }
 
-#[derive(Default)]
-struct Misses(AtomicU64);
+/// Kinds of count that the cache keeps for a file: reads that missed it, and calls to its author.
+struct Misses;
+struct Calls;
 
-impl Weigh for Misses {
+struct Count<Kind>(AtomicU64, PhantomData<Kind>);
+
+impl<Kind: Send + Sync + 'static> Weigh for Count<Kind> {
     fn weight_bytes(&self) -> usize {
         size_of::<Self>()
     }
@@ -315,7 +321,8 @@ impl Files {
         }
 
         let blocks_within = blocks_within.filter(|_| keeps && self.cache.has_room());
-        let is_popular = blocks_within.is_some() && self.count_miss(identity) > POPULAR_MISSES;
+        let is_popular =
+            blocks_within.is_some() && self.count_in::<Misses>(identity) > POPULAR_MISSES;
         let mut replies = stream::iter(self.flights(file, extents, missing, is_popular))
             .map(|(Flight { start, bytes }, members, is_own)| async move {
                 bytes.wait().await.map(|bytes| (start, bytes, members, is_own))
@@ -351,15 +358,15 @@ impl Files {
         Ok(blocks)
     }
 
-    /// Counts a read of a file that goes to the store, and returns how many have.
-    fn count_miss(&self, identity: u128) -> u64 {
-        let known = self.cache.get::<Misses>(identity, Extent::default());
-        let misses = known.unwrap_or_else(|| {
-            let misses = Arc::<Misses>::default();
-            self.cache.insert(identity, Extent::default(), misses.clone());
-            misses
+    /// Adds one to a file's count, and returns it.
+    fn count_in<Kind: Send + Sync + 'static>(&self, identity: u128) -> u64 {
+        let known = self.cache.get::<Count<Kind>>(identity, Extent::default());
+        let count = known.unwrap_or_else(|| {
+            let count = Arc::new(Count(AtomicU64::new(0), PhantomData));
+            self.cache.insert(identity, Extent::default(), count.clone());
+            count
         });
-        misses.0.fetch_add(1, Ordering::Relaxed) + 1
+        count.0.fetch_add(1, Ordering::Relaxed) + 1
     }
 
     /// The GETs that bring the extents at `indexes`: other readers' where there are any, and new
@@ -393,7 +400,7 @@ impl Files {
         started.chain(flights).collect()
     }
 
-    /// Reads a range from the node that wrote the file, which may be this one, or else from the store.
+    /// Reads a range from this node's copy of the file, from the node that wrote it, or else from the store.
     fn fetch(
         &self,
         file: &FileMeta,
@@ -403,14 +410,18 @@ impl Files {
         let path = self.path(file);
         let size = file.size;
         let identity = self.identity(file);
-        let author = file.author();
+        let file = file.clone();
         async move {
             if let Some(bytes) = files.cache.read_written(identity, range.clone()).await {
                 return Ok(bytes);
             }
-            if let Some((authors, author)) = files.cache.authors().zip(author)
+            if let Some((authors, author)) = files.cache.authors().zip(file.author())
                 && let Some(bytes) = authors.read(author, identity, range.clone()).await
             {
+                // A pass over a file reads it only once.
+                if files.query.is_some() && files.fills_cache {
+                    files.note_call(&file);
+                }
                 return Ok(bytes);
             }
             files.get(&path, size, range).await

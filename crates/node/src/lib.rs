@@ -15,6 +15,7 @@ mod policy;
 mod quota;
 mod reader;
 mod reads;
+mod recent_files;
 mod spare_cores;
 mod status;
 mod writer;
@@ -145,6 +146,10 @@ impl Node {
         cx.spawn(Lane::Ingest, writer.followers.clone().keep_listening());
         cx.spawn(Lane::Ingest, writer.followers.clone().keep_within_memory());
         cx.spawn(Lane::Compaction, writer.followers.clone().keep_preheating());
+        if cx.env.cache.has_shelf() {
+            cx.spawn(Lane::Flush, recent_files::keep_wanting(writer.clone()));
+            cx.spawn(Lane::Flush, cx.env.cache.clone().keep_copying());
+        }
         cx.spawn(Lane::Flush, gateway.keep_seeding());
         cx.spawn(Lane::Flush, keep_unpinning(writer.shared.clone()));
         cx.spawn(Lane::Control, writer.keep_relieving_memory());

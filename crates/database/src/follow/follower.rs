@@ -22,7 +22,7 @@ use treering_context::{Lane, watched::Watched};
 use treering_core::{DatabaseId, Error, Result, Signal};
 use treering_engine::Table;
 use treering_map::{
-    Holding, Map,
+    Holding, Map, Placement,
     safeguard::{self, Safeguard},
 };
 
@@ -30,7 +30,7 @@ use crate::{
     Announcement, Heard, Quiet, Replay, Shared,
     follow::announce::Watermark,
     follow::showing::{Reached, Showing, Shown},
-    manifest::Stored,
+    manifest::{Manifest, Stored},
     memory::budget::StandbyBytes,
 };
 
@@ -144,6 +144,11 @@ impl Follower {
     /// Whether its tables are loaded and near the owner's position, so that a promotion would be quick.
     pub fn is_warm(&self) -> bool {
         self.showing().has_reached(self.count().saturating_sub(WARM_WITHIN))
+    }
+
+    /// The newest manifest that it has, once it is warm.
+    pub fn warm_manifest(&self) -> Option<Arc<Manifest>> {
+        self.showing().newest_manifest().filter(|_| self.is_warm())
     }
 
     pub async fn until_warm(&self) {
@@ -302,11 +307,14 @@ impl Follower {
         self.has_declined.load(Ordering::Relaxed)
     }
 
-    /// Loads ahead of queries while a handoff or a shutdown waits. It never returns.
+    /// Loads ahead of queries while a handoff, a join or a shutdown waits. It never returns.
     async fn keep_hurrying<T>(&self) -> T {
         let is_awaited = |map: &Map| {
             let owner = map.holding(self.id).and_then(|holding| map.members.get(&holding.owner()?));
+            // A node that has just joined owns nothing, and others wait for it to take their load.
+            let owned = |database: Placement| database.holding.owner() == Some(self.shared.cx.id);
             self.is_coming(map)
+                || !map.awake().any(owned)
                 || owner.is_some_and(|member| member.leaving || member.cordon.is_some())
         };
         loop {

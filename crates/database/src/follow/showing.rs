@@ -179,6 +179,13 @@ impl Showing {
         self.0.read(|tables| tables.entries.each_ref().map(|entry| of(entry).unwrap_or_default()))
     }
 
+    pub fn newest_manifest(&self) -> Option<Arc<Manifest>> {
+        self.0.read(|all| {
+            let manifests = all.entries.iter().flatten().map(|entry| entry.shown.manifest());
+            manifests.max_by_key(|manifest| manifest.version)
+        })
+    }
+
     pub fn tables(&self) -> Vec<Arc<dyn Table>> {
         self.0.read(|all| {
             all.entries.iter().flatten().map(|entry| entry.shown.table.clone()).collect()

@@ -202,3 +202,85 @@ async fn blocks_between_those_wanted_are_kept_if_sound_and_while_there_is_room()
     files.blocks_and_gaps(file, &ends, &within).await.unwrap();
     assert!(files.cache.get::<Block>(files.identity(file), extents[1]).is_none());
 }
+
+#[derive(Clone, Default)]
+struct FakeShelf(Arc<Mutex<HashMap<u128, Bytes>>>);
+
+#[async_trait]
+impl crate::Shelf for FakeShelf {
+    fn keep(&self, file: u128, bytes: Bytes) {
+        self.0.lock().insert(file, bytes);
+    }
+
+    fn has(&self, file: u128) -> bool {
+        self.0.lock().contains_key(&file)
+    }
+
+    async fn read(&self, file: u128, range: Range<u64>) -> Option<Bytes> {
+        Some(self.0.lock().get(&file)?.slice(range.start as usize..range.end as usize))
+    }
+
+    fn forget(&self, file: u128) {
+        self.0.lock().remove(&file);
+    }
+
+    fn clear(&self) {
+        self.0.lock().clear();
+    }
+}
+
+/// Another node, which has written one file and counts the calls for it.
+struct Author(Bytes, Arc<AtomicU64>);
+
+#[async_trait]
+impl crate::Authors for Author {
+    fn own_mark(&self) -> u32 {
+        1
+    }
+
+    async fn read(&self, _: u32, _: u128, range: Range<u64>) -> Option<Bytes> {
+        self.1.fetch_add(1, Ordering::Relaxed);
+        Some(self.0.slice(range.start as usize..range.end as usize))
+    }
+}
+
+/// A file of another node's on one that has a disk, and the count of the calls to its author.
+async fn store_elsewhere() -> (Stored, Arc<AtomicU64>) {
+    let mut stored = store("theirs", None).await;
+    let files = &stored.files;
+    let bytes = files.store.get(&files.path(&stored.file)).await.unwrap().bytes().await.unwrap();
+    stored.file.name += ".00000002";
+    files.store.put(&files.path(&stored.file), bytes.clone().into()).await.unwrap();
+    let calls = Arc::<AtomicU64>::default();
+    files.cache.attach_shelf(FakeShelf::default());
+    files.cache.attach_authors(Author(bytes, calls.clone()));
+    tokio::spawn(files.cache.clone().keep_copying());
+    (stored, calls)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_file_is_copied_once_it_is_wanted_or_missed_and_then_needs_no_call() {
+    for is_wanted in [true, false] {
+        let (stored, calls) = store_elsewhere().await;
+        if is_wanted {
+            stored.files.want_copy(&stored.file);
+        }
+        for block in 0..4 {
+            tokio::time::sleep(Duration::from_secs(1)).await;
+            stored.check(block..block + 1).await;
+        }
+        assert_eq!(calls.load(Ordering::Relaxed), 1 + u64::from(!is_wanted), "one is the copy");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_damaged_file_is_not_copied() {
+    let shelf = FakeShelf::default();
+    let Stored { files, file, .. } = store("damaged", None).await;
+    files.store.put(&files.path(&file), vec![7; file.size as usize].into()).await.unwrap();
+    files.cache.attach_shelf(shelf.clone());
+    tokio::spawn(files.cache.clone().keep_copying());
+    files.want_copy(&file);
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    assert!(shelf.0.lock().is_empty());
+}

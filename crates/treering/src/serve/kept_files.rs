@@ -1,4 +1,4 @@
-//! The files that this node has lately written, whole, on a local disk that may be damaged or stuck.
+//! The files that this node has lately written or copied, whole, on a local disk that may be damaged or stuck.
 //!
 //! They have no names, so they end with the process, and no other can meet them. Their checksums stay
 //! in memory.
@@ -161,6 +161,10 @@ impl Shelf for KeptFiles {
             }
             drop(queued);
         });
+    }
+
+    fn has(&self, file: u128) -> bool {
+        self.0.files.lock().contains_key(&file)
     }
 
     async fn read(&self, file: u128, range: Range<u64>) -> Option<Bytes> {
