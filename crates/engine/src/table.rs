@@ -283,7 +283,7 @@ pub trait Table: Send + Sync + 'static {
     async fn unflushed(&self, selection: &Selection, query: &Query) -> Result<Bytes>;
 
     /// Every unflushed record, frozen ones included, for a reader in this process. It takes
-    /// constant time. A table that gives none is asked for [`Self::unflushed`] instead.
+    /// constant time, but for what a replay's last few records have left. A table that gives none is asked for [`Self::unflushed`] instead.
     fn view(&self) -> Option<View> {
         None
     }

@@ -73,7 +73,8 @@ fn parts_of(world: &World, number: u64, slices: usize) -> (Vec<Part>, Duration) 
     let mut packed = String::new();
     let mut firsts = Vec::from_iter((0..world.slot_count()).step_by(PODS_PER_REQUEST));
     // Senders race, so no two scrapes reach a table in the same order.
-    firsts.shuffle(&mut StdRng::seed_from_u64(number));
+    let mut random = StdRng::seed_from_u64(number);
+    firsts.shuffle(&mut random);
     for (count, &first) in (1..).zip(&firsts) {
         let mut batch = SampleBatch::new(&Tenant::default());
         for slot in first..world.slot_count().min(first + PODS_PER_REQUEST) {
@@ -99,10 +100,12 @@ fn parts_of(world: &World, number: u64, slices: usize) -> (Vec<Part>, Duration) 
             loose[slice].push(batch.encode(rows, complete));
         }
         if count % REQUESTS_PER_DEPARTURE == 0 || count == firsts.len() {
+            let departure = parts.len();
             for (slice, loose) in loose.iter_mut().enumerate() {
                 let joined = engine.join(&mut std::mem::take(loose).iter());
                 parts.extend(joined.map(|bytes| Part { slice, bytes }));
             }
+            parts[departure..].shuffle(&mut random);
         }
         spent += start.elapsed();
     }

@@ -4,7 +4,11 @@ use treering_core::{FileMeta, Result};
 use treering_files::FileWriter;
 
 use super::{
-    WARM_AT_ONCE, chunks::decode, ending::Marked, generation::Generation, postings::Postings,
+    WARM_AT_ONCE,
+    chunks::decode,
+    ending::Marked,
+    generation::Generation,
+    postings::{Postings, Speller},
 };
 use crate::{
     codec::cursor::{Cursor, Put},
@@ -40,10 +44,11 @@ pub async fn write(
 
     let mut new = Vec::from_iter(postings.all());
     let mut stored = String::new();
+    let mut speller = Speller::default();
     sort(&mut new).await;
     for (at, &(id, place)) in new.iter().enumerate() {
         Postings::look_ahead(&new[at..], |entry| (postings, entry.1));
-        postings.stored(postings.row(place), &mut stored);
+        speller.spell(postings, postings.row(place)).clone_into(&mut stored);
         postings.row(place).variant().mark(&mut stored);
         flush.labels(id, postings.row(place).first_ms(), &stored);
         pause(&mut flush, stored.len()).await?;

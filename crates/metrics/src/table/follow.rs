@@ -11,7 +11,7 @@ use treering_core::{Error, Result};
 
 use super::{
     SampleTable, State,
-    definitions::Indexing,
+    definitions::{Backlog, Indexing},
     record::{self, Record, put_id, take_id},
 };
 use crate::{
@@ -38,18 +38,18 @@ impl Unapplied {
         }
     }
 
-    /// While the table's state stays locked after this, every series that it has added is in the index.
-    pub fn finish_indexing(&self) {
-        self.now.iter().for_each(|(_, indexing)| indexing.finish());
-    }
-
     pub fn freeze(&mut self) {
-        self.finish_indexing();
         self.at_freeze = self.now.iter().map(|(record, _)| record.clone()).collect();
     }
 }
 
 impl SampleTable {
+    /// While `_locked` is held after this, every series that the table has added is in the index.
+    pub(super) fn finish_indexing(&self, _locked: &State) {
+        self.backlog.finish();
+        self.unapplied.lock().now.iter().for_each(|(_, indexing)| indexing.finish());
+    }
+
     /// Gives none if the flush mends a loss, which a table learns of only by opening anew.
     pub(super) fn take_notes(&self) -> Option<Bytes> {
         let records = std::mem::take(&mut self.unapplied.lock().at_freeze);
@@ -70,17 +70,15 @@ impl SampleTable {
 }
 
 impl State {
-    pub(super) fn freeze_as(&mut self, notes: &[u8]) -> Result<()> {
+    pub(super) fn freeze_as(&mut self, notes: &[u8], backlog: &Backlog) -> Result<()> {
         if !self.losses.is_empty() {
             return Err(Error::Stale("this node has missed a file that the owner has not".into()));
         }
         let mut cursor = Cursor(notes);
         let mut marks = Vec::new();
         for _ in 0..cursor.count()? {
-            self.replay(Record {
-                definitions: record::read(cursor.bytes()?)?.definitions,
-                rows: Vec::new(),
-            })?;
+            let definitions = record::read(cursor.bytes()?)?.definitions;
+            self.replay(Record { definitions, rows: Vec::new() }, backlog)?;
         }
         let mut ended = HashSet::default();
         let mut began = HashMap::default();

@@ -570,11 +570,36 @@ pub struct Tenants {
     pub database: Option<DatabaseId>,
     numbers: HashMap<Arc<str>, u32>,
     all: Vec<Tenant>,
+    /// The tenant that was last looked up. A part's series are all of one.
+    last: u32,
+    /// What [`Self::count`] has yet to add to a tenant's `untold`.
+    run: Option<Run>,
+}
+
+/// Series that count alike, as a target's series of one metric do.
+struct Run {
+    kind: Kind,
+    change: i64,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+struct Kind {
+    tenant: u32,
+    standing: Standing,
+    life: Life,
+    names: Names,
 }
 
 impl Tenants {
     pub fn new(limit: Arc<SeriesLimit>) -> Self {
-        Self { limit, database: None, numbers: HashMap::default(), all: Vec::new() }
+        Self {
+            limit,
+            database: None,
+            numbers: HashMap::default(),
+            all: Vec::new(),
+            last: 0,
+            run: None,
+        }
     }
 
     fn epoch(&self) -> u32 {
@@ -583,12 +608,21 @@ impl Tenants {
 
     /// Tells the limit of the series with which the table came to this writer.
     pub fn arrive(&mut self) {
+        self.end_run();
         self.all.iter_mut().for_each(|tenant| tenant.told = std::mem::take(&mut tenant.untold));
         self.database.inspect(|&id| self.limit.move_table(id, &self.all, 1));
     }
 
+    #[inline]
+    fn known(&mut self, name: &str) -> Option<u32> {
+        if self.all.get(self.last as usize).is_none_or(|last| *last.name != *name) {
+            self.last = *self.numbers.get(name)?;
+        }
+        Some(self.last)
+    }
+
     pub fn number(&mut self, name: &str) -> u32 {
-        self.numbers.get(name).copied().unwrap_or_else(|| {
+        self.known(name).unwrap_or_else(|| {
             let name = Arc::<str>::from(name);
             let number = self.all.len() as u32;
             self.numbers.insert(name.clone(), number);
@@ -610,13 +644,24 @@ impl Tenants {
         (life, names): (Life, Names),
         change: i64,
     ) {
-        if self.database.is_some() {
-            let census = &mut self.all[tenant as usize].untold[standing as usize];
-            census.series += change;
-            adjust(&mut census.by_first, life.first, change);
-            adjust(&mut census.by_newest, life.newest, change);
-            names.into_iter().flatten().for_each(|name| census.add_name(name, change));
+        let kind = Kind { tenant, standing, life, names };
+        match &mut self.run {
+            Some(run) if run.kind == kind => run.change += change,
+            _ if self.database.is_some() => {
+                self.end_run();
+                self.run = Some(Run { kind, change });
+            }
+            _ => {}
         }
+    }
+
+    fn end_run(&mut self) {
+        let Some(Run { kind, change }) = self.run.take() else { return };
+        let census = &mut self.all[kind.tenant as usize].untold[kind.standing as usize];
+        census.series += change;
+        adjust(&mut census.by_first, kind.life.first, change);
+        adjust(&mut census.by_newest, kind.life.newest, change);
+        kind.names.into_iter().flatten().for_each(|name| census.add_name(name, change));
     }
 
     /// Moves the newest tick of a series that has had samples.
@@ -637,7 +682,7 @@ impl Tenants {
     }
 
     /// Seeds are bounded by memory alone: by a little more than all tenants together could have had.
-    /// How many seeds fit in memory. Seeded series are established, so they come before standbys.
+    /// Seeded series are established, so they come before standbys.
     pub fn room_for_seeds(&self) -> usize {
         let counts = self.limit.counts.lock();
         let epoch = self.epoch();
@@ -651,16 +696,17 @@ impl Tenants {
     }
 
     fn recall(&mut self, tenant: &str, first: Tick) {
-        if let Some(&number) = self.numbers.get(tenant) {
+        if let Some(number) = self.known(tenant) {
             self.all[number as usize].forgotten.recall(first);
         }
     }
 
     pub fn tell(&mut self, tenant: &str) {
-        self.numbers.get(tenant).copied().into_iter().for_each(|number| self.tell_of(number));
+        self.known(tenant).into_iter().for_each(|number| self.tell_of(number));
     }
 
     fn tell_of(&mut self, tenant: u32) {
+        self.end_run();
         let Tenant { name, told, untold, .. } = &mut self.all[tenant as usize];
         for (standing, (told, untold)) in STANDINGS.into_iter().zip(told.iter_mut().zip(untold)) {
             if let Some(DatabaseId { epoch, .. }) = self.database.filter(|_| !untold.is_empty()) {

@@ -205,7 +205,7 @@ impl SampleTable {
             if is_due || state.losses.audits == 1 {
                 return Ok(is_due);
             }
-            self.unapplied.lock().finish_indexing();
+            self.finish_indexing(&state);
             let all = self.generations.load_full();
             let living =
                 all.list.iter().filter(|file| holds_living(file) && !state.losses.has(file));

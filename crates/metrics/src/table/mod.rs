@@ -114,6 +114,7 @@ pub struct SampleTable {
     /// `staged` earlier, before every reader sees it.
     unanswered: Arc<()>,
     unapplied: Mutex<follow::Unapplied>,
+    backlog: definitions::Backlog,
     /// Replaced only under `state`.
     generations: ArcSwap<Generations>,
     /// Until orphans are flushed, reads that reach back to this time fail so.
@@ -143,6 +144,7 @@ impl SampleTable {
             staged: Default::default(),
             unanswered: Arc::default(),
             unapplied: Mutex::default(),
+            backlog: Default::default(),
             generations,
             hidden: Default::default(),
             series_bytes: Default::default(),
@@ -159,6 +161,7 @@ impl SampleTable {
     }
 
     fn begin_generation(&self, state: &mut State) {
+        self.finish_indexing(state);
         let frozen = self.generations.load_full();
         // What is not yet durable stays hidden in the frozen generation, and goes in the next.
         state.active = GenerationWriter::new(frozen.active.chunks.series_count());
@@ -175,7 +178,7 @@ impl SampleTable {
 
     fn replay(&self, record: record::Record) -> Result<()> {
         let mut state = self.state.lock();
-        state.replay(record)?;
+        state.replay(record, &self.backlog)?;
         if let Some(hidden) = state.losses.hidden(&self.files) {
             self.hidden.store(Some(hidden.into()));
         }
@@ -206,7 +209,7 @@ impl Table for SampleTable {
     fn apply(&self, record: Bytes) -> Result<()> {
         // No freeze runs beside this, so the samples stay in the active generation.
         let Some(samples) = self.staged.lock().pop_front() else {
-            return self.replay(record::read(&record)?);
+            return self.replay(record::read(&record)?).map(|()| self.backlog.finish());
         };
         self.unapplied.lock().remove(&record);
         let chunks = &self.generations.load().active.chunks;
@@ -220,6 +223,7 @@ impl Table for SampleTable {
 
     fn prepare_replay(self: Arc<Self>, record: Bytes) -> Result<Replay> {
         let record = record::read(&record)?;
+        self.backlog.help();
         Ok(Box::new(move || self.replay(record)))
     }
 
@@ -250,7 +254,7 @@ impl Table for SampleTable {
 
     fn freeze_as(&self, notes: Bytes) -> Result<()> {
         let state = &mut *self.state.lock();
-        state.freeze_as(&notes)?;
+        state.freeze_as(&notes, &self.backlog)?;
         self.begin_generation(state);
         Ok(())
     }
@@ -289,6 +293,7 @@ impl Table for SampleTable {
     }
 
     fn view(&self) -> Option<View> {
+        self.backlog.finish();
         self.hidden.load().is_none().then(|| self.generations.load_full() as View)
     }
 
@@ -298,6 +303,7 @@ impl Table for SampleTable {
         {
             return Err(error.clone());
         }
+        self.backlog.finish();
         message::encode(&self.generations.load_full(), &self.files, selection, query).await
     }
 

@@ -104,10 +104,10 @@ impl<'a> Row<'a> {
     fn labels(self) -> impl Iterator<Item = [u32; 2]> + 'a {
         let labels = &self.0[Self::HEAD_WORDS..][..2 * self.word(4) as usize];
         labels
-            .as_chunks()
+            .as_chunks::<2>()
             .0
             .iter()
-            .map(|words| words.each_ref().map(|word| word.load(Ordering::Relaxed)))
+            .map(|words| [words[0].load(Ordering::Relaxed), words[1].load(Ordering::Relaxed)])
     }
 }
 
@@ -364,6 +364,30 @@ impl Postings {
             self.row(place).labels().find(|label| label[0] == pair).map_or(NONE, |label| label[1])
         };
         chain(self.pair(pair).last.load(Ordering::Acquire), previous)
+    }
+}
+
+/// Spells rows in their stored form. Neighbours in the order of ids begin alike, and that much is kept.
+#[derive(Default)]
+pub struct Speller {
+    stored: String,
+    /// The last row's pairs, each with where it starts in `stored`.
+    pairs: Vec<(u32, usize)>,
+}
+
+impl Speller {
+    /// Leaves out the variant. All rows must be of the same postings.
+    #[inline]
+    pub fn spell(&mut self, postings: &Postings, row: Row<'_>) -> &str {
+        let pairs = || row.labels().map(|[pair, _]| pair);
+        let same = pairs().zip(&self.pairs).take_while(|(pair, last)| *pair == last.0).count();
+        self.stored.truncate(self.pairs.get(same).map_or(usize::MAX, |last| last.1));
+        self.pairs.truncate(same);
+        for pair in pairs().skip(same) {
+            self.pairs.push((pair, self.stored.len()));
+            self.stored.push_str(&postings.pair(pair).packed);
+        }
+        &self.stored
     }
 }
 

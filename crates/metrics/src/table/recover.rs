@@ -10,7 +10,7 @@ use treering_files::Files;
 
 use super::{
     State, WARM_AT_ONCE,
-    definitions::{Definition, Definitions},
+    definitions::{Backlog, Definition, Definitions, Indexing},
     ending::Ending,
     generation::GenerationWriter,
     limit::{SeriesLimit, Tenants},
@@ -274,7 +274,8 @@ impl State {
         names.insert(&mut self.series, id, slot);
     }
 
-    fn replay_series(&mut self, mut definitions: Definitions, names: &mut Names) -> Result<()> {
+    /// Adds the series that are new to the table, and takes the others out of `definitions`.
+    fn replay_series(&mut self, definitions: &mut Definitions, names: &mut Names) -> Result<()> {
         let tenant = self.tenants.number(&definitions.tenant);
         let all = std::mem::take(&mut definitions.series);
         definitions.series.reserve(all.len());
@@ -297,15 +298,21 @@ impl State {
                 definitions.series.push(*series);
             }
         }
-        self.active.postings.add(&definitions);
         Ok(())
     }
 
-    /// Adds a record that an earlier owner logged.
-    pub fn replay(&mut self, Record { definitions, rows }: Record) -> Result<()> {
+    /// Adds a record that an earlier owner logged, and leaves its labels to `backlog`.
+    pub fn replay(
+        &mut self,
+        Record { mut definitions, rows }: Record,
+        backlog: &Backlog,
+    ) -> Result<()> {
         let mut names = self.names.take().unwrap_or_else(|| Names::of(&mut self.series));
-        for definitions in definitions {
+        for definitions in &mut definitions {
             self.replay_series(definitions, &mut names)?;
+        }
+        if !definitions.is_empty() {
+            backlog.push(Indexing::new(self.active.postings.clone(), definitions));
         }
         let time = rows.iter().fold(Millis::EMPTY, |all, row| all.include(row.1));
         self.active.cover(time);

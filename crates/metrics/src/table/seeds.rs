@@ -79,7 +79,7 @@ impl SampleTable {
     pub(super) fn read_seeds(&self, since: u32) -> (Seeds, u32) {
         let (until, generations, list) = {
             let state = self.state.lock();
-            self.unapplied.lock().finish_indexing();
+            self.finish_indexing(&state);
             let generations = self.generations.load_full();
             let is_needed = |file: &&FileMeta| {
                 !state.losses.has(file) && notes(file).highest_ordinal.unwrap_or(0) >= since

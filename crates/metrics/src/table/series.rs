@@ -345,7 +345,9 @@ impl SeriesSet {
     pub fn warm(&self, prefixes: impl Iterator<Item = u32>) {
         for prefix in prefixes {
             let shard = self.shard(prefix);
-            shard.entries.get(shard.home(prefix)).into_iter().for_each(prefetch);
+            let home = shard.home(prefix);
+            // A search for a new series runs on to a free entry, which is often in the next line.
+            [home, home + 4].into_iter().filter_map(|at| shard.entries.get(at)).for_each(prefetch);
         }
     }
 

@@ -23,6 +23,7 @@ mod together;
 mod unchecked;
 mod variants;
 mod volume;
+mod waves;
 
 use std::{collections::BTreeMap, sync::Arc};
 
