@@ -13,6 +13,9 @@ use treering_load::{
 };
 use treering_traces::{SpanBatch, SpanEngine};
 
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 type Result<T> = std::result::Result<T, Box<dyn Error>>;
 
 const START_SECONDS: i64 = 1_800_000_000;

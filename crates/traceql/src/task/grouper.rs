@@ -35,7 +35,9 @@ struct Numbers {
 impl Numbers {
     fn new(mut each: Vec<u64>) -> Self {
         let (least, most) = each.iter().fold((u64::MAX, 0), |(a, b), &n| (n.min(a), n.max(b)));
-        each.iter_mut().for_each(|number| *number -= least);
+        if least > 0 {
+            each.iter_mut().for_each(|number| *number -= least);
+        }
         Self { each, bound: most.saturating_sub(least).saturating_add(1) }
     }
 
@@ -141,34 +143,40 @@ impl Grouper {
             let time = spans.starts[row];
             Exemplar { span_id, trace_id: spans.traces[trace].0, time, value: value(index) }
         };
-        let mut cells = Vec::<Cell>::new();
-        let mut firsts = Vec::new();
-        for (index, (&row, group)) in rows.iter().zip(groups.each).enumerate() {
-            if group as usize == cells.len() {
-                cells.push(Cell::new(exemplar(index)));
-                firsts.push(index);
-            }
-            let cell = &mut cells[group as usize];
-            cell.add(value(index));
-            if spans.span_ids[row as usize] <= cell.exemplar.span_id && cell.count > 1 {
-                cell.exemplar =
-                    std::cmp::min_by_key(cell.exemplar, exemplar(index), Exemplar::rank);
+        // The index of each group's exemplar so far, and its span id.
+        let mut least = Vec::with_capacity(groups.bound as usize);
+        for (index, (&row, &group)) in rows.iter().zip(&groups.each).enumerate() {
+            let span_id = spans.span_ids[row as usize];
+            match least.get_mut(group as usize) {
+                None => least.push((index, span_id)),
+                Some((best, id)) => {
+                    if span_id < *id
+                        || span_id == *id && exemplar(index).rank() < exemplar(*best).rank()
+                    {
+                        *best = index;
+                        *id = span_id;
+                    }
+                }
             }
         }
+        let mut cells = Vec::from_iter(least.iter().map(|&(best, _)| Cell::new(exemplar(best))));
+        for (index, group) in groups.each.into_iter().enumerate() {
+            cells[group as usize].add(value(index));
+        }
         let mut unheld_bytes = 0;
-        let entry = |(first, cell): (usize, Cell)| {
+        let entry = |((best, _), cell): ((usize, u64), Cell)| {
             let mut key = Vec::with_capacity(self.by.len() + usize::from(self.buckets));
             for &by in &self.by {
-                let label = Datum::from(frame.value(by, frame.at(rows[first])));
+                let label = Datum::from(frame.value(by, frame.at(rows[best])));
                 unheld_bytes += key.push_mut(label).held_bytes();
                 if unheld_bytes >= MAX_UNHELD_BYTES {
                     hold(std::mem::take(&mut unheld_bytes))?;
                 }
             }
-            key.extend(buckets.get(first).copied().map(Datum::FloatBits));
-            Ok((key, step(rows[first]), cell))
+            key.extend(buckets.get(best).copied().map(Datum::FloatBits));
+            Ok((key, step(rows[best]), cell))
         };
-        firsts.into_iter().zip(cells).map(entry).collect()
+        least.into_iter().zip(cells).map(entry).collect()
     }
 }
 

@@ -15,7 +15,7 @@ use crate::{
 /// A result's row, and what it takes to sort one.
 const ROW_BYTES: usize = 64;
 
-/// Spans without repeats, as columns, grouped by trace. Within one they are ordered by start,
+/// Spans without repeats, as columns, grouped by trace. A whole trace's are ordered by start,
 /// span id and content. They count against their query's memory while they live.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Spans {
@@ -61,7 +61,53 @@ impl Spans {
 
     /// The spans of sources that are whole.
     pub(crate) async fn collect(query: &Query, all: &[Hits], fields: &[Field]) -> Result<Self> {
-        Self::arrange(query, all, Order::of(query, all, Grouping::Loose)?, fields).await
+        if may_have_ties(all) {
+            return Self::arrange(query, all, Order::of(query, all, Grouping::ByTrace)?, fields)
+                .await;
+        }
+        Self::concatenate(query, all, fields).await
+    }
+
+    /// The spans as they lie in their sources. No two may tie.
+    pub(super) async fn concatenate(query: &Query, all: &[Hits], fields: &[Field]) -> Result<Self> {
+        let count = all.iter().map(|hits| hits.rows.len()).sum();
+        let mut charge = Charge::new(query);
+        charge.add(ROW_BYTES * count)?;
+        let mut spans = Self {
+            span_ids: Vec::with_capacity(count),
+            parent_ids: Vec::with_capacity(count),
+            starts: Vec::with_capacity(count),
+            durations_nanos: Vec::with_capacity(count),
+            charge,
+            ..Self::default()
+        };
+        let mut firsts = Vec::with_capacity(all.len());
+        for Hits { source, rows } in all {
+            let frame = source.frame();
+            let first = spans.starts.len();
+            firsts.push(first as u32);
+            let mut last_trace = None;
+            for (position, (trace, _)) in (first..).zip(frame.with_traces(rows)) {
+                match spans.traces.last_mut() {
+                    Some((_, rows)) if last_trace == Some(trace.rows.start) => rows.end += 1,
+                    _ => spans.traces.push((trace.id, position..position + 1)),
+                }
+                last_trace = Some(trace.rows.start);
+            }
+            let each = || rows.iter().map(|&row| row as usize);
+            spans.span_ids.extend(rows.iter().map(|&row| frame.id(row)));
+            spans.parent_ids.extend(each().map(|row| frame.parent_id(row)));
+            spans.starts.extend(each().map(|row| Timestamp(frame.starts[row])));
+            spans
+                .durations_nanos
+                .extend(each().map(|row| duration_nanos(frame.starts[row], frame.ends[row])));
+        }
+        for field in fields {
+            let moves = |source: usize| all[source].rows.iter().copied().zip(firsts[source]..);
+            spans.columns.push(project(all, moves, count, field, &mut spans.charge)?);
+            budget::give_way().await;
+        }
+        Ok(spans)
     }
 
     pub(super) async fn arrange(
@@ -97,7 +143,8 @@ impl Spans {
             moves[pick.source as usize].push((pick.row, position));
         }
         for field in fields {
-            spans.columns.push(project(all, &moves, picks.len(), field, &mut spans.charge)?);
+            let moves = |source: usize| moves[source].iter().copied();
+            spans.columns.push(project(all, moves, picks.len(), field, &mut spans.charge)?);
             budget::give_way().await;
         }
         Ok(spans)
@@ -107,20 +154,40 @@ impl Spans {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Grouping {
     ByTrace,
-    /// A trace may stand in several places, unless it takes sorting to find repeats.
-    Loose,
     /// By trace. Each is in one source, which has no repeats and has its tied spans in order.
     Settled,
 }
 
-fn may_have_ties(all: &[Hits]) -> bool {
-    let count = all.iter().map(|hits| hits.rows.len()).sum();
-    let mut seen = foldhash::HashSet::with_capacity_and_hasher(count, Default::default());
-    !all.iter().all(|Hits { source, rows }| {
+/// Whether two rows may have the same start and span id.
+///
+/// A bit for each row's hash finds the few rows that are worth comparing. Unlike a set of all, it fits a core's cache.
+pub(super) fn may_have_ties(all: &[Hits]) -> bool {
+    const BITS_PER_ROW: usize = 16;
+    let count: usize = all.iter().map(|hits| hits.rows.len()).sum();
+    let bits = (BITS_PER_ROW * count).next_power_of_two().max(u64::BITS as usize);
+    let mut hashes = Vec::with_capacity(count);
+    for Hits { source, rows } in all {
         let frame = source.frame();
-        rows.iter().all(|&row| {
-            seen.insert(frame.id(row).rotate_left(32) ^ frame.starts[row as usize] as u64)
-        })
+        let of_row = |&row: &u32| frame.id(row).rotate_left(32) ^ frame.starts[row as usize] as u64;
+        hashes.extend(rows.iter().map(|row| of_row(row).wrapping_mul(0x9e37_79b9_7f4a_7c15)));
+    }
+    let place = |hash: u64| {
+        let bit = (hash >> (u64::BITS - bits.ilog2())) as usize;
+        (bit / 64, 1u64 << (bit % 64))
+    };
+    // Each word's bits that were met, and those that were met again.
+    let mut met = vec![[0u64; 2]; bits / 64];
+    for &hash in &hashes {
+        let (word, bit) = place(hash);
+        let [once, again] = &mut met[word];
+        *again |= *once & bit;
+        *once |= bit;
+    }
+    let mut compared =
+        foldhash::HashSet::with_capacity_and_hasher(count / BITS_PER_ROW, Default::default());
+    hashes.into_iter().any(|hash| {
+        let (word, bit) = place(hash);
+        met[word][1] & bit != 0 && !compared.insert(hash)
     })
 }
 
@@ -155,9 +222,7 @@ impl Order {
                 pieces.push((trace.key, &trace.id, source, rows));
             }
         }
-        if grouping != Grouping::Loose || may_have_ties(all) {
-            pieces.sort_unstable_by(|a, b| a.0.cmp(&b.0).then_with(|| a.1.cmp(b.1)));
-        }
+        pieces.sort_unstable_by(|a, b| a.0.cmp(&b.0).then_with(|| a.1.cmp(b.1)));
         let mut picks = Vec::with_capacity(all.iter().map(|hits| hits.rows.len()).sum());
         let mut traces = Vec::new();
         let mut has_ties = false;
@@ -225,10 +290,10 @@ fn settle_ties(
     Ok(kept)
 }
 
-/// `moves` has, for each source, its chosen rows and their positions among the `count` results.
-fn project(
+/// `moves` gives, for each source, its chosen rows and their positions among the `count` results.
+fn project<Moves: Iterator<Item = (u32, u32)>>(
     all: &[Hits],
-    moves: &[Vec<(u32, u32)>],
+    moves: impl Fn(usize) -> Moves,
     count: usize,
     field: &Field,
     charge: &mut Charge,
@@ -239,7 +304,9 @@ fn project(
     // From sources in which a row can have several values: each one's position, code and item.
     let mut several = Vec::new();
     // One source at a time, so that only the chosen rows' values are ever held.
-    for (hits, moves) in all.iter().zip(moves).filter(|(_, moves)| !moves.is_empty()) {
+    for (source, hits) in
+        all.iter().enumerate().filter(|&(source, _)| moves(source).next().is_some())
+    {
         let from = hits.source.column(field)?;
         let held = values.values.memory_bytes();
         known.clear();
@@ -253,14 +320,14 @@ fn project(
             None => NO_VALUE,
         };
         if !from.ends.is_empty() {
-            for &(row, position) in moves {
+            for (row, position) in moves(source) {
                 let mut items = from.items(row as usize).iter().copied();
                 let codes = from.codes(row as usize).iter();
                 several.extend(codes.map(|&code| (position, translate(code), items.next())));
             }
         } else if !from.codes.is_empty() {
             column.codes.resize(count, NO_VALUE);
-            for &(row, position) in moves {
+            for (row, position) in moves(source) {
                 column.codes[position as usize] = translate(from.codes[row as usize]);
             }
         }

@@ -8,7 +8,7 @@ use futures::{
     future::{join_all, try_join_all},
 };
 use itertools::Itertools;
-use treering_core::{Key, KeySet, Result, TimeRange, Timestamp};
+use treering_core::{Key, KeySet, Result, TimeRange, Timestamp, budget};
 use treering_engine::Snapshot;
 
 use super::{
@@ -17,7 +17,7 @@ use super::{
     extract::{Detail, Extract, Wish, extract, name_traces},
     hits::{Keys, keep_traces},
     search::Plan,
-    spans::{Grouping, Order},
+    spans::{Grouping, Order, may_have_ties},
     split,
 };
 use crate::{
@@ -311,8 +311,11 @@ impl Unit {
             }
             return reader.whole_traces(keys, &search.needed, &search.fields).await;
         }
-        let mut order = Order::of(reader.query(), &matches, Grouping::Loose)?;
-        let mut keys: Keys = std::mem::take(&mut order.unsettled);
+        let order =
+            may_have_ties(&matches).then(|| Order::of(reader.query(), &matches, Grouping::ByTrace));
+        let mut order = order.transpose()?;
+        let mut keys: Keys =
+            order.as_mut().map(|order| std::mem::take(&mut order.unsettled)).unwrap_or_default();
         if search.parent_ids {
             keys.extend(
                 matches
@@ -327,7 +330,10 @@ impl Unit {
             let read_whole = |keys| self.gather_matches(keys, Detail::Whole);
             return reader.settle(matches, keys, &search.fields, read_whole).await;
         }
-        tokio::task::yield_now().await;
-        Spans::arrange(reader.query(), &matches, order, &search.fields).await
+        budget::give_way().await;
+        match order {
+            Some(order) => Spans::arrange(reader.query(), &matches, order, &search.fields).await,
+            None => Spans::concatenate(reader.query(), &matches, &search.fields).await,
+        }
     }
 }
