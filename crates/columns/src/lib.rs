@@ -24,7 +24,7 @@ pub use integers::decode_integers;
 pub use needle::{Needle, Verdict};
 pub use sieve::{Case, LANES, Probe, Sieve, long_id_keys};
 pub use strings::{Dictionary, Strings, decode_dictionary, decode_strings};
-pub use template::{Capture, FieldNames, Measures, Positional};
+pub use template::{Capture, FieldNames, Measures, Parsers, Positional};
 pub use text::Text;
 
 /// No column holds more rows or more bytes than this, which bounds what damage can allocate.

@@ -65,5 +65,5 @@ pub use prefilter::Prefilter;
 pub use scan::{Order, Scan, Select, selector_keys};
 pub use stages::{Scans, scan};
 pub use totals::{MINUTE_NANOS, Totals};
-pub use treering_columns::{Capture, Positional};
+pub use treering_columns::{Capture, Parsers, Positional};
 pub use unit::{Blocks, Tally, Unit};

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use treering_columns::{FieldNames, Positional, Strings, Verdict};
+use treering_columns::{FieldNames, Parsers, Strings, Verdict};
 use treering_core::{Result, TimeRange, TimeSet, Timestamp};
 
 use crate::{
@@ -74,17 +74,13 @@ impl Unit {
         self.projection.narrow(lines, names);
     }
 
-    /// Says that the reader only takes these names from metadata, JSON, lenient logfmt and `parsers`. A block
+    /// Says that the reader only takes these names from metadata and by `parsers`. A block
     /// may then give one line and metadata, true in those names, for all entries that are alike.
-    /// They may differ in the number that is `measured`: see [`Block::measures`].
-    pub fn abridge(
-        &mut self,
-        names: &[String],
-        parsers: &[Positional],
-        measured: Option<&[String]>,
-    ) {
+    /// They may differ in the number that is `measured`: see [`Block::measures`]. No
+    /// positional parser may read that.
+    pub fn abridge(&mut self, names: &[String], parsers: &Parsers, measured: Option<&[String]>) {
         let projection = &mut self.projection;
-        projection.measured = measured.and_then(|names| FieldNames::new(names, &[]));
+        projection.measured = measured.and_then(|names| FieldNames::new(names, parsers));
         projection.fields = FieldNames::new(names, parsers)
             .filter(|_| projection.measured.is_some() == measured.is_some());
     }

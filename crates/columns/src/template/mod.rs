@@ -13,6 +13,7 @@ mod ids;
 mod measures;
 mod positions;
 mod reach;
+mod relevance;
 mod render;
 mod scan;
 mod variable;
@@ -21,7 +22,7 @@ pub(crate) use decode::Templates;
 pub(crate) use encode::Split;
 pub use measures::Measures;
 pub use positions::{Capture, Positional};
-pub use reach::FieldNames;
+pub use reach::{FieldNames, Parsers};
 pub(crate) use scan::is_always_one_piece;
 
 /// The column of a row's last piece, which has no variable. A row also starts after it.

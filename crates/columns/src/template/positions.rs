@@ -9,7 +9,7 @@ use std::ops::Range;
 use super::{Templates, variable::Kind};
 
 /// The byte that ends a row's line. Labels beside the line follow it.
-const LINE_END: u8 = 0xff;
+pub(super) const LINE_END: u8 = 0xff;
 
 /// What a parser needs of a line.
 #[derive(Clone, Debug)]
@@ -50,13 +50,20 @@ pub(super) struct Line<'a> {
     mask: u64,
 }
 
+/// What some parsers read of a template.
+pub(super) struct Read {
+    /// They find the same in any template that starts with so many of its pieces.
+    pub pieces: usize,
+    /// A bit for each of the first 64 pieces whose variable matters.
+    pub mask: u64,
+}
+
 impl<'a> Line<'a> {
     pub fn new(templates: &'a Templates) -> Self {
         Self { templates, pieces: &[], pieces_read: 0, atoms: Vec::new(), mask: 0 }
     }
 
-    /// A bit for each of a template's first 64 pieces whose variable matters to some parser.
-    pub fn relevant_pieces(&mut self, template: usize, parsers: &[Positional]) -> u64 {
+    pub fn read(&mut self, template: usize, parsers: &[Positional]) -> Read {
         self.pieces = self.templates.pieces_of(template);
         self.pieces_read = 0;
         self.atoms.clear();
@@ -69,7 +76,7 @@ impl<'a> Line<'a> {
                 }
             }
         }
-        self.mask
+        Read { pieces: self.pieces_read, mask: self.mask }
     }
 
     /// `None` past the line's end.

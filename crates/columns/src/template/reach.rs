@@ -24,13 +24,20 @@ const REST: u8 = 128;
 pub struct FieldNames {
     /// Each name's last word, and the state that follows it.
     words: Vec<(Finder<'static>, u8)>,
-    /// The parsers that find some of the fields without a key.
-    pub(super) parsers: Vec<Positional>,
+    pub(super) parsers: Parsers,
+}
+
+/// How a reader finds fields in a line.
+#[derive(Clone, Default)]
+pub struct Parsers {
+    /// Whether it parses JSON or lenient logfmt, or looks at all of a line's fixed text.
+    pub reads_keys: bool,
+    pub positional: Vec<Positional>,
 }
 
 impl FieldNames {
     /// `None` unless each name is ASCII letters and underscores, and has a letter, and the parsers' texts are short.
-    pub fn new(names: &[String], parsers: &[Positional]) -> Option<Self> {
+    pub fn new(names: &[String], parsers: &Parsers) -> Option<Self> {
         let words = names.iter().map(|name| {
             let is_plain = name.bytes().all(|byte| byte.is_ascii_alphabetic() || byte == b'_');
             let word = name.rsplit('_').find(|word| is_plain && !word.is_empty())?;
@@ -38,9 +45,10 @@ impl FieldNames {
         });
         let words = words.collect::<Option<_>>()?;
         parsers
+            .positional
             .iter()
             .all(Positional::can_be_followed)
-            .then(|| Self { words, parsers: parsers.to_vec() })
+            .then(|| Self { words, parsers: parsers.clone() })
     }
 
     /// The states in which fixed text ends because of the keys that are in it.

@@ -10,8 +10,7 @@ use super::{
     Measures, Templates,
     digits::Digits,
     ids::Ids,
-    positions::Line,
-    reach::{FieldNames, after_text, after_variable},
+    reach::FieldNames,
     variable::{Kind, MAX_CLOCK_SCALE, put_short},
 };
 use crate::{
@@ -187,32 +186,6 @@ impl Templates {
         rows.flat_map(move |(row, &template)| std::iter::repeat_n(row, uses[template as usize]))
     }
 
-    /// For each template, a bit for each piece whose variable matters. Past 64 pieces, all do.
-    fn relevant_pieces(&self, names: &FieldNames) -> Vec<u64> {
-        let opened: Vec<_> = self.piece_texts.iter().map(|text| names.opened_by(text)).collect();
-        let mut line = Line::new(self);
-        let masks = (0..self.of_rows().1).map(|template| {
-            let mut states = 0;
-            let mut mask = line.relevant_pieces(template, &names.parsers);
-            let first = self.piece_texts.get(self.pieces_of(template)[0] as usize);
-            let is_json = first.trim_ascii_start().starts_with(b"{");
-            for (at, &piece) in self.pieces_of(template).iter().take(64).enumerate() {
-                let text = self.piece_texts.get(piece as usize);
-                let kind = self.kinds[self.piece_columns[piece as usize] as usize];
-                let matters;
-                (matters, states) = after_variable(
-                    after_text(states, text) | opened[piece as usize],
-                    text,
-                    kind,
-                    is_json,
-                );
-                mask |= u64::from(matters) << at;
-            }
-            mask
-        });
-        masks.collect()
-    }
-
     /// See [`crate::Text::classes`].
     pub fn classes(
         &self,
@@ -221,31 +194,34 @@ impl Templates {
         rows: &[u32],
         times: &[i64],
     ) -> Result<Option<(Vec<u32>, Strings, Measures)>> {
-        if 2 * self.of_rows().1 > rows.len() {
+        let mut is_used = vec![false; self.of_rows().1];
+        rows.iter().for_each(|&row| is_used[self.rows[row as usize] as usize] = true);
+        let used = || (0..is_used.len()).filter(|&template| is_used[template]);
+        if names.parsers.reads_keys && 2 * used().count() > rows.len() {
             return Ok(None);
         }
-        let mut masks = self.relevant_pieces(names);
-        let mut measured_at = vec![usize::MAX; masks.len()];
+        let mut relevance = self.relevance(names, &is_used);
+        let mut measured_at = vec![usize::MAX; is_used.len()];
         for (template, more) in
-            measured.iter().flat_map(|names| self.relevant_pieces(names)).enumerate()
+            measured.iter().flat_map(|names| self.relevance(names, &is_used)).enumerate()
         {
-            let at = more.trailing_zeros() as usize;
-            if more.is_power_of_two()
-                && more & masks[template] == 0
+            let at = more.mask.trailing_zeros() as usize;
+            if more.mask.is_power_of_two()
+                && !relevance[template].matters(at)
                 && self.has_number_at(template, at)
             {
                 measured_at[template] = at;
             }
-            masks[template] |= more;
+            relevance[template].mask |= more.mask;
         }
-        let matters = |mask: u64, at: usize| at >= 64 || mask >> at & 1 == 1;
         let mut is_read = vec![false; self.kinds.len()];
-        for (template, &mask) in masks.iter().enumerate() {
+        for template in used() {
             for (at, &piece) in self.pieces_of(template).iter().enumerate() {
-                is_read[self.piece_columns[piece as usize] as usize] |= matters(mask, at);
+                is_read[self.piece_columns[piece as usize] as usize] |=
+                    relevance[template].matters(at);
             }
         }
-        // With no variable to read, a row's template is its class.
+        // With no variable to read, a row's template gives its class.
         let reads_any = is_read.contains(&true);
         let reads_pool = is_read.iter().zip(&self.kinds).any(|(&is, kind)| is && kind.is_pooled());
         let open = || self.cursor(variables, |at| is_read[at], reads_pool);
@@ -254,16 +230,17 @@ impl Templates {
 
         // A class is a template, narrowed by one value after another.
         let mut narrowed = HashMap::new();
-        let mut numbers = vec![u32::MAX; masks.len()];
+        let mut numbers = vec![u32::MAX; is_used.len()];
         let mut classes = Vec::with_capacity(rows.len());
         let mut next = 0;
         let mut digits = vec![0; measured.map_or(0, |_| rows.len())];
         for row in rows.iter().map(|&row| row as usize) {
-            let mut class = self.rows[row] as usize;
+            let template = self.rows[row] as usize;
+            let mut class = relevance[template].alike as usize;
             if let Some(cursor) = &mut cursor {
-                let mask = masks[class];
+                let relevance = &relevance[template];
                 let time = times.get(row).copied().unwrap_or(0);
-                let measured_at = measured_at[class];
+                let measured_at = measured_at[template];
                 let narrow = |at, value| {
                     if at == measured_at {
                         return digits[classes.len()] = value;
@@ -275,7 +252,7 @@ impl Templates {
                 };
                 (next..row)
                     .try_for_each(|skipped| cursor.skip(skipped, |_| ()))
-                    .and_then(|()| cursor.values(row, time, |at| matters(mask, at), narrow))
+                    .and_then(|()| cursor.values(row, time, |at| relevance.matters(at), narrow))
                     .ok_or_else(|| damaged("a row's variables"))?;
                 next = row + 1;
             }
@@ -284,7 +261,7 @@ impl Templates {
                 firsts.push(row);
             }
             classes.push(numbers[class]);
-            if numbers.len() > masks.len() + rows.len() / 2 {
+            if numbers.len() > is_used.len() + rows.len() / 2 {
                 return Ok(None);
             }
         }

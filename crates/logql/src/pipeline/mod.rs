@@ -14,7 +14,7 @@ mod step;
 
 use itertools::Itertools;
 use treering_core::{Error, Result};
-use treering_logs::{Positional, Prefilter};
+use treering_logs::{Parsers, Prefilter};
 use treering_template::{record, scanner, work};
 
 use self::line_filter::LineTest;
@@ -52,7 +52,7 @@ pub struct Pipeline {
 /// See [`treering_logs::Unit::abridge`].
 pub struct FieldsRead {
     pub names: Vec<String>,
-    pub parsers: Vec<Positional>,
+    pub parsers: Parsers,
     /// The names of the unwrapped label, if it is read only as a number. They are then not in `names`.
     pub measured: Option<Vec<String>>,
 }
@@ -152,20 +152,24 @@ impl Pipeline {
 
     /// All that it takes from a line, if storage can follow each of its parsers.
     pub fn fields_read(&self) -> Option<FieldsRead> {
-        let mut parsers = Vec::new();
+        let mut parsers = Parsers::default();
         for step in &self.steps {
             match step {
                 // Lines of one template have one outline.
-                Step::Json | Step::Outline(_) => {}
-                Step::Logfmt(parser) if !parser.strict && parser.fields.is_empty() => {}
-                Step::Pattern(pattern) => parsers.push(pattern.reach(&self.wanted)),
-                Step::Regexp(regex) if !self.is_timed => parsers.push(reach::of_expression(regex)?),
+                Step::Json | Step::Outline(_) => parsers.reads_keys = true,
+                Step::Logfmt(parser) if !parser.strict && parser.fields.is_empty() => {
+                    parsers.reads_keys = true
+                }
+                Step::Pattern(pattern) => parsers.positional.push(pattern.reach(&self.wanted)),
+                Step::Regexp(regex) if !self.is_timed => {
+                    parsers.positional.push(reach::of_expression(regex)?)
+                }
                 _ if step.uses_line() => return None,
                 _ => {}
             }
         }
         // A capture may end within a number, so that number's digits say nothing of its value.
-        let (wanted, measured) = if parsers.is_empty() {
+        let (wanted, measured) = if parsers.positional.is_empty() {
             (&self.wanted_as_text, self.unwrapped())
         } else {
             (&self.wanted, None)

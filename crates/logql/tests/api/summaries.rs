@@ -310,12 +310,13 @@ async fn positional_parsers_find_in_columns_what_they_find_in_text() {
     let shapes = [
         r#"I - "GET /a/N HTTP/V" S N"#,
         "2027-01-0D 12:0D:1D ERROR took=Nms W",
-        "E011D N.D W took=S\nat X",
+        "E011D N.D W took=S\nat XF",
         "W X took S,N é",
         "N",
     ];
     let lines = (0..5000).map(|at| {
         let spell = |character| match character {
+            'F' => String::from_iter((0..rng.random_range(0..40)).map(|_| "\nat f(a.go:1) 7")),
             'D' => rng.random_range(1..3).to_string(),
             'I' => format!("10.1.{}.1", rng.random_range(0..2)),
             'N' => ["1", "11", "50", "200"].choose(rng).unwrap().to_string(),
@@ -330,7 +331,7 @@ async fn positional_parsers_find_in_columns_what_they_find_in_text() {
             r#"app="a""#,
             START + at * SECOND / 2,
             &text,
-            ["", "", r#"b="7""#][at as usize % 3],
+            ["", r#"b="7""#, r#"b="8" e="1""#, r#"c="x""#][at as usize % 4],
         )
     });
     let lines = Vec::from_iter(lines);
