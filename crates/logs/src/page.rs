@@ -2,7 +2,7 @@
 
 use std::sync::{
     Arc, OnceLock,
-    atomic::{AtomicBool, Ordering},
+    atomic::{AtomicU32, Ordering},
 };
 
 use bytes::Bytes;
@@ -13,6 +13,9 @@ use treering_files::Weigh;
 
 use crate::{levels::Levels, rows::Times};
 
+/// Making a page's filters costs about as much as so many searches of its text.
+const SEARCHES_PER_SIEVE: u32 = 5;
+
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Page {
     pub times: Arc<Times>,
@@ -21,7 +24,7 @@ pub(crate) struct Page {
     is_compressed: bool,
     ends: Vec<u32>,
     #[serde(skip)]
-    was_searched: AtomicBool,
+    searches: AtomicU32,
     #[serde(skip)]
     sieve: OnceLock<Sieve>,
 }
@@ -45,7 +48,7 @@ impl Page {
             text: text.into(),
             is_compressed,
             ends,
-            was_searched: Default::default(),
+            searches: Default::default(),
             sieve: Default::default(),
         }
     }
@@ -59,10 +62,11 @@ impl Page {
         Strings::from_parts(text.ok_or_else(|| damaged("a page"))?, self.ends.clone())
     }
 
-    /// The filters of its ids. The second search makes them, so that a page which nobody searches
-    /// pays nothing.
+    /// The filters of its ids, once searching without them has cost as much as making them does.
     pub fn sieve(&self) -> Result<Option<&Sieve>> {
-        if self.sieve.get().is_none() && self.was_searched.swap(true, Ordering::Relaxed) {
+        if self.sieve.get().is_none()
+            && self.searches.fetch_add(1, Ordering::Relaxed) >= SEARCHES_PER_SIEVE
+        {
             let _ = self.sieve.set(Sieve::of_ids(&self.texts()?));
         }
         Ok(self.sieve.get())

@@ -17,6 +17,9 @@ use crate::Shard;
 
 /// More values than this are joined, which copies them. Until then each may hold times that are void.
 const MAX_VALUES: usize = 6;
+/// A task waits for no claim that is over this many times longer than what it wants of it. That claim's task
+/// may be heavy where this one is cheap, and get no core for seconds.
+const MAX_AWAITED_TO_WANTED: i64 = 4;
 
 /// A result whose parts each come from the records of one time.
 pub trait Timed: Weigh + Sized {
@@ -192,7 +195,9 @@ impl<'a, T: Timed> Timeline<'a, T> {
             }
             let mut awaited = Vec::new();
             for (time, stamp) in &state.claims {
-                awaited.extend(void::<T>(stamp, self.survey).gaps(*time));
+                if length(time.intersect(self.wanted)) >= length(*time) / MAX_AWAITED_TO_WANTED {
+                    awaited.extend(void::<T>(stamp, self.survey).gaps(*time));
+                }
             }
             let awaited = TimeSet::from_iter(awaited);
             let times = pick(gaps.ranges().iter().flat_map(|&gap| awaited.gaps(gap)).collect());
@@ -213,7 +218,7 @@ impl<'a, T: Timed> Timeline<'a, T> {
         self.known.fill_from(&fresh);
         {
             let mut state = self.shared.state.lock();
-            let length = self.wanted.end.0.saturating_sub(self.wanted.start.0);
+            let length = length(self.wanted);
             state.longest_nanos = state.longest_nanos.max(length);
             // Windows of any length that end near the present lose nothing to each other.
             let margin = (state.longest_nanos - length).saturating_add(state.longest_nanos / 8);
@@ -248,6 +253,10 @@ impl<T: Timed> State<T> {
     fn true_within(&self, time: TimeRange, survey: &Survey) -> Stretches<T> {
         self.stretches.cut(time, &void::<T>(&self.stamp, survey))
     }
+}
+
+fn length(time: TimeRange) -> i64 {
+    time.end.0.saturating_sub(time.start.0)
 }
 
 /// The times at which a result with this stamp may be wrong.
@@ -330,6 +339,10 @@ mod tests {
         assert_eq!(second.claim(3).await.unwrap().times, [time(90, 110)]);
         second.add(time(90, 110), Arc::new(Nothing));
         assert!(second.claim(3).now_or_never().is_none());
+
+        let mut short =
+            Timeline::<Nothing>::open(results.clone(), &shard, &(), &surveys[0], time(70, 80));
+        assert_eq!(short.claim(3).now_or_never().flatten().unwrap().times, [time(70, 80)]);
 
         // The first shows its newer half, under its older stamp, and is cancelled.
         first.add(time(50, 110), Arc::new(Nothing));
