@@ -8,14 +8,18 @@ use treering_files::Weigh;
 
 use super::{Hits, hits::Keys};
 use crate::{
-    Column, Field, TraceId, column::NO_VALUE, identity::sort_and_drop_repeats, rows::Rows,
-    source::duration_nanos, values::Interner,
+    Column, Field, TraceId,
+    column::NO_VALUE,
+    identity::sort_and_drop_repeats,
+    rows::Rows,
+    source::{Frame, Trace, duration_nanos},
+    values::Interner,
 };
 
 /// A result's row, and what it takes to sort one.
 const ROW_BYTES: usize = 64;
 
-/// Spans without repeats, as columns, grouped by trace. A whole trace's are ordered by start,
+/// Spans without repeats, as columns, grouped by trace. Within one they are ordered by start,
 /// span id and content. They count against their query's memory while they live.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Spans {
@@ -68,7 +72,7 @@ impl Spans {
         Self::concatenate(query, all, fields).await
     }
 
-    /// The spans as they lie in their sources. No two may tie.
+    /// The traces' pieces as they lie in their sources. No two spans may tie.
     pub(super) async fn concatenate(query: &Query, all: &[Hits], fields: &[Field]) -> Result<Self> {
         let count = all.iter().map(|hits| hits.rows.len()).sum();
         let mut charge = Charge::new(query);
@@ -81,19 +85,20 @@ impl Spans {
             charge,
             ..Self::default()
         };
-        let mut firsts = Vec::with_capacity(all.len());
+        // For each source, its first span's position, and its rows in their order here.
+        let mut placed = Vec::with_capacity(all.len());
         for Hits { source, rows } in all {
             let frame = source.frame();
             let first = spans.starts.len();
-            firsts.push(first as u32);
-            let mut last_trace = None;
-            for (position, (trace, _)) in (first..).zip(frame.with_traces(rows)) {
-                match spans.traces.last_mut() {
-                    Some((_, rows)) if last_trace == Some(trace.rows.start) => rows.end += 1,
-                    _ => spans.traces.push((trace.id, position..position + 1)),
-                }
-                last_trace = Some(trace.rows.start);
+            let mut ordered = Vec::with_capacity(rows.len());
+            for (trace, piece) in trace_pieces(frame, rows) {
+                let start = ordered.len();
+                ordered.extend_from_slice(piece);
+                ordered[start..]
+                    .sort_unstable_by_key(|&row| (frame.starts[row as usize], frame.id(row)));
+                spans.traces.push((trace.id, first + start..first + ordered.len()));
             }
+            let rows = ordered;
             let each = || rows.iter().map(|&row| row as usize);
             spans.span_ids.extend(rows.iter().map(|&row| frame.id(row)));
             spans.parent_ids.extend(each().map(|row| frame.parent_id(row)));
@@ -101,9 +106,13 @@ impl Spans {
             spans
                 .durations_nanos
                 .extend(each().map(|row| duration_nanos(frame.starts[row], frame.ends[row])));
+            placed.push((first as u32, rows));
         }
         for field in fields {
-            let moves = |source: usize| all[source].rows.iter().copied().zip(firsts[source]..);
+            let moves = |source: usize| {
+                let (first, rows) = &placed[source];
+                rows.iter().copied().zip(*first..)
+            };
             spans.columns.push(project(all, moves, count, field, &mut spans.charge)?);
             budget::give_way().await;
         }
@@ -158,6 +167,23 @@ pub(super) enum Grouping {
     Settled,
 }
 
+/// Cuts `rest`, whose rows rise, into those of each of the frame's traces.
+fn trace_pieces<'a>(
+    frame: &'a Frame,
+    mut rest: &'a [u32],
+) -> impl Iterator<Item = (&'a Trace, &'a [u32])> {
+    let mut traces = &frame.traces[..];
+    std::iter::from_fn(move || {
+        let &row = rest.first()?;
+        traces = &traces[usize::from(traces[0].rows.end <= row)..];
+        if traces[0].rows.end <= row {
+            traces = &traces[traces.partition_point(|trace| trace.rows.end <= row)..];
+        }
+        let length = rest.iter().take_while(|&&row| row < traces[0].rows.end).count();
+        Some((&traces[0], rest.split_off(..length)?))
+    })
+}
+
 /// Whether two rows may have the same start and span id.
 ///
 /// A bit for each row's hash finds the few rows that are worth comparing. Unlike a set of all, it fits a core's cache.
@@ -208,19 +234,8 @@ impl Order {
         // Each trace's stretch of each source's rows.
         let mut pieces: Vec<(Key, &TraceId, u32, &[u32])> = Vec::new();
         for (source, hits) in (0..).zip(all) {
-            let mut traces = &hits.source.frame().traces[..];
-            let mut rest = &hits.rows[..];
-            while let Some(&row) = rest.first() {
-                traces = &traces[usize::from(traces[0].rows.end <= row)..];
-                if traces[0].rows.end <= row {
-                    traces = &traces[traces.partition_point(|trace| trace.rows.end <= row)..];
-                }
-                let trace = &traces[0];
-                let rows;
-                (rows, rest) =
-                    rest.split_at(rest.iter().take_while(|&&row| row < trace.rows.end).count());
-                pieces.push((trace.key, &trace.id, source, rows));
-            }
+            let of_source = trace_pieces(hits.source.frame(), &hits.rows);
+            pieces.extend(of_source.map(|(trace, rows)| (trace.key, &trace.id, source, rows)));
         }
         pieces.sort_unstable_by(|a, b| a.0.cmp(&b.0).then_with(|| a.1.cmp(b.1)));
         let mut picks = Vec::with_capacity(all.iter().map(|hits| hits.rows.len()).sum());
