@@ -11,4 +11,4 @@ databases, and then its standby, whose openings took 0.7 s. Two seconds later th
 
 **Fix.** No excuse was mended: [the test of late writes is gone](../one-allocator.md), with its excuses. Each owner is now judged by its own machine and its standby's, so one verdict cannot hold back another.
 
-**Test.** `each_of_two_late_writers_that_lose_cpu_is_cordoned_within_5_s`, on 40 seeds.
+**Test.** `each_of_two_late_writers_that_lose_cpu_is_cordoned_within_5_s`, on 152 seeds.

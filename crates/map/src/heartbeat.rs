@@ -41,6 +41,8 @@ pub struct Heartbeat {
     pub busy: f32,
     /// The share of `cores` that its machine would give it, however much it used.
     pub supply: f32,
+    /// The share that its hypervisor has taken in the last seconds, which may be a burst.
+    pub stolen: f32,
     /// The share of its memory for tables that they hold.
     pub memory: f32,
     /// The databases that it has loaded as a replica.

@@ -8,6 +8,8 @@ use treering_map::timers::HEARTBEAT_EVERY;
 
 /// Steal counts once it has lasted for so many seconds, since touching fresh memory brings bursts of it.
 const STEAL_SECONDS: usize = 15;
+/// Placement also goes by the mean steal of so many seconds, since a handoff costs less than a failover.
+const MEAN_STEAL_SECONDS: usize = 8;
 /// No node counts as having under this share of its cores. One that cannot keep up with that is cordoned.
 const LEAST_SHARE: f32 = 0.5;
 /// Other programs count once they have left it under this share for so many seconds. Before that they
@@ -72,6 +74,14 @@ impl Capacity {
     pub fn core_wait(&self, now: Duration) -> Duration {
         let state = self.0.lock();
         state.last_wait.max(now.saturating_sub(state.errand_since.unwrap_or(now)))
+    }
+
+    /// The share of its cores that its hypervisor has lately taken.
+    pub fn stolen(&self) -> f32 {
+        let readings = &self.0.lock().readings;
+        readings.front().zip(readings.get(MEAN_STEAL_SECONDS)).map_or(0.0, |(new, old)| {
+            new.supply.stolen.saturating_sub(old.supply.stolen).div_duration_f32(new.at - old.at)
+        })
     }
 
     /// The share of its `cores` that it could use.

@@ -275,6 +275,7 @@ impl Candidate for Membership {
             },
             cores,
             busy: busy as f32,
+            stolen: self.capacity.stolen(),
             supply: self.capacity.share(cores),
             memory: (held + self.writer.followers.memory_bytes()) as f32
                 / config.memory_bytes.max(1) as f32,

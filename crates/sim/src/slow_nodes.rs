@@ -254,7 +254,7 @@ fn a_late_writer_is_cordoned_if_its_hypervisor_takes_much_of_its_cpu_and_not_of_
 
 #[test]
 fn each_of_two_late_writers_that_lose_cpu_is_cordoned_within_5_s() {
-    let miss = first_failing_seed(8..48, |seed| {
+    let miss = first_failing_seed(8..160, |seed| {
         let scenario = async { cordons_for_stolen_cpu(Cluster::usual(seed, 24).await).await };
         Some(simulate(scenario)).filter(|&cordons| cordons < 2)
     });

@@ -112,7 +112,11 @@ impl Share {
 
     /// The lowest takes first. Sums of the same costs differ in their last bits, which must not count.
     fn rank(&self) -> impl Ord + use<> {
-        let level = (self.level_with(0.0).max(0.0) as f32).to_bits();
+        self.rank_with(0.0)
+    }
+
+    fn rank_with(&self, more: f64) -> impl Ord + use<> {
+        let level = (self.level_with(more).max(0.0) as f32).to_bits();
         (level, self.node.databases + self.ranges.len(), Reverse(self.node.steady_for))
     }
 
@@ -196,7 +200,7 @@ impl Deal<'_> {
             let fits = share.level_with(database.cost.most) <= most;
             let nearness = (share.kin_of(database), neighbour == Some(*id));
             let nearness = if fits { nearness } else { (0, false) };
-            (database.failures.get(id), Reverse(nearness), share.rank())
+            (database.failures.get(id), Reverse(nearness), share.rank_with(database.cost.most))
         });
         if let Some((&owner, _)) = best {
             self.give(range, owner);
@@ -272,13 +276,13 @@ fn gains(giver: &Share, taker: &Share, database: &Database) -> bool {
     let cost = database.cost;
     let high = (giver.cost.least - cost.least + cost.most) / giver.node.cores;
     let after = taker.level_with(cost.most);
-    // An idle guest shows no steal, so a node's only database would tour the idle ones.
-    if taker.ranges.is_empty() || giver.ranges.len() == 1 {
-        return giver.ranges.len() > 1 && after < giver.level_with(0.0);
+    let is_alone = giver.ranges.len() == 1;
+    if taker.ranges.is_empty() && !is_alone {
+        return after < giver.level_with(0.0);
     }
     (taker.node.has_room || database.place == Place::Wanted)
         && taker.level_with(0.0) < high * (1.0 - GAIN)
-        && after < high * (1.0 - MARGIN)
+        && after < high * (1.0 - if is_alone { GAIN } else { MARGIN })
 }
 
 #[cfg(test)]

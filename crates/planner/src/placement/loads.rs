@@ -2,7 +2,7 @@
 //!
 //! The unit of cost is a byte a second of writes. Queries count as the writes that would take as much CPU.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, ops::Range, time::Duration};
 
 use treering_core::{DatabaseId, Key};
 use treering_map::{
@@ -22,6 +22,12 @@ const USUAL_CORES: f64 = 0.4;
 const MOST_QUERY_CORES: f64 = 0.25;
 /// Placement goes by what has lasted for about this long, since a move takes seconds to pay.
 const MEMORY: Duration = Duration::from_secs(20);
+/// Steal under the first share is usual, and at the second a node is worth next to nothing. It stalls
+/// threads that others wait for, and what is left must first do the node's work as a gateway and a standby.
+const STEAL: Range<f64> = 0.2..0.55;
+const LEAST_WORTH: f64 = 0.1;
+/// Steal falls once a guest has less to do, so the worst is forgotten only over this long.
+const STEAL_MEMORY: Duration = Duration::from_secs(300);
 
 /// A figure as it was last reported, and its moving average.
 #[derive(Clone, Copy, Default)]
@@ -60,6 +66,17 @@ pub(super) struct MemberLoad {
     pub cores: Trend,
     pub busy_cores: Trend,
     pub query_cores: Trend,
+    /// The cores that it was started with, and the largest share of them that was lately stolen.
+    size: f64,
+    worst_steal: f64,
+}
+
+impl MemberLoad {
+    /// The cores by which it is dealt databases.
+    pub fn capacity(&self) -> f64 {
+        let worth = (STEAL.end - self.worst_steal) / (STEAL.end - STEAL.start);
+        self.cores.lasting.min(self.size * worth.max(LEAST_WORTH))
+    }
 }
 
 #[derive(Default)]
@@ -120,7 +137,11 @@ impl Loads {
                 cores: Trend::steady(cores),
                 busy_cores: Trend::default(),
                 query_cores: Trend::default(),
+                size: beat.cores.into(),
+                worst_steal: 0.0,
             });
+            let steal_kept = kept.powf(MEMORY.div_duration_f64(STEAL_MEMORY));
+            load.worst_steal = f64::from(beat.stolen).max(load.worst_steal * steal_kept);
             load.cores.note(cores, kept);
             load.busy_cores.note(busy_cores, kept);
             load.query_cores.note(query_cores, kept);

@@ -154,7 +154,7 @@ impl Placer {
         let mut nodes = BTreeMap::from_iter(takers.map(|(&id, &steady_for)| {
             let load = self.loads.by_member[&id];
             let has_room = load.busy_cores.recent < load.cores.recent * FULL;
-            (id, Node { cores: load.cores.lasting, has_room, databases: 0, steady_for })
+            (id, Node { cores: load.capacity(), has_room, databases: 0, steady_for })
         }));
         let elsewhere = map.awake().filter(|database| database.id.epoch != map.epochs[index].id);
         for owner in elsewhere.filter_map(|database| self.moves.destination(&database)) {

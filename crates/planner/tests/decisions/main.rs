@@ -124,6 +124,7 @@ impl Bench {
             cores: 4.0,
             busy: 0.03,
             supply: 1.0,
+            stolen: 0.0,
             memory: 0.0,
             warm_replicas: followed.map(|(&id, _)| id).collect(),
             query_cores: Vec::new(),

@@ -84,3 +84,20 @@ fn members_that_lose_half_of_their_cores_and_keep_up_hand_over_half_of_their_dat
     let mut members = bench.stored.iter().flat_map(|(_, map)| map.members.values());
     assert!(members.all(|member| member.cordon.is_none()));
 }
+
+#[test]
+fn an_owner_that_loses_half_to_steal_hands_all_over_and_gets_none_back_when_idleness_hides_that() {
+    let mut bench = Bench::with_members(12);
+    bench.join(12..24);
+    bench.run(seconds(20));
+    bench.adjust = Box::new(|map, beat| {
+        let owns = owners(map).contains(&beat.from);
+        beat.stolen = if beat.from.0 == 23 && owns { 0.5 } else { beat.from.0 as f32 / 150.0 };
+    });
+    for length in [5, 60] {
+        bench.run(seconds(length));
+        let shares = bench.shares();
+        assert_eq!((shares[23], shares.iter().max()), (0, Some(&3)));
+    }
+    assert!(bench.map().members.values().all(|member| member.cordon.is_none()));
+}

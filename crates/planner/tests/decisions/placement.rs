@@ -32,7 +32,7 @@ impl Bench {
         assert_eq!([pairs.len(), owners, standbys, members], [logs, logs, logs, all], "{pairs:?}");
     }
 
-    fn join(&mut self, ids: impl Iterator<Item = u64>) {
+    pub fn join(&mut self, ids: impl Iterator<Item = u64>) {
         self.running.extend(ids.map(|id| (MemberId(id), Default::default())));
     }
 
