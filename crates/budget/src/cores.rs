@@ -63,6 +63,8 @@ struct State {
     /// What writes leave, in whole cores that change at each tick, and the fraction carried over.
     free_cores: usize,
     carried: f64,
+    /// See [`Budget::observe_unused_cores`].
+    unused_cores: f64,
     floors: [u32; 5],
     /// Since when cheap queries have had a thread without a break.
     cheap_since: Option<Instant>,
@@ -111,6 +113,7 @@ impl Cores {
             polls: Vec::new(),
             free_cores: count,
             carried: 0.0,
+            unused_cores: 0.0,
             floors: FLOORS,
             cheap_since: None,
             stop_credit: LONGEST_STOP.as_secs_f64(),
@@ -158,6 +161,13 @@ impl Budget {
     /// The CPU time that each class has used, in the order of [`Class::ALL`].
     pub fn cpu_time(&self) -> [CpuTime; 5] {
         self.0.cores.state.lock().used
+    }
+
+    /// Takes a measurement of the cores that have lately gone unused. Writes' threads count as needing a core
+    /// while they wait for one, which they also do in bursts and wake-ups on a machine that is partly idle.
+    /// These cores are taken off that need.
+    pub fn observe_unused_cores(&self, cores: f64) {
+        self.0.cores.state.lock().unused_cores = cores;
     }
 
     /// What queriers may send here without asking.
@@ -323,7 +333,7 @@ impl Budget {
             let for_link = is_due.then(|| self.0.downloads.waiting_queries());
             let mut state = self.0.cores.state.lock();
             let Cores { count, write_threads, .. } = &self.0.cores;
-            let left = *count as f64 - write_threads.cores_needed();
+            let left = *count as f64 - (write_threads.cores_needed() - state.unused_cores).max(0.0);
             let free = left.max(0.0) + state.carried;
             // The average alone counts their waits too, and so is high whenever the cores are full.
             let are_short = left <= 0.0 && state.stop_credit < LONGEST_STOP.as_secs_f64() / 4.0;

@@ -24,8 +24,11 @@ use crate::Rank;
 const FULL_WEIGHT: usize = 4;
 /// Kinds of query are counted by their hash in this many cells. Two that share one only share their room.
 const CELLS: usize = 1 << 12;
-/// Granted room is kept this long for a task that does not come, as when its query waits for another worker.
-const KEPT_FOR: Duration = Duration::from_millis(300);
+/// While every core has a query, granted room is kept this long for a task that does not come, as when its
+/// query waits for another worker. Else one free place would be granted to the whole line.
+const KEPT_WHILE_BUSY: Duration = Duration::from_millis(300);
+/// While a core has none, it is kept only for a round trip. So one slow worker makes no other stand idle.
+const KEPT_WHILE_IDLE: Duration = Duration::from_millis(5);
 
 /// Hashes of what a query asks.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -106,6 +109,7 @@ impl Grants {
 
 /// Reads no clock, so that a simulation can drive it.
 pub struct Room {
+    cores: usize,
     size: usize,
     cells: Box<[usize; CELLS]>,
     rules: usize,
@@ -125,6 +129,7 @@ impl Room {
     /// Even queries of one text may be two for each core and two more, so that no core idles between them.
     pub fn new(cores: usize) -> Self {
         Self {
+            cores,
             size: FULL_WEIGHT * (2 * cores + 2),
             cells: Box::new([0; CELLS]),
             rules: 0,
@@ -251,7 +256,9 @@ impl Room {
 
     /// Takes back room that was not used, and forgets those that have left. Call it some hundred times a second.
     pub fn review(&mut self, now: Instant) {
-        while let Some((_, kind)) = self.kept.pop_front_if(|(since, _)| now >= *since + KEPT_FOR) {
+        let is_busy = self.rules + self.cheap + self.heavy >= self.kept.len() + self.cores;
+        let kept_for = if is_busy { KEPT_WHILE_BUSY } else { KEPT_WHILE_IDLE };
+        while let Some((_, kind)) = self.kept.pop_front_if(|(since, _)| now >= *since + kept_for) {
             self.leave(Occupant { kind, is_heavy: false });
         }
         let gone = self.line.extract_if(.., |_, waiter| waiter.grant.is_closed());
@@ -321,8 +328,8 @@ mod tests {
         room.leave(Occupant { kind: Kind::of(&aged(0)), is_heavy: false });
         room.grants(now).send();
         assert_eq!((old.try_recv().ok(), young.try_recv().ok()), (Some(()), None));
-        room.review(now + KEPT_FOR);
-        room.grants(now + KEPT_FOR).send();
+        room.review(now + KEPT_WHILE_BUSY);
+        room.grants(now + KEPT_WHILE_BUSY).send();
         assert_eq!(young.try_recv(), Ok(()));
     }
 }

@@ -131,6 +131,12 @@ async fn heavy_queries_have_only_their_floor_while_writes_use_every_core() {
     }
     sleep(Duration::from_millis(500)).await;
     let crowded = share_of_a_thread().await;
+    budget.observe_unused_cores(2.0);
+    let beside_waits = share_of_a_thread().await;
+    assert!(
+        beside_waits > 1.0,
+        "{beside_waits} of a thread beside writes that leave the cores idle"
+    );
     is_over.store(true, SeqCst);
     writes.shutdown_background();
     assert!(

@@ -1,6 +1,9 @@
 //! Runs a query's task on this node, for its own querier or another's.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -63,6 +66,10 @@ impl Worker {
         self.node.check_addressee(Some(addressee))?;
         let room = match request {
             Request::Room(order) => {
+                let began = Instant::now();
+                defer!(
+                    metrics::histogram!("treering_query_room_wait_seconds").record(began.elapsed())
+                );
                 self.budget.room(rank, order).await;
                 Ok(Bytes::new())
             }

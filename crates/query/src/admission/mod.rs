@@ -76,10 +76,12 @@ impl Credits {
             Some(position) => ask(shares.swap_remove(position), first_order).await?,
             None => Vec::new(),
         };
-        let lacking = Vec::from_iter(shares.extract_if(.., |share| !self.spend(worker_of(share))));
+        let lacking = shares.extract_if(.., |share| !self.has_credit(worker_of(share)));
+        let asks = Vec::from_iter(lacking.map(|share| ask(share, Order::OldestFirst)));
+        admitted.extend(try_join_all(asks).await?.into_iter().flatten());
+        // Only now, or the credit of all the others would lapse while one worker is waited for.
+        shares.iter().for_each(|share| self.spend(worker_of(share)));
         admitted.extend(shares);
-        let ask = |share| ask(share, Order::OldestFirst);
-        admitted.extend(try_join_all(lacking.into_iter().map(ask)).await?.into_iter().flatten());
         Ok(admitted)
     }
 
@@ -93,17 +95,48 @@ impl Credits {
     }
 
     /// A worker that has never replied is sent one task without being asked.
-    fn spend(&self, worker: MemberId) -> bool {
+    fn has_credit(&self, worker: MemberId) -> bool {
+        self.0.lock().get(&worker).is_none_or(|granted| granted.is_usable(Instant::now()))
+    }
+
+    fn spend(&self, worker: MemberId) {
         let now = Instant::now();
-        let credit = Credit { tasks: 1, waiting: 0 };
+        let unheard = Granted { credit: Credit::default(), heard_at: now, first_used_at: None };
         let mut all = self.0.lock();
-        let granted =
-            all.entry(worker).or_insert(Granted { credit, heard_at: now, first_used_at: None });
-        let is_usable = granted.is_usable(now);
-        if is_usable {
-            granted.credit.tasks -= 1;
-            granted.first_used_at.get_or_insert(now);
-        }
-        is_usable
+        let granted = all.entry(worker).or_insert(unheard);
+        granted.credit.tasks = granted.credit.tasks.saturating_sub(1);
+        granted.first_used_at.get_or_insert(now);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::RefCell;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn credit_lapses_without_a_reply_but_not_while_another_worker_is_waited_for() {
+        let credits = Credits::default();
+        let [calm, full] = [1, 2].map(MemberId);
+        credits.note(calm, Credit { tasks: 9, waiting: 0 });
+        credits.note(full, Credit::default());
+        let asked_of = async |workers: &[MemberId]| {
+            let asked = RefCell::new(Vec::new());
+            let ask = |worker, _| {
+                asked.borrow_mut().push(worker);
+                async move {
+                    tokio::time::sleep(2 * LAPSES_AFTER).await;
+                    Ok(vec![worker])
+                }
+            };
+            let room =
+                credits.take_room(workers.to_vec(), |&worker| worker, Order::OldestFirst, ask);
+            assert_eq!(room.await.unwrap().len(), workers.len());
+            asked.take()
+        };
+        assert_eq!(asked_of(&[calm, full]).await, [full]);
+        assert_eq!(asked_of(&[calm, full]).await, [full]);
+        assert_eq!(asked_of(&[calm]).await, [calm]);
     }
 }

@@ -336,6 +336,22 @@ fn a_flood_refuses_no_query_of_another_shape_or_tenant() {
 }
 
 #[test]
+fn queries_that_wait_for_a_very_slow_worker_keep_no_others_from_idle_ones() {
+    let broad = Shape { share: 0.025, ..SEARCH };
+    let mix = [Shape { share: 0.85, ..PANEL }, broad, broad, broad, broad, broad, broad];
+    // The other nodes are then 40% busy.
+    let outcomes = simulate(48, 0.05, &mix, &[(8.0, 14)]);
+    let panels = Figures::of(&outcomes, 10..14).shape(0);
+    println!(
+        "{:.3} of panels answered, with {:.2} asks a task",
+        panels.answered_share(),
+        panels.asks_per_task()
+    );
+    // A twelfth of them need the slow worker.
+    assert!(panels.answered_share() > 0.91);
+}
+
+#[test]
 fn calm_queries_hardly_ever_ask_and_a_burst_is_worked_off() {
     let outcomes = simulate(48, 1.0, &INCIDENT, &[(0.3, 5), (2.0, 2), (0.5, 8)]);
     let asks = Figures::of(&outcomes, 1..5).asks_per_task();

@@ -29,6 +29,7 @@ mod starting;
 mod telemetry;
 pub mod tenants;
 mod threads;
+mod unused_cores;
 mod zones;
 
 use std::{net::SocketAddr, sync::Arc, time::Duration};
@@ -123,6 +124,7 @@ async fn run_node(args: &Args, shares: &Shares, threads: &Threads, port: Port) -
     });
     let node = tokio::select! { node = join => node?, () = &mut stop => return Ok(()) };
     peers.join(&node.secret(), &args.store.to_string());
+    threads.control.spawn(unused_cores::keep_measuring(threads.budget.clone(), config.cores));
     threads.control.spawn(link::keep_timing_store(args.store.clone(), threads.budget.clone()));
     threads.control.spawn(link::keep_measuring(
         node.clone(),

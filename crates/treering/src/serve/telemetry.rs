@@ -57,6 +57,7 @@ const RECORDED_ELSEWHERE: &[(&str, &str)] = &[
     ("treering_write_duration_seconds", "Time from decoding a write to acknowledging it."),
     ("treering_query_duration_seconds", "Time to answer a query, its wait in the queue included. Status 499 means that its client gave up after a second or more."),
     ("treering_query_cpu_seconds", "CPU time of queries on all nodes, by outcome. A fetched byte counts as 3 ns. A task that was stopped before its reply counts at its worker, as cancelled_task."),
+    ("treering_query_room_wait_seconds", "How long other nodes' queries have waited for room at this node, if they had to ask."),
     ("treering_memory_allocated_bytes", "Memory in use on the heap. Resident memory also has free pages that are kept for reuse."),
     ("treering_memory_headroom_bytes", "Memory that the process can still take. At 0, writes and queries are refused."),
     ("treering_download_window_bytes", "The most that may be on its way from the store. It shrinks while the link is congested."),
