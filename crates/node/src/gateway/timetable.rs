@@ -37,8 +37,6 @@ pub(super) struct Timetable {
     /// writer's. That covers the network, the writer's backlog, and the clocks' difference.
     lags_nanos: VecDeque<i64>,
     median_lag_nanos: i64,
-    /// By how much more than one of those lags has exceeded their median.
-    jitter: Duration,
     last_sent: Option<Duration>,
     early_until: Duration,
 }
@@ -60,10 +58,7 @@ impl Timetable {
         // One that follows the tick before too closely would carry little.
         let is_useful =
             |lead: &Duration| now.monotonic < self.early_until && *lead < interval * 4 / 5;
-        // A request needs all its writers, so a message that often misses the tick helps hardly any.
-        let is_in_time = |lead: &Duration| *lead > self.jitter || *lead == LEADS[0];
-        let leads =
-            EARLY_LEADS.into_iter().filter(is_useful).chain(LEADS.into_iter().filter(is_in_time));
+        let leads = EARLY_LEADS.into_iter().filter(is_useful).chain(LEADS);
         let waits = leads.map(|lead| wait(lead).rem_euclid(nanos(interval).max(1)) as u64);
         now.monotonic + Duration::from_nanos(waits.min().unwrap_or_default())
     }
@@ -88,8 +83,6 @@ impl Timetable {
         let mut sorted = Vec::from(self.lags_nanos.clone());
         sorted.sort_unstable();
         self.median_lag_nanos = sorted[sorted.len() / 2];
-        let second_highest = sorted[sorted.len().saturating_sub(2)].max(self.median_lag_nanos);
-        self.jitter = Duration::from_nanos(second_highest.abs_diff(self.median_lag_nanos));
     }
 }
 
@@ -145,14 +138,6 @@ mod tests {
         let mut timetable = after_lags(&[]);
         timetable.note_receipt(Timestamp::MAX, wild);
         assert!((1001..1201).contains(&departure(&timetable, 1001, false)));
-    }
-
-    #[test]
-    fn a_writer_whose_lag_varies_gets_no_message_that_would_often_miss_its_tick() {
-        let left = |lags| [1135, 1177].map(|ready| departure(&after_lags(lags), ready, false));
-        assert_eq!(left(&[5, 5, 5, 5, 90]), [1176, 1190]);
-        assert_eq!(left(&[5, 5, 5, 12, 12]), [1176, 1334]);
-        assert_eq!(left(&[5, 5, 5, 90, 90]), [1334, 1334]);
     }
 
     #[test]
