@@ -212,11 +212,11 @@ impl Room {
         Some(awaited)
     }
 
-    /// Grants room for another node's task, but only with much to spare. The task costs more here than
+    /// Grants room for another node's task, but only if no query waits here. The task costs more here than
     /// beside its caches, so in a cluster that is evenly busy none may move.
     pub fn spare(&mut self, rank: &Rank, now: Instant) -> bool {
         let kind = Kind::of(rank);
-        let has_room = self.line.is_empty() && self.crowd(kind) < self.size / 2;
+        let has_room = self.line.is_empty() && self.crowd(kind) < self.size;
         if has_room {
             self.keep(kind, now);
         }

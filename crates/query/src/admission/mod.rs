@@ -24,7 +24,7 @@ pub use self::patience::Patience;
 /// Credit lapses this long after its first use, unless a reply renews it. So a worker that has become
 /// too busy to reply, or has stopped, is sent little more.
 const LAPSES_AFTER: Duration = Duration::from_millis(100);
-/// A worker that had no credit to give is not asked to stand in for another for this long.
+/// A worker at which queries were waiting is not asked to stand in for another for this long.
 const FULL_FOR: Duration = Duration::from_millis(200);
 /// A worker that has not replied for this long has probably left.
 const FORGOTTEN_AFTER: Duration = Duration::from_secs(600);
@@ -56,7 +56,7 @@ impl Credits {
 
     pub fn is_known_full(&self, worker: MemberId) -> bool {
         let is_full =
-            |granted: &Granted| granted.credit.tasks == 0 && granted.heard_at.elapsed() < FULL_FOR;
+            |granted: &Granted| granted.credit.waiting > 0 && granted.heard_at.elapsed() < FULL_FOR;
         self.0.lock().get(&worker).is_some_and(is_full)
     }
 
