@@ -71,4 +71,21 @@ fn a_metric_that_a_cutover_has_spread_is_summed_whole() {
             assert_eq!(only_value(&sum) as i64, SERIES as i64 * (1 + 2 * round));
         }
     }
+
+    // A graph in many phases gets standing sums on both sides, which each late scrape voids.
+    for phase in 0..8 {
+        scrape(cutover - 1000 * phase - 500);
+        let graph = |cache_control| -> Value {
+            let [start, end] = [-60, 30].map(|after| (cutover / 1000 + after - phase).to_string());
+            let url = format!("{}/api/v1/query_range", cluster.url(phase as usize % 4));
+            let range = [("query", SUM), ("start", &start), ("end", &end), ("step", "15")];
+            let request = HTTP.get(url).query(&range).header("cache-control", cache_control);
+            request.send().unwrap().error_for_status().unwrap().json().unwrap()
+        };
+        let kept = graph("max-age=60");
+        assert_eq!(kept, graph("no-store"));
+        let last = kept["data"]["result"][0]["values"].as_array().unwrap().last().unwrap();
+        assert_eq!(last[0], cutover / 1000 + 30 - phase);
+        assert_eq!(last[1], (SERIES as i64 * (6 + phase)).to_string());
+    }
 }
