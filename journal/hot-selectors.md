@@ -1,5 +1,7 @@
 # Keeping a hot selector's series decoded
 
+The layout of a view, and what it outlasts, have since changed: see [standing sums](standing-sums.md).
+
 **Problem.** Queries took 25 cores at the incident's peak, and their profile was flat. The log of each query's own CPU was not flat. On one node at 1% of Larkspur, five minutes into an incident:
 
 | Share of queries' CPU | |

@@ -39,7 +39,7 @@ A window that reaches across the cutover is evaluated by the pieces, on each ser
 
 ## Measured
 
-`examples/incident.rs` asks the seven large queries at the incident's rates on one shard, while samples arrive and the pods triple. It starts with nothing kept and an hour of history. Its three failing services are about 2.6 times as large as the benchmark's.
+`examples/incident.rs` asks the seven large queries at the incident's rates on one shard, while samples arrive and the pods triple. It starts with nothing kept and an hour of history. Its three failing services are about three times as large as the benchmark's.
 Builds were optimized without LTO, on a busy machine. With 370,000 series, three runs each in turns, in cores at the peak:
 
 | | Cluster sums | Overviews | Panels | Rules | Worst query, ms |
@@ -50,10 +50,23 @@ Builds were optimized without LTO, on a busy machine. With 370,000 series, three
 
 Standing sums were not measured without rows. At this size about half of the overviews' cost is their 5,000 groups, which does not grow with the series.
 
-FULL
+With a true quarter of the largest metric, 1.66M series and 780,000 buckets beside them, one run each. Cores, with the worst query's CPU-s in brackets:
+
+| Minute | Build | Cluster sums | Overviews | Panels | Rules |
+| --- | --- | --- | --- | --- | --- |
+| Calm, from cold | 5fdfce40 | 0.57 (0.7) | | 0.52 (0.8) | 0.18 |
+| | Now | **1.05 (2.1)** | | 0.42 **(5.7)** | 0.08 |
+| The surge's first | 5fdfce40 | 0.99 (0.9) | 1.17 (3.4) | 0.82 (1.1) | 0.85 |
+| | Now | 0.91 **(2.4)** | 0.55 **(7.8)** | 0.17 (0.2) | 0.30 |
+| Its second | 5fdfce40 | 0.86 (0.8) | 0.93 (2.2) | 0.61 (0.3) | 1.15 |
+| | Now | 0.22 (0.3) | 0.37 (0.4) | 0.26 (0.3) | 0.45 |
+| The peak | Now | 0.21 (0.1) | 0.36 (0.4) | 0.27 (0.3) | 0.51 |
+
+Four such shards would take 5.3 cores at the peak. That leaves out the small services' queries and every call between nodes, and the cache here is 4 GiB. The old build costs less here than the 24 cores that real nodes took, so only the ratios carry over.
+What is left is mostly a look at every series, and a look at every chain after each log record. By arithmetic the views of a quarter take 1.0 GB, which just fits their share of a 2 GiB cache.
 
 **What it costs.** A first fill evaluates 15 times the steps. In the calm first minute the cluster sums took 0.16 to 0.20 cores against 0.09 to 0.11, and the first hour of all errors took 1.2 to 1.8 s against 0.5.
-A node that takes over a range pays that again, since nothing is handed over. Half of it is decoding, and half is evaluation.
+For a true quarter all fills come to about 140 CPU-s. A node that takes over a range pays that again, since nothing is handed over. Half of it is decoding, and half is evaluation.
 
 ## Wrong guesses
 
