@@ -1,8 +1,8 @@
 //! What `/metrics` tells of the cost of writes and queries.
 
 use crate::{
-    harness::{Cluster, counter, eventually, now_millis, promql},
-    senders::{count_all_signals, write_all_signals},
+    harness::{Cluster, counter, eventually, get_json, now_millis, promql, treering},
+    senders::{count_all_signals, deliver, otlp_spans, span, write_all_signals},
 };
 
 const NODES: usize = 3;
@@ -62,4 +62,42 @@ fn bytes_between_nodes_are_counted_by_channel() {
 
     (0..NODES).for_each(|node| _ = count_all_signals(cluster.url(node), now_millis()));
     assert!(bytes("tasks") > 0);
+}
+
+/// The calls that queries make of other nodes. Those for a standby's word are shared, and those for
+/// files depend on who has compacted them, so both vary.
+fn query_calls(cluster: &Cluster) -> [u64; 3] {
+    let series = |kind| format!("treering_peer_calls_total{{kind={kind:?}}}");
+    ["Task", "Read", "Changes"].map(|kind| total(cluster, &series(kind)))
+}
+
+/// Counts all signals through every node, and returns the calls that this took.
+fn calls_to_count(cluster: &Cluster, expected: u64) -> [u64; 3] {
+    let before = query_calls(cluster);
+    for node in 0..NODES {
+        assert_eq!(count_all_signals(cluster.url(node), now_millis()), [expected; 3]);
+    }
+    let after = query_calls(cluster);
+    std::array::from_fn(|kind| after[kind] - before[kind])
+}
+
+#[test]
+fn a_cutover_that_splits_no_range_adds_no_call_to_a_query() {
+    let cluster = Cluster::start(NODES as u16, &[("TREERING_MAX_FUTURE", "10s")]);
+    let url = cluster.url(0);
+    let status = || get_json(url, "/admin/status", &[]);
+    write_all_signals(url, 0..500, now_millis());
+    let before = calls_to_count(&cluster, 500);
+    assert_eq!(before[1..], [0; 2], "each task runs at the owner of its ranges");
+
+    // Traces have even keys, so with many of them no range is hot or cold.
+    let filler = (1000..41_000).map(|id| span("filler", id + 1000, now_millis()));
+    assert_eq!(deliver(otlp_spans(url, filler.collect())).0, 200);
+    treering(&["scale", "12", "--url", url]);
+    let cutover = status()["epochs"][1]["start"].as_i64().unwrap() / 1_000_000;
+    let has_passed = || status()["time"].as_i64().unwrap() / 1_000_000 > cutover;
+    eventually("the cutover", || has_passed().then_some(()));
+    write_all_signals(url, 500..1000, cutover - 1);
+    write_all_signals(url, 1000..1500, cutover);
+    assert_eq!(calls_to_count(&cluster, 1500), before);
 }
