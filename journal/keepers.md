@@ -19,6 +19,11 @@ and cost every task that read it from another node two calls, and its owner two 
 A keeper's claim is the one that a restored map already used to put a database back to sleep, so it fences out the old owner's last commit. The map's state is still `Dormant`, so no reader or gateway changed, and placement never sees a keeper.
 A keeper that dies is replaced by another, which loads nothing. Before, the new owner loaded every series in order to go on compacting.
 
+## What it gains alone
+
+In the [count of calls](kept-boundaries.md#results), a search of all spans made 63 to 69 calls 35 s after a cutover, while the ended databases were owned, and 36 to 38 at 140 s, once they slept. Before the cutover it made 31.
+The version before this change made 136 to 138 and 126 to 129.
+
 ## What the model showed
 
 Queriers cache a dormant manifest by the version in the map, for good. So the keeper may not count the 150 s from its commit, as an owner does. It reports its last version, waits until the map names it, and only then begins to count.
@@ -47,4 +52,4 @@ Waking still loads every series of the database, on its owner and then on its st
 ## A split range is flushed as it ends
 
 An ended database was flushed once it was no longer current, 10 to 15 s after the cutover. Until then each task of a piece on another node had the old owner match, spell and copy its unflushed series.
-A database whose keys have another owner in the next epoch now also flushes when the map's time passes its end. One that stays on its node is read in place, and is spared the extra flush.
+A database whose keys have another owner in the next epoch now also flushes when the map's time passes its end. One that stays on its node is read in place, and is spared the extra flush. This was not measured under load.
