@@ -35,7 +35,7 @@ three runs of the old version, of which two went on to 140 s, and two of the new
 
 | Calls for one query | Old: before | 35 s after | 140 s after | New: before | 35 s after | 140 s after |
 | --- | --- | --- | --- | --- | --- | --- |
-| Graph of a small metric | 12 | 14–23 | 13–23 | 11 | **9–10** | **8** |
+| Graph of a small metric | 12–15 | 14–23 | 13–23 | 11 | **9–10** | **8** |
 | A service's lines | 8 | 10–15 | 13–14 | 8 | **8–9** | **10–11** |
 | Lines by another label | 31 | 85–89 | 72 | 31 | 64–73 | **35–39** |
 | Search of spans | 47 | 136–138 | 126–129 | 31 | 63–69 | **36–38** |

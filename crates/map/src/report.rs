@@ -88,6 +88,9 @@ pub struct DatabaseStatus {
     /// The standby is loading, has fallen behind, lacks memory or did not answer, so a failover would be slow.
     #[serde(default)]
     pub is_standby_cold: bool,
+    /// The node that is compacting a dormant database, or waiting to delete the files that this replaced.
+    #[serde(default)]
+    pub keeper: Option<String>,
     pub token: Option<u64>,
     /// `None` if neither its owner nor its manifest could say.
     pub usage: Option<Usage>,

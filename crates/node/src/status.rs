@@ -120,6 +120,10 @@ async fn describe(
         owner: holding.owner().and_then(|owner| map.address(owner)).map(Into::into),
         standby: holding.standby().and_then(|standby| map.address(standby.member)).map(Into::into),
         is_standby_cold,
+        keeper: holding
+            .dormant()
+            .and_then(|dormant| map.address(dormant.keeper?.member))
+            .map(Into::into),
         token: holding.leases().next().map(|lease| lease.token.0),
         usage,
     }

@@ -70,6 +70,8 @@ fn an_ended_database_is_read_with_no_owner_and_no_standby_while_it_compacts() {
         assert_eq!(Some(keeper.member), map.holding(map.line_of(ENDED)).unwrap().owner());
 
         let keeper_host = map.address(keeper.member).unwrap().parse::<usize>().unwrap();
+        let status = cluster.node(0).status().await.unwrap();
+        assert_eq!(status.epochs[0].databases[0].keeper, Some(keeper_host.to_string()));
         let reader = &cluster.world.hosts()[(keeper_host + 1) % 3];
         let time = TimeRange::new(Timestamp::MIN, map.epochs[1].start);
         *cluster.world.loses_next.lock() = Some(|request| matches!(request, Request::Read { .. }));

@@ -78,7 +78,11 @@ fn describe_epoch(epoch: &EpochStatus, is_ahead: bool) -> String {
         return title + ", archived";
     }
     if epoch.databases.iter().all(|database| database.state == DatabaseState::Dormant) {
-        return title + if is_ahead { ", no owners yet" } else { ", all dormant" };
+        return match epoch.databases.iter().filter(|database| database.keeper.is_some()).count() {
+            _ if is_ahead => title + ", no owners yet",
+            0 => title + ", all dormant",
+            kept => format!("{title}, all dormant, {kept} with a keeper at work"),
+        };
     }
     let headings =
         ["DATABASE", "FIRST KEY", "STATE", "OWNER", "LOAD", "UNFLUSHED", "STORED", "BACKLOG"];

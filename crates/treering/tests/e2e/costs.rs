@@ -87,20 +87,21 @@ fn a_query_across_a_cutover_that_splits_no_range_calls_no_other_owner() {
     let url = cluster.url(0);
     let status = || get_json(url, "/admin/status", &[]);
     write_all_signals(url, 0..500, now_millis());
-    let before = calls_to_count(&cluster, 500);
-    assert_eq!(before[1..], [0; 2], "each task runs at the owner of its ranges");
 
-    // Traces have even keys, so with many of them no range is hot or cold.
+    // Traces have even keys, so with many of them, and no query yet, no range is hot or cold.
     let filler = (1000..41_000).map(|id| span("filler", id + 1000, now_millis()));
     assert_eq!(deliver(otlp_spans(url, filler.collect())).0, 200);
     treering(&["scale", "12", "--url", url]);
+    let before = calls_to_count(&cluster, 500);
+    assert_eq!(before[1..], [0; 2], "each task runs at the owner of its ranges");
+
     let cutover = status()["epochs"][1]["start"].as_i64().unwrap() / 1_000_000;
     let has_passed = || status()["time"].as_i64().unwrap() / 1_000_000 > cutover;
     eventually("the cutover", || has_passed().then_some(()));
     write_all_signals(url, 500..1000, cutover - 1);
     write_all_signals(url, 1000..1500, cutover);
     let across = calls_to_count(&cluster, 1500);
-    assert_eq!(across[1..], [0; 2], "the ended databases are at the same owners");
+    assert_eq!(across[1..], [0; 2], "{:#}", status()["epochs"]);
     // A query's tasks run again if a lease has just changed.
     assert!(across[0] * 2 <= before[0] * 3, "{before:?} before, and {across:?} across");
 }
