@@ -22,7 +22,7 @@ use treering_context::{Lane, watched::Watched};
 use treering_core::{DatabaseId, Error, Result, Signal};
 use treering_engine::Table;
 use treering_map::{
-    Holding, Map, Placement,
+    Holding, Map,
     safeguard::{self, Safeguard},
 };
 
@@ -311,10 +311,13 @@ impl Follower {
     async fn keep_hurrying<T>(&self) -> T {
         let is_awaited = |map: &Map| {
             let owner = map.holding(self.id).and_then(|holding| map.members.get(&holding.owner()?));
-            // A node that has just joined owns nothing, and others wait for it to take their load.
-            let owned = |database: Placement| database.holding.owner() == Some(self.shared.cx.id);
+            // A writer that has just joined owns nothing, and loads as a replica what it is to take over.
+            let cx = &self.shared.cx;
+            let is_newcomer = cx.config.roles.writer
+                && map.replicas.get(&self.id).is_some_and(|replicas| replicas.contains(&cx.id))
+                && !map.awake().any(|database| database.holding.owner() == Some(cx.id));
             self.is_coming(map)
-                || !map.awake().any(owned)
+                || is_newcomer
                 || owner.is_some_and(|member| member.leaving || member.cordon.is_some())
         };
         loop {

@@ -9,7 +9,7 @@ use treering_map::{
     timers::{FRESH_FOR, HEARTBEAT_EVERY, PING_TIMEOUT},
 };
 
-use super::{Check, Reading};
+use super::{Check, Reading, doubtful_from};
 use crate::{Peer, Roster, leases::can_be_replaced};
 
 /// One stop, however long, is the business of standbys and leases. A second one makes an outlier.
@@ -103,6 +103,7 @@ impl Roster {
     pub fn due_for(&self, probe: Probe, map: &Map, now: Duration) -> Vec<(MemberId, String)> {
         let health = &self.health;
         let check = Check::Probe(probe);
+        let usual_put = doubtful_from(LATENCY.rule().harmless.max(health.usual(LATENCY, &[], now)));
         let is_undecided =
             |id| !health.record(id, check).late_for.is_zero() && !health.is_outlier(id);
         let is_suspect = |beat: &Heartbeat| {
@@ -115,7 +116,7 @@ impl Roster {
                     failed == Some(LATENCY)
                         || lacks_store
                         || !health.record(beat.from, check).late_for.is_zero()
-                        || beat.delays.put > LATENCY.rule().harmless && !beat.delays.is_throttled
+                        || beat.delays.put > usual_put && !beat.delays.is_throttled
                 }
                 Probe::Write => {
                     lacks_store

@@ -208,6 +208,13 @@ impl Health {
             if record.has_failed && rule.cordon != Cordon::Slow {
                 self.outliers.entry(member).and_modify(|outlier| outlier.failed_at = now);
             }
+            // A doubtful probe leaves the case open, so that the next follows at once.
+            if check == Check::Probe(Probe::Latency)
+                && (doubtful_from(limit)..=limit).contains(&delay)
+            {
+                record.late_for = record.late_for.max(Duration::from_millis(1));
+                continue;
+            }
             if delay <= limit {
                 // A lack of CPU comes and goes, and adds up. Other lateness must be unbroken.
                 let adds_up = matches!(check, Check::Running | Check::Cores);
@@ -290,6 +297,11 @@ impl Health {
         }
         newly
     }
+}
+
+/// A PUT that takes this long is not yet late by `limit`, but is slower than the peers' have lately been.
+fn doubtful_from(limit: Duration) -> Duration {
+    limit * 4 / 5
 }
 
 /// Of an even number, the lower one: of two members, the quicker is the control.
