@@ -148,3 +148,13 @@ fn a_ticket_goes_with_the_parts_that_are_sent_again() {
         assert_eq!(cluster.audit(0).await, 21 * 200 + 20);
     });
 }
+
+#[test]
+fn a_write_of_new_series_has_the_stages_of_its_second_trip() {
+    simulate(async {
+        let tenants = Tenants::start(5).await;
+        let wait = tenants.send(0, Signal::Metrics, tenants.record(1 << 30)).await.unwrap();
+        let [.., tick, store, _, retry] = tenants.0.node(0).ack_times().stages;
+        assert!(tick + store > wait / 2 && retry < wait / 2, "{tick:?}, {store:?} and {retry:?}");
+    });
+}

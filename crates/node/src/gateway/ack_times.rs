@@ -46,6 +46,8 @@ pub(super) struct Timeline {
     pub posted_at: Duration,
     /// The trip of the part that ended last, if it was also the last to be answered for the first time.
     pub trip: Option<RoundTrip>,
+    /// That trip was its second, with labels. All before it counts as `retry`.
+    pub was_sent_back: bool,
     pub ended_at: Duration,
 }
 
@@ -55,19 +57,22 @@ impl AckTimes {
         ["queue", "decode", "route", "hold", "network", "table", "tick", "store", "apply", "retry"];
 
     pub(super) fn add(&mut self, batch: &dyn Batch, timeline: &Timeline, writer: &str) {
-        let Timeline { began_at, posted_at, trip, ended_at } = *timeline;
+        let Timeline { began_at, posted_at, trip, was_sent_back, ended_at } = *timeline;
         let RoundTrip { sent_at, answered_at, at_writer } = trip.unwrap_or(RoundTrip {
             sent_at: posted_at,
             answered_at: posted_at,
             at_writer: WriterTimes::default(),
         });
         let WriterTimes { table, tick, store, apply } = at_writer;
-        let [route, hold, away, retry] = [
+        let [route, mut hold, away, mut retry] = [
             posted_at.saturating_sub(began_at),
             sent_at.saturating_sub(posted_at),
             answered_at.saturating_sub(sent_at),
             ended_at.saturating_sub(answered_at),
         ];
+        if was_sent_back {
+            retry += std::mem::take(&mut hold);
+        }
         let network = away.saturating_sub(table + tick + store + apply);
         let DecodingTimes { queue, decode } = batch.decoding_times();
         let times = [queue, decode, route, hold, network, table, tick, store, apply, retry];

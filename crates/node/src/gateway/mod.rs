@@ -107,7 +107,13 @@ impl Gateway {
             let Some(last) = last else { return };
             let owner =
                 map.holding(last.database).and_then(|holding| map.address(holding.owner()?));
-            let timeline = Timeline { began_at: began, posted_at, trip, ended_at: self.cx.now() };
+            let timeline = Timeline {
+                began_at: began,
+                posted_at,
+                trip,
+                was_sent_back: !last.complete.is_empty(),
+                ended_at: self.cx.now(),
+            };
             self.ack_times.lock().add(batch, &timeline, owner.unwrap_or("none"));
         };
         let is_dormant = |part: &Part| part.is_dormant(&map);
@@ -141,7 +147,7 @@ impl Gateway {
         refusals.unless_deferred()
     }
 
-    /// Gives what was refused, and the part that ended last, with its trip if it made only one.
+    /// Gives what was refused, and the part that ended last, with its last trip unless it was rerouted.
     async fn write_parts(
         &self,
         map: &Arc<Map>,
@@ -191,13 +197,7 @@ impl Gateway {
         }
         let (last, trip) = tally.last();
         let at = last_retried.unwrap_or(last);
-        Ok((
-            refusals,
-            at,
-            trip.filter(|_| {
-                at == last && parts.get(at).is_some_and(|part| part.complete.is_empty())
-            }),
-        ))
+        Ok((refusals, at, trip.filter(|_| at == last)))
     }
 
     /// Sends again, together, the parts that only lack something, and returns the other outcomes.
