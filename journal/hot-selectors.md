@@ -67,7 +67,7 @@ The changes within a row were not measured apart, and 7 and 8 not at all. The no
 | --- | --- |
 | Views that outlast compactions | A list of files does not tell a compaction from an erasure or a repair |
 | One view for all groupings of a selector | It would halve their memory, and is the next step |
-| Log counts kept by the second, for all 15 phases | By arithmetic 0.14 cores for a storming service while senders keep up, and no help when they are late |
+| Log counts kept by the second, for all 15 phases | By arithmetic 0.14 cores for a storming service while senders keep up, and no help when they are late. That priced only counts, and it was [built later](results-by-time.md) |
 
 ## What it gains alone
 

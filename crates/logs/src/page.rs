@@ -2,7 +2,7 @@
 
 use std::sync::{
     Arc, OnceLock,
-    atomic::{AtomicU32, Ordering},
+    atomic::{AtomicBool, Ordering},
 };
 
 use bytes::Bytes;
@@ -13,9 +13,6 @@ use treering_files::Weigh;
 
 use crate::{levels::Levels, rows::Times};
 
-/// Making a page's filters costs about as much as so many searches of its text.
-const SEARCHES_PER_SIEVE: u32 = 5;
-
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Page {
     pub times: Arc<Times>,
@@ -24,7 +21,7 @@ pub(crate) struct Page {
     is_compressed: bool,
     ends: Vec<u32>,
     #[serde(skip)]
-    searches: AtomicU32,
+    was_searched: AtomicBool,
     #[serde(skip)]
     sieve: OnceLock<Sieve>,
 }
@@ -48,7 +45,7 @@ impl Page {
             text: text.into(),
             is_compressed,
             ends,
-            searches: Default::default(),
+            was_searched: Default::default(),
             sieve: Default::default(),
         }
     }
@@ -62,11 +59,10 @@ impl Page {
         Strings::from_parts(text.ok_or_else(|| damaged("a page"))?, self.ends.clone())
     }
 
-    /// The filters of its ids, once searching without them has cost as much as making them does.
+    /// The filters of its ids. The second search makes them, so that a page which nobody searches
+    /// pays nothing.
     pub fn sieve(&self) -> Result<Option<&Sieve>> {
-        if self.sieve.get().is_none()
-            && self.searches.fetch_add(1, Ordering::Relaxed) >= SEARCHES_PER_SIEVE
-        {
+        if self.sieve.get().is_none() && self.was_searched.swap(true, Ordering::Relaxed) {
             let _ = self.sieve.set(Sieve::of_ids(&self.texts()?));
         }
         Ok(self.sieve.get())

@@ -4,7 +4,7 @@ use regex_syntax::hir::{Class, Hir, HirKind, Look};
 use treering_core::re2::Regex;
 use treering_logs::Positional;
 
-/// `None` if a match may be empty, and so lie anywhere.
+/// `None` if a match may lie anywhere: if it may be empty, or start in any number.
 pub fn of_expression(regex: &Regex) -> Option<Positional> {
     let expression = regex_syntax::parse(regex.translated()).ok()?;
     let mut parts = match expression.kind() {
@@ -33,6 +33,9 @@ pub fn of_expression(regex: &Regex) -> Option<Positional> {
     }
     let mut alphabet = Box::new([false; 256]);
     parts.iter().for_each(|part| add_bytes(part, &mut alphabet));
+    if !is_anchored && lead.is_empty() && (b'0'..=b'9').any(|digit| alphabet[usize::from(digit)]) {
+        return None;
+    }
     let most_bytes = parts
         .iter()
         .try_fold(0usize, |sum, part| sum.checked_add(part.properties().maximum_len()?));

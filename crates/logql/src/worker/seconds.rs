@@ -147,7 +147,7 @@ impl Samples {
         let time = windows.time();
         let Grid { step, len, .. } = self.grid;
         let is_plain = Fold::of(&self.range).is_some()
-            && (1..i64::from(u32::MAX / 2) * SECOND).contains(&time.start.0)
+            && (1..(i64::from(u32::MAX) - 2 * MAX_SECONDS - 1) * SECOND).contains(&time.start.0)
             && (SECOND..=MAX_SECONDS * SECOND + self.range.range_nanos.min(MAX_SECONDS * SECOND))
                 .contains(&(time.end.0 - time.start.0))
             && (len == 1 || (SECOND..=self.range.range_nanos).contains(&step));
