@@ -21,7 +21,7 @@ The versions took turns three times on a busy machine, where one binary's runs d
 | A pod or an id | 2.0 to 2.3 | 1.9 to 2.1 | 1.4 to 1.8 | 1.8 to 2.0 |
 | Trace searches and counts | 3.7 to 4.0 | 2.9 to 3.5 | 2.4 to 2.8 | 1.7 to 2.1 |
 | Traces by id | 1.4 | 1.1 to 1.6 | 1.0 to 1.3 | 0.85 to 1.0 |
-| **All** | **17.6 to 19.3** | **7.7 to 9.2** | **10.3 to 11.0** | **5.9 to 6.5** |
+| **All** | **17.6 to 19.3** | **7.7 to 9.2** | **10.3 to 11.0** | **5.8 to 6.5** |
 
 The second spell of pods and ids looks worse. Run side by side, builds from before and after the last changes took 1.10 and 1.14 cores in the ordinary database, where the first build had taken 1.09. So that was probably the machine.
 
