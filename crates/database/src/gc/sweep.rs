@@ -27,7 +27,8 @@ impl Database {
         let mut swept_at = self.cx.now();
         let mut listed_at = self.cx.now();
         let mut was_current = false;
-        let mut had_ended = false;
+        // So that a database which is woken after its end is not flushed for that.
+        let mut had_ended = true;
         let purge = Purge::below(self.cx.view.map().floor);
         let mut flushed_for = None;
         loop {
