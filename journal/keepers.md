@@ -53,3 +53,5 @@ Waking still loads every series of the database, on its owner and then on its st
 
 An ended database was flushed once it was no longer current, 10 to 15 s after the cutover. Until then each task of a piece on another node had the old owner match, spell and copy its unflushed series.
 A database whose keys have another owner in the next epoch now also flushes when the map's time passes its end. One that stays on its node is read in place, and is spared the extra flush. This was not measured under load.
+
+Its first version also flushed every database that was woken after its end. With late data in 480 databases, the simulation's writers made 10.1 PUTs a second while those woke, against 8.5 without that.
