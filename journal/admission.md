@@ -41,3 +41,33 @@ Twice the capacity is offered for 16 s, and then 0.8 of it. No version wasted an
 
 **What it does not do.** If one worker is overloaded by so few queries that each querier seldom has one waiting, no querier sees a standing overload. Those queries wait for up to 8 s, and some are refused
 after the load has fallen: 2% in a flood of parsers on 48 nodes with one slow. Nothing is wasted, and other queries pass.
+
+## Real processes
+
+16 nodes shared three cores of a machine that was busy with other work, and one of them shared its core with 40 busy loops. Every query needed every node. One run each, with no retries.
+
+| | Best rate before refusals | Offered | Answered | CPU in failed attempts | Calls a task | Refused from 2 s after the load fell |
+| --- | --- | --- | --- | --- | --- | --- |
+| Shedding | 20 or more | 40 | 16.2 | 45% | 9.1 | 0 |
+| Admission | 25.6 | 48 | 29.7 | 1.1% | 2.9 | 0 |
+| Shedding, with 16 loops and all cores full | 30.5 | 70 | 14.0 | 56% | 14 | 0 |
+| Admission, likewise | 30.1 | 70 | 31.5 | 11% | 3.8 | 0 |
+
+Calls are tasks, declines, asks, reads and standbys' words, divided by the 15 tasks that an answer needs. Only the second row has the true cost of answers. A worker reported a task's CPU before its last poll
+was charged, and a short task has no other, so one query showed as 4.5 ms where it took 42. That overstated the share of failures in the other rows, and understated the cost by which ranges get replicas.
+
+## At full size
+
+The first run with admission failed 51% of the incident's queries, against 72% before. A refusal cost 1.3 ms. But nearly every node had over a core idle.
+85 to 95% of the queries of the largest metric failed, and 5% of those of one service's lines. One machine that lost 43% of its time to its hypervisor owned a range of that metric. These were found and changed, and none has yet been measured at that size:
+
+- **Its standby took almost nothing:** 15 moves a second for 700 asks. A follower had to be half empty and have credit to give. Now it only needs to have no line.
+- **Credit lapsed at 47 calm workers while a broad query waited for the 48th,** because it was spent before the wait. There was an ask for each task. It is now spent at the send.
+- **Queries had about one thread on a node with 1.3 cores idle.** See [unused cores](unused-cores.md).
+- **A guess that the simulation did not confirm:** that room kept for broad queries clogged the other workers. Such room now lapses at once while a core is free, which cannot leave one idle.
+
+A test of a flood on two real nodes then failed in two runs of three, by refusing a cheap query, and showed what the simulation lacks: its tasks compute from the moment that they arrive.
+A real one first waits for a standby's word, and took no room meanwhile, so the worker let in its whole line. Room is now kept until the task has computed for a millisecond, or has ended.
+One run of four still failed. The querier's own gate ignored topics, so that a flood could reach followers, and the flood filled it. It now counts shapes.
+Two of eight still failed, until queries of one shape beyond what its crowd allows no longer counted against other shapes. Credit and lapsed room can let those in.
+The first guess was that the waiting queries' timers took up room. Moving them off the queries' accounts mended nothing, and stays because each timer was a poll.

@@ -282,7 +282,6 @@ impl Account {
             account.charge_poll();
             output
         });
-        self.budget().with_queue(|queue| queue.room.redeem(usage.kind()));
         let cancel = CancelOnDrop(self);
         let outcome = tokio::select! {
             biased;
@@ -291,6 +290,21 @@ impl Account {
         };
         std::mem::forget(cancel);
         outcome
+    }
+
+    /// Runs a task in the room that may have been kept for it. That stays kept until the task computes
+    /// in earnest or ends. A task first waits for a standby or the store, and would else let in the whole line.
+    pub async fn in_kept_room<T>(&self, task: impl Future<Output = T>) -> T {
+        struct RedeemOnDrop<'a>(&'a Budget, u64);
+        impl Drop for RedeemOnDrop<'_> {
+            fn drop(&mut self) {
+                self.0.with_queue(|queue| queue.redeem(self.1));
+            }
+        }
+        let Some(usage) = self.usage() else { return task.await };
+        self.budget().with_queue(|queue| queue.begin_task(usage.id));
+        let _redeem = RedeemOnDrop(self.budget(), usage.id);
+        task.await
     }
 
     /// Whether a query has been cancelled or stopped.

@@ -182,7 +182,7 @@ impl Budget {
         }
     }
 
-    /// Says that a query no longer needs room to be kept for it. [`crate::Account::run`] does so itself.
+    /// Says that a query no longer needs room to be kept for it.
     pub fn redeem_room(&self, rank: Rank) {
         self.with_room(|room, _| room.redeem(Kind::of(&rank)));
     }
@@ -389,7 +389,7 @@ impl State {
             self.used[index].unyielding += used;
         }
         self.queue.end_turn(class, is_of_oldest, used);
-        query.inspect(|&id| self.queue.end_poll(id));
+        query.inspect(|&id| self.queue.end_poll(id, used));
     }
 
     /// Lets other cheap queries start beside them, until that would take too many threads.

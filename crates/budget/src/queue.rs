@@ -15,7 +15,7 @@ use crate::{
     account::{Owner, Place, Usage},
     memory::Memory,
     room::{Occupant, Room},
-    task::Runnable,
+    task::{Runnable, TURN},
 };
 
 /// A tenant's heavy queries may be this many times the room. They get in only by being unlike each other.
@@ -61,6 +61,8 @@ struct Entry {
     /// How many of its tasks are being polled.
     polls: usize,
     awaits_link: bool,
+    /// How many of its tasks may still have room kept for them.
+    unredeemed: usize,
     paused: Duration,
 }
 
@@ -86,6 +88,7 @@ impl Queue {
             occupant: None,
             polls: 0,
             awaits_link: false,
+            unredeemed: 0,
             paused: Duration::ZERO,
         };
         self.queries.insert(entry.usage.id, entry);
@@ -161,8 +164,23 @@ impl Queue {
         *lead += time.as_secs_f64() * (f64::from(was_of_oldest) - share);
     }
 
-    /// Notes the end of a poll that [`Self::pop`] began.
-    pub fn end_poll(&mut self, id: Id) {
+    pub fn begin_task(&mut self, id: Id) {
+        self.entry(id).unredeemed += 1;
+    }
+
+    /// Gives up the room that was kept for one of a query's tasks.
+    pub fn redeem(&mut self, id: Id) {
+        if let Some(entry) = self.queries.get_mut(&id).filter(|entry| entry.unredeemed > 0) {
+            entry.unredeemed -= 1;
+            self.room.redeem(entry.usage.kind());
+        }
+    }
+
+    /// Notes the end of a poll that [`Self::pop`] began, and the CPU time that it `used`.
+    pub fn end_poll(&mut self, id: Id, used: Duration) {
+        if used >= TURN {
+            self.redeem(id);
+        }
         if let Some(entry) = self.queries.get_mut(&id) {
             entry.polls -= 1;
             self.update(id);

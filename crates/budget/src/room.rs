@@ -112,9 +112,12 @@ pub struct Room {
     cores: usize,
     size: usize,
     cells: Box<[usize; CELLS]>,
+    occupants: usize,
+    /// The occupants that are not heavy, by whether they are rules and by their tenants' and shapes' cells.
+    by_shape: BTreeMap<(bool, [u16; 2]), usize>,
+    /// How many of those crowd other shapes.
     rules: usize,
     cheap: usize,
-    heavy: usize,
     /// Rules first, and then by [`Place`] and number.
     line: BTreeMap<(bool, Place, u64), Waiter>,
     last_number: u64,
@@ -134,7 +137,8 @@ impl Room {
             cells: Box::new([0; CELLS]),
             rules: 0,
             cheap: 0,
-            heavy: 0,
+            occupants: 0,
+            by_shape: BTreeMap::new(),
             line: BTreeMap::new(),
             last_number: 0,
 
@@ -158,15 +162,23 @@ impl Room {
     }
 
     fn count(&mut self, Occupant { kind, is_heavy }: Occupant, change: isize) {
-        let (total, weights) = match is_heavy {
-            true => (&mut self.heavy, [0, 2, 2]),
-            false if kind.is_rule => (&mut self.rules, [1; 3]),
-            false => (&mut self.cheap, [1; 3]),
-        };
-        *total = total.strict_add_signed(change);
-        for (cell, weight) in kind.cells.into_iter().zip(weights) {
-            let count = &mut self.cells[usize::from(cell)];
-            *count = count.strict_add_signed(weight * change);
+        let add = |count: &mut usize, change| *count = count.strict_add_signed(change);
+        let [tenant, shape, text] = kind.cells;
+        add(&mut self.occupants, change);
+        for cell in [shape, text] {
+            add(&mut self.cells[usize::from(cell)], if is_heavy { 2 * change } else { change });
+        }
+        if is_heavy {
+            return;
+        }
+        let key = (kind.is_rule, [tenant, shape]);
+        let before = self.by_shape.remove(&key).unwrap_or(0);
+        let after = before.strict_add_signed(change);
+        self.by_shape.extend((after > 0).then_some((key, after)));
+        // Credit and lapsed room can let in more of one shape than its crowd would. Those crowd no others.
+        if before.max(after) <= self.size.div_ceil(FULL_WEIGHT - 1) {
+            add(&mut self.cells[usize::from(tenant)], change);
+            add(if kind.is_rule { &mut self.rules } else { &mut self.cheap }, change);
         }
     }
 
@@ -178,7 +190,7 @@ impl Room {
 
     /// What a query of any kind would find.
     pub fn credit(&self) -> Credit {
-        let free = self.size.saturating_sub(FULL_WEIGHT * (self.rules + self.cheap + self.heavy));
+        let free = self.size.saturating_sub(FULL_WEIGHT * self.occupants);
         let tasks = if self.line.is_empty() { free } else { 0 };
         Credit { tasks: tasks as u32, waiting: self.line.len() as u32 }
     }
@@ -256,7 +268,7 @@ impl Room {
 
     /// Takes back room that was not used, and forgets those that have left. Call it some hundred times a second.
     pub fn review(&mut self, now: Instant) {
-        let is_busy = self.rules + self.cheap + self.heavy >= self.kept.len() + self.cores;
+        let is_busy = self.occupants >= self.kept.len() + self.cores;
         let kept_for = if is_busy { KEPT_WHILE_BUSY } else { KEPT_WHILE_IDLE };
         while let Some((_, kind)) = self.kept.pop_front_if(|(since, _)| now >= *since + kept_for) {
             self.leave(Occupant { kind, is_heavy: false });
@@ -302,6 +314,15 @@ mod tests {
         assert_eq!(fill(room, false, |shape| rank(2, shape, 0)), 10);
         assert_eq!(fill(room, false, |tenant| rank(u64::from(tenant) + 3, 0, 0)), 10);
         assert_eq!(fill(room, false, |_| Rank { is_rule: true, ..rank(1, 1, 1) }), 10);
+    }
+
+    #[test]
+    fn so_does_one_that_has_overshot_its_room() {
+        let room = &mut Room::new(4);
+        let occupant = Occupant { kind: Kind::of(&rank(1, 1, 1)), is_heavy: false };
+        (0..100).for_each(|_| room.enter(occupant));
+        assert_eq!(fill(room, false, |text| rank(1, 1, text)), 0);
+        assert_eq!(fill(room, false, |_| rank(1, 2, 1)), 3);
     }
 
     #[test]

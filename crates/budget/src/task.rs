@@ -12,7 +12,8 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::{Account, Budget};
 
-const TURN: Duration = Duration::from_millis(1);
+/// How long a task computes before it yields.
+pub(crate) const TURN: Duration = Duration::from_millis(1);
 
 thread_local! {
     /// When this thread, if it is the budget's, last took up a task.

@@ -188,7 +188,10 @@ async fn a_flood_waits_for_room_and_what_got_room_is_never_stopped() {
     for _ in 0..4 {
         budget.room(alike(0), Order::OldestFirst).await;
         let account = budget.query(alike(100_000));
-        flood.push(tokio::spawn(async move { account.run(compute(u64::MAX)).await }));
+        flood.push(tokio::spawn(async move {
+            let task = account.clone();
+            account.run(async move { task.in_kept_room(compute(u64::MAX)).await }).await
+        }));
         yield_now().await;
     }
     let mut next = Box::pin(budget.room(alike(0), Order::OldestFirst));
@@ -216,6 +219,22 @@ async fn a_query_takes_room_while_it_waits_for_the_link_and_none_while_it_waits_
     eventually(|| budget.credit().tasks == 8).await;
     drop((waits, fetches));
     eventually(|| budget.credit().tasks == 16).await;
+}
+
+#[tokio::test]
+async fn tasks_that_begin_by_waiting_do_not_let_in_the_whole_line() {
+    let budget = budget(Config::default());
+    let _busy = block(&query(&budget, 1000)).await;
+    let mut tasks = Vec::new();
+    while tasks.len() < 20 && budget.room(alike(0), Order::OldestFirst).now_or_never().is_some() {
+        let account = budget.query(alike(0));
+        let mut task = Box::pin(async move { account.in_kept_room(pending::<()>()).await });
+        assert_eq!((&mut task).now_or_never(), None);
+        tasks.push(task);
+    }
+    assert_eq!(tasks.len(), 4);
+    drop(tasks);
+    assert!(budget.room(alike(0), Order::OldestFirst).now_or_never().is_some());
 }
 
 #[tokio::test]

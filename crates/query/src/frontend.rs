@@ -95,8 +95,10 @@ impl Frontend {
         request.extensions_mut().insert(query.clone());
         request.extensions_mut().insert(self.overrides.clone());
         // Parsing, merging and printing take this node's cores, whatever workers the query needs.
-        // Its topic is left out: where that crowds this node's worker, the query may yet go to another.
-        let rank = Rank { topic: Topic::default(), ..query.rank() };
+        // Its text is left out, so that one which crowds this node's worker may yet go to a follower.
+        // Its shape is not, or a flood would leave no room for other queries.
+        let rank = query.rank();
+        let rank = Rank { topic: Topic { text: 0, ..rank.topic }, ..rank };
         let is_short = || self.budget.is_short_of_memory();
         let order = self.patience.first_order(rank.is_rule);
         let room = self.patience.wait(rank.is_rule, is_short, self.budget.room(rank, order));

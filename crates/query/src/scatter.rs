@@ -10,7 +10,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::{
     FutureExt,
-    future::{BoxFuture, OptionFuture, try_join, try_join_all},
+    future::{BoxFuture, OptionFuture, poll_immediate, try_join, try_join_all},
 };
 use treering_core::{
     Charge, Error, KeySet, Query, Result,
@@ -77,17 +77,36 @@ impl Job {
     }
 
     /// The operands of a join are scattered side by side, and none starts unless all have room.
-    async fn admit_with_siblings(&self, keys: KeySet, tried: Tried) -> Result<Vec<Share>> {
+    async fn admit_with_siblings(
+        self: &Arc<Self>,
+        keys: KeySet,
+        tried: Tried,
+    ) -> Result<Vec<Share>> {
         let admission = self.query.admission();
         if !admission.workers.lock().is_empty() {
-            return self.admit(keys, tried).await;
+            return self.admit_without_a_core(keys, tried).await;
         }
         let asking = admission.asking.read().await;
         tokio::task::yield_now().await;
-        let shares = self.admit(keys, tried).await?;
+        let shares = self.admit_without_a_core(keys, tried).await?;
         drop(asking);
         drop(admission.asking.write().await);
         Ok(shares)
+    }
+
+    /// Waits away from the query's account. There each timer of a waiting query would want a core,
+    /// and so take room from those that could run.
+    async fn admit_without_a_core(
+        self: &Arc<Self>,
+        keys: KeySet,
+        tried: Tried,
+    ) -> Result<Vec<Share>> {
+        let job = self.clone();
+        let mut admitted = async move { job.admit(keys, tried).await }.boxed();
+        match poll_immediate(&mut admitted).await {
+            Some(shares) => shares,
+            None => self.here.budget.spawn_beside_sockets(admitted).await,
+        }
     }
 
     /// Deals out the keys, and ends once each share's worker has given the query room.
@@ -198,7 +217,6 @@ impl Job {
 
     async fn run_here(&self, share: Share) -> Result<Reply> {
         let Self { here, query, .. } = self;
-        here.budget.redeem_room(query.rank());
         self.held(
             share.worker,
             query.spawn(here.clone().run(query.clone(), self.assignment(&share))).await?,

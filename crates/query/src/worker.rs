@@ -115,7 +115,11 @@ impl Worker {
         let used = || query.used_by_now() - before;
         let has_queued = self.budget.credit().waiting > 0;
         defer!(node.note_query_cost(&query.stats().databases, &keys, used(), has_queued));
-        self.compute(&query, assignment).await
+        let task = self.compute(&query, assignment);
+        match Account::current() {
+            Some(account) => account.in_kept_room(task).await,
+            None => task.await,
+        }
     }
 
     async fn compute(self, query: &Query, assignment: Assignment) -> Result<Bytes> {

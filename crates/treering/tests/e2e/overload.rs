@@ -290,7 +290,8 @@ fn a_flood_is_refused_before_it_starts_and_keeps_no_other_query_out() {
             });
         }
         eventually("refusals", || {
-            assert_eq!(ask("count(m7)").0, 200);
+            let (status, text) = ask("count(m7)");
+            assert_eq!(status, 200, "{text}");
             (refusals.load(Relaxed) > 200).then_some(())
         });
     });
