@@ -50,10 +50,12 @@ after the load has fallen: 2% in a flood of parsers on 48 nodes with one slow. N
 | --- | --- | --- | --- | --- | --- | --- |
 | Shedding | 20 or more | 40 | 16.2 | 45% | 9.1 | 0 |
 | Admission | 25.6 | 48 | 29.7 | 1.1% | 2.9 | 0 |
+| Admission, an earlier build | 19.7 or more | 40 | 17.7 | 15% | 4.9 | 0 |
 | Shedding, with 16 loops and all cores full | 30.5 | 70 | 14.0 | 56% | 14 | 0 |
 | Admission, likewise | 30.1 | 70 | 31.5 | 11% | 3.8 | 0 |
 
-Calls are tasks, declines, asks, reads and standbys' words, divided by the 15 tasks that an answer needs. Only the second row has the true cost of answers. A worker reported a task's CPU before its last poll
+Calls are tasks, declines, asks, reads and standbys' words, divided by the 15 tasks that an answer needs. The load fell to between 0.6 and 0.8 of the best rate. In all rows but the second, queries came to read remote databases during the run,
+probably after a young cluster's cutover, which that build no longer made. And only the second row has the true cost of answers. A worker reported a task's CPU before its last poll
 was charged, and a short task has no other, so one query showed as 4.5 ms where it took 42. That overstated the share of failures in the other rows, and understated the cost by which ranges get replicas.
 
 ## At full size
