@@ -33,16 +33,10 @@ PROTOCOLS = {
     "otlp-lines": ("logs", "rw1,otlp-http,otlp-http", 0.12),
     "otlp-spans": ("traces", "rw1,loki,otlp-http", 0.075),
 }
-CASES |= {
-    f"{name}-{size}": (
-        1,
-        12,
-        f"--signals {signal} --protocols {protocols} --scale {scale} "
-        f"--request-size {size},{size},{size}",
-    )
-    for name, (signal, protocols, scale) in PROTOCOLS.items()
-    for size in (10, 1000)
-}
+for protocol, (signal, protocols, scale) in PROTOCOLS.items():
+    for size in (10, 1000):
+        load = f"--signals {signal} --protocols {protocols} --scale {scale}"
+        CASES[f"{protocol}-{size}"] = (1, 12, f"{load} --request-size {size},{size},{size}")
 MEASURED_SECONDS = 15
 
 
