@@ -54,3 +54,7 @@ From the ramp on, and in the cold start, a generator was at times a limit: its o
 - **Growing makes a record dearer.** Three times the load took 4.4 times the write threads' CPU. Calls with writes rose from 3,000 to 39,000 a second, since every gateway calls every owner each tick.
 - **The tail is one owner's table.** While writers joined, in the ramp, and after the slow machine and the kill, the mean write waited 590 to 730 ms for a table, against 3 ms when steady. One owner had 28 to 49% of the late writes.
 - **Idle cores do not mean spare ones.** At the peak a fifth of the time was idle, while 4.5 threads a machine were waiting for a core.
+
+## After the first changes
+
+**The question for separate machines.** With admission before the fan-out, symbols, one pass for each departure, standing sums and one allocator, does the same incident still collapse, and where does its time go now? Their gains were each measured on a few cores, where neither the tunnel nor 48 gateways show.
