@@ -27,7 +27,8 @@ Each entry records one design decision: the problem, the options with their meas
 - [log-interval](log-interval.md): The tick is as long as the latency target allows, and all writers tick together. **Partly replaced by [store-tail](store-tail.md).**
 - [store-tail](store-tail.md): A fixed tick and hedged PUTs replace three controllers.
 - [fewer-logs](fewer-logs.md): Writers never share a log. That only half of them own databases was **reversed for up to 48 writers.**
-- [all-to-all](all-to-all.md): A gateway times its messages to each writer's tick, over one connection.
+- [all-to-all](all-to-all.md): A gateway times its messages to each writer's tick, over one connection. **Partly replaced by [departures](departures.md).**
+- [departures](departures.md): A gateway makes one part for each database and departure, across requests and tenants.
 - [acknowledgment-stages](acknowledgment-stages.md): A write's time is divided along the path of its slowest part.
 - [acknowledgment-gate](acknowledgment-gate.md): Other work makes way for each burst of writes.
 - [zone-traffic](zone-traffic.md): Writes can cross zones through the bucket, which is off by default.
@@ -51,9 +52,13 @@ Each entry records one design decision: the problem, the options with their meas
 - [dealing-ranges](dealing-ranges.md): Epochs have extra ranges, which are dealt to new writers by load.
 - [introductions](introductions.md): Gateways introduced series to a new epoch. **Replaced by [seeds](seeds.md).**
 - [seeds](seeds.md): Owners send their series' labels to the next epoch before a cutover.
-- [placement](placement.md): Owners, standbys and replicas are chosen by cost and zone.
+- [placement](placement.md): Owners, standbys and replicas are chosen by cost and zone. **Partly replaced by [one-allocator](one-allocator.md).**
 - [slow-nodes](slow-nodes.md): One comparison with peers finds every kind of slow node. **Partly replaced by [load-is-not-slowness](load-is-not-slowness.md).**
-- [load-is-not-slowness](load-is-not-slowness.md): A late writer is cordoned only on evidence against its machine.
+- [load-is-not-slowness](load-is-not-slowness.md): A late writer is cordoned only on evidence against its machine. **Partly replaced by [one-allocator](one-allocator.md).**
+- [one-allocator](one-allocator.md): One function deals databases by cost over capacity, and only checks of the machine cordon a node.
+- [whole-file-copies](whole-file-copies.md): A node copies the recent files of the databases that it serves.
+- [kept-boundaries](kept-boundaries.md): A cutover splits hot ranges, and leaves the rest alone.
+- [keepers](keepers.md): An ended database sleeps first, and a keeper compacts it afterwards.
 - [joining-and-leaving](joining-and-leaving.md): An incident's needless and ill-timed moves are avoided.
 - [tight-links](tight-links.md): On tight links, signals flush apart and a backlog waits undecoded. **Partly replaced by [credit](credit.md).**
 - [480-writers](480-writers.md): What had to change before 480 processes would settle.
@@ -63,6 +68,7 @@ Each entry records one design decision: the problem, the options with their meas
 - [overload](overload.md): Excess writes wait at the gateway, and a node watches its resident memory. **Partly replaced by [credit](credit.md).**
 - [cpu-priority](cpu-priority.md): A governor rested query threads, in place of niceness. **Replaced by [one-order](one-order.md).**
 - [one-order](one-order.md): One order of priority shares out cores, memory and the link.
+- [unused-cores](unused-cores.md): Cores that are measured to be idle go to the work that waits.
 - [credit](credit.md): Credit, turns and digests keep a record's cost from rising under stress.
 - [cold-start](cold-start.md): A writer with a backlog uses all its cores, and late flushes go before queries.
 - [resident-memory](resident-memory.md): Why a node held more memory than it counted, and what bounds that.
@@ -73,13 +79,16 @@ Each entry records one design decision: the problem, the options with their meas
 ## Running queries
 
 - [shard-placement](shard-placement.md): Neighbouring shards share a worker, and there is no catalogue of databases.
-- [offering-tasks](offering-tasks.md): A busy node declines a task, and a follower takes it.
+- [offering-tasks](offering-tasks.md): A busy node declines a task, and a follower takes it. **Replaced by [admission](admission.md).**
 - [shared-confirmations](shared-confirmations.md): One node in 64 confirms the map for the others.
 - [query-caches](query-caches.md): Caches are keyed so that none can hide a late record. **Partly replaced by [results-by-steps](results-by-steps.md).**
 - [results-by-steps](results-by-steps.md): Results are cached by step, and invalidated by the times that writes touch.
-- [queries-across-a-cutover](queries-across-a-cutover.md): Cold reads are made cheap, in place of keeping caches warm.
+- [results-by-time](results-by-time.md): LogQL counts are kept by the second, and searches keep their matches.
+- [queries-across-a-cutover](queries-across-a-cutover.md): Cold reads are made cheap, in place of keeping caches warm. **Partly replaced by [kept-boundaries](kept-boundaries.md).**
 - [dashboards-in-the-incident](dashboards-in-the-incident.md): Why dashboards were slow beside idle cores, and what each fix gained.
-- [query-overload](query-overload.md): Which queries move to a follower and which are dropped, and a policy that collapsed.
+- [query-overload](query-overload.md): Which queries move to a follower and which are dropped, and a policy that collapsed. **Partly replaced by [admission](admission.md).**
+- [admission](admission.md): A query is admitted once, before its fan-out, with room that its workers grant.
+- [cost-of-a-task](cost-of-a-task.md): What a task costs before it reads anything.
 - [api-times-and-odd-values](api-times-and-odd-values.md): Each API reads times as its original does.
 
 ## Metrics
@@ -89,12 +98,15 @@ Each entry records one design decision: the problem, the options with their meas
 - [sample-bytes-and-cpu](sample-bytes-and-cpu.md): A sample has a short name between nodes and in the log.
 - [sample-passes](sample-passes.md): Samples take fewer passes, and series get their own share of memory.
 - [sample-speed](sample-speed.md): What profiling gained for samples, from end to end.
+- [new-series](new-series.md): Labels travel as symbols and are indexed outside the lock. Rows are still judged on one thread.
 - [ended-series](ended-series.md): An idle series is forgotten, and gets a new id if it returns.
 - [sample-codec](sample-codec.md): Samples are decimal integers, with a predictor for each series.
 - [gauge-pool](gauge-pool.md): Gauges that are not decimals share a pool of fractions.
 - [series-order](series-order.md): Series are sorted by namespace and service, so a service is read alone.
 - [series-cost](series-cost.md): Queries with the same selector share a scan.
-- [hot-selectors](hot-selectors.md): A frequently used selector's series stay decoded.
+- [hot-selectors](hot-selectors.md): A frequently used selector's series stay decoded. **Partly replaced by [standing-sums](standing-sums.md).**
+- [standing-sums](standing-sums.md): An aggregate that is graphed in several phases is kept for every second.
+- [label-witnesses](label-witnesses.md): One series proves each value of a label.
 - [hourly-summaries](hourly-summaries.md): Blocks are summarised by the hour, for long graphs.
 - [promql-parser](promql-parser.md): PromQL has a parser of our own.
 - [promql-evaluation](promql-evaluation.md): PromQL is evaluated a column at a time, beside the data.
@@ -124,6 +136,7 @@ Each entry records one design decision: the problem, the options with their meas
 - [twins-in-any-order](twins-in-any-order.md): A possible repeat is found from what is stored, by any owner.
 - [logql-evaluation](logql-evaluation.md): Metric queries add lines to panes of time, without a label set for each.
 - [log-speed](log-speed.md): Queries parse each class of lines once.
+- [positional-parsers](positional-parsers.md): Counts by `pattern` and `regexp` follow templates, without putting lines together.
 - [log-quantiles](log-quantiles.md): Exact quantiles count first, and then read again near the answer.
 - [live-tail](live-tail.md): A tail polls counts, and reads only the seconds that changed.
 - [unidentified-lines](unidentified-lines.md): Lines that nothing identifies get no more guesses, and a tenant can refuse them.
@@ -173,6 +186,7 @@ Each entry records one design decision: the problem, the options with their meas
 - [incident-with-followers](incident-with-followers.md): The first incidents with standbys.
 - [full-size-on-one-machine](full-size-on-one-machine.md): The full steady load and the short incident, on one quiet machine.
 - [incident-at-full-size](incident-at-full-size.md): The full incident with standbys and credit: why it collapsed, and why all writers now own ranges.
+- [where-the-time-goes](where-the-time-goes.md): The full incident before and after the redesign of writes, queries and cutovers, with what the machines did.
 - [earlier-figures](earlier-figures.md): The sizing, bill and incident that the manual gave for 0.3.0 and 0.4.0.
 
 ## Testing
