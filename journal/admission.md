@@ -73,3 +73,15 @@ A real one first waits for a standby's word, and took no room meanwhile, so the 
 One run of four still failed. The querier's own gate ignored topics, so that a flood could reach followers, and the flood filled it. It now counts shapes.
 Two of eight still failed, until queries of one shape beyond what its crowd allows no longer counted against other shapes. Credit and lapsed room can let those in.
 The first guess was that the waiting queries' timers took up room. Moving them off the queries' accounts mended nothing, and stays because each timer was a poll.
+
+## After those fixes
+
+The same 16 nodes and 40 busy loops, in this order. All took 26 queries a second without a refusal. They were then offered 52, and then 20.
+
+| | Answered of 52 | Their p99 | CPU in failed attempts | Refused a second, from 2 s after the fall |
+| --- | --- | --- | --- | --- |
+| Admission | 35.4 | 4.7 s | 0.5% | 0 |
+| Shedding, which undercounts answers' CPU | 17.0 | 3.4 s | 55% | 2.3 |
+| Admission | 25.6 | 4.4 s | 0.7% | 0 |
+
+**Still unexplained:** in that overload followers were asked to stand in 24 times for each answer, and seldom did. They may have had lines themselves, or not have been warm. No counter tells which.
