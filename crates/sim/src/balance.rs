@@ -65,15 +65,25 @@ fn busy(ranges_per_writer: u32) -> Config {
 #[test]
 fn twelve_writers_own_evenly_and_so_do_48_within_20_s() {
     // A standby that stays takes over from its owner, even if it then has more than its share.
-    grow_and_shrink(&busy(4), 12, 4);
+    grow_and_shrink(&busy(4), &EQUAL_RANGES, 12, 4);
+}
+
+/// A cut keeps the boundaries of ranges within a quarter of the mean, and those cannot be dealt as evenly.
+#[test]
+#[should_panic = "unevenly dealt"]
+fn known_issue_writers_own_as_evenly_after_a_cut_that_keeps_boundaries() {
+    grow_and_shrink(&busy(4), &[48], 12, 4);
 }
 
 #[test]
 fn half_of_twelve_writers_own_evenly_and_so_do_half_of_48_within_20_s() {
-    grow_and_shrink(&Config { all_own_up_to: HALF_OF_A_DOZEN, ..busy(4) }, 6, 0);
+    grow_and_shrink(&Config { all_own_up_to: HALF_OF_A_DOZEN, ..busy(4) }, &EQUAL_RANGES, 6, 0);
 }
 
-fn grow_and_shrink(config: &Config, owners: usize, moved_twice: u64) {
+/// The cuts that give 48 equal ranges, since the second finds no boundary to keep.
+const EQUAL_RANGES: [u32; 2] = [1, 48];
+
+fn grow_and_shrink(config: &Config, cuts: &[u32], owners: usize, moved_twice: u64) {
     for seed in 0..3 {
         simulate(async {
             let cluster = Cluster::start(seed, 12, config.clone()).await;
@@ -82,16 +92,17 @@ fn grow_and_shrink(config: &Config, owners: usize, moved_twice: u64) {
             assert_eq!(cluster.ranges(), [48]);
             let assert_even = |owners, limit| {
                 let spread = cluster.spread();
-                assert!(spread.0 == owners && spread.1 < limit, "{spread:?}");
+                assert!(spread.0 == owners && spread.1 < limit, "unevenly dealt: {spread:?}");
             };
+            let ranges = Vec::from_iter([48].iter().chain(cuts).map(|&count| count as usize));
             let story = async {
-                // The counts below are for equal ranges, which a cut gives only if it keeps no boundary.
                 sleep(seconds(10)).await;
-                for scaling in [Scaling::Fixed(1), Scaling::Fixed(48), Scaling::Automatic] {
+                for scaling in cuts.iter().copied().map(Scaling::Fixed).chain([Scaling::Automatic])
+                {
                     cluster.node(0).scale(scaling).await.unwrap();
                 }
                 sleep(seconds(65)).await;
-                assert_eq!(cluster.ranges(), [48, 1, 48]);
+                assert_eq!(cluster.ranges(), ranges);
                 assert_even(owners, 1.15);
                 sleep(seconds(30)).await;
                 clients.history.lock().waits.clear();
@@ -131,7 +142,7 @@ fn grow_and_shrink(config: &Config, owners: usize, moved_twice: u64) {
             let longest = clients.history.lock().waits.iter().copied().max().unwrap();
             println!("the longest write from 12 writers to 48 and back: {longest:?}");
             assert!(longest < Duration::from_millis(500));
-            assert_eq!((cluster.ranges(), cluster.client_errors()), (vec![48, 1, 48], 0));
+            assert_eq!((cluster.ranges(), cluster.client_errors()), (ranges, 0));
             cluster.audit(0).await;
         });
     }
