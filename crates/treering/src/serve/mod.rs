@@ -169,6 +169,7 @@ async fn run_node(args: &Args, shares: &Shares, threads: &Threads, port: Port) -
     let members = members::Members::new(node.clone(), args.tls_ca.as_deref())?;
     let registry = Registry::new(&node.id().to_string(), args.log_queries_longer_than);
     let usage = tenants::Usage {
+        node: node.clone(),
         members: members.clone(),
         ledger: ledger.clone(),
         samples,

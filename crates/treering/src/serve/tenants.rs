@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use treering_core::{Overrides, Signal, Tenant, TenantLimits};
 use treering_ingest::{Ledger, TenantUsage};
 use treering_metrics::MetricsEngine;
+use treering_node::Node;
 use treering_query::Registry;
 
 use super::{
@@ -138,6 +139,7 @@ impl Report {
 
 #[derive(Clone)]
 pub struct Usage {
+    pub node: Node,
     pub members: Members,
     pub ledger: Ledger,
     pub samples: MetricsEngine,
@@ -197,6 +199,7 @@ impl Usage {
 
     fn of_node(&self, counted: Duration, is_wanted: impl Fn(&Tenant) -> bool) -> OwnReport {
         let mut tenants = self.ledger.usage(counted);
+        self.node.count_series();
         let mut series = self.samples.active_series();
         tenants.retain(|tenant, _| is_wanted(tenant));
         series.retain(|(tenant, ..)| is_wanted(tenant));
