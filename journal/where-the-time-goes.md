@@ -60,3 +60,5 @@ From the ramp on, and in the cold start, a generator was at times a limit: its o
 **The question for separate machines.** With admission before the fan-out, symbols, one pass for each departure, standing sums and one allocator, does the same incident still collapse, and where does its time go now? Their gains were each measured on a few cores, where neither the tunnel nor 48 gateways show.
 
 **The question for the third run.** One machine that lost 43% of its time held a hot range to the end. Now that steal lowers capacity, a standby stands in sooner and a cutover keeps its boundaries, do queries get through, and what is next?
+
+**The question for a smaller cluster.** The third run's cold start was far worse than the first's. Is that the code or the machines? Twelve writers, four stores and three generators can run both builds in turn on the same machines.
