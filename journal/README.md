@@ -210,6 +210,7 @@ Each entry records one design decision: the problem, the options with their meas
 - [weakened-tests](weakened-tests.md): Tests that had been dropped or loosened were put back.
 - [outside-check-version-5](outside-check-version-5.md): An outside check of takeovers, the upgrade and relabelling at cluster version 5.
 - [outside-check-imports-and-rules](outside-check-imports-and-rules.md): An outside check of fenced imports, rules, rights and HA pairs.
+- [outside-check-redesign](outside-check-redesign.md): An outside check of kept results, departures, keepers, admission and the allocator.
 - [promql-leads-checked](promql-leads-checked.md): Two leads on PromQL were no bugs.
 - [rules-leads-checked](rules-leads-checked.md): Leads on rules, and what each came to.
 - [span-checks-reviewed](span-checks-reviewed.md): Two doubtful checks of spans, reviewed.

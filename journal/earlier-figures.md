@@ -122,3 +122,35 @@ at 50 s, and 36 writers join the 12 at 60 s. An epoch begins at about 160 s. One
 Meanwhile most writes needed retries, and 10 to 18% of the queries failed. 0.3.0 stops acknowledging as the writers join, and does not recover.
 Confined to two cores, today's nodes do not recover either. [The journal](narrow-incident.md) has every run.
 
+
+## The incident at 654aba9e
+
+Queries rise fivefold at 150 s, and writes triple over two minutes. At 160 s, 36 writers join the 12, and an epoch of 96 ranges begins about a minute later.
+Three writers, drawn by the seed, then fail in turn. The slow one gets a third of its time, and the store answers it 300 ms later.
+
+Each writer has its own AMD EPYC virtual machine of 4 cores, with `--memory 12GiB`. Sixteen machines are the store, and eight send the load. They are 2 ms apart. Their network takes about 0.7 cores
+of each, other guests at times take over one, and processors vary. The build has no link-time optimization. Each generator runs this:
+
+```sh
+treering bench --url $NODES --store-url $STORES --scale 1 --seed 105 --steps send,audit --start $START \
+  --duration 600s --incident 150s --calm-at 530s --part $I/8 --meet $FIRST_GENERATOR --record part-$I.jsonl
+```
+
+In one run, the audit found **each of 4.6 billion records exactly once.** None of the 173,345 answers that could be checked was wrong. But 36% of the queries failed.
+
+| Phase | Seconds | Acknowledgment p50, p99, ms | Longest, s | Query p50, p99, ms | Failed queries | Cores |
+| --- | --- | --- | --- | --- | --- | --- |
+| Cold start, with 18M new series | 0 to 30 | 623, 10,200 | 17.2 | 133, 248 | 0 | 23 |
+| Steady | 30 to 150 | 348, 593 | 0.9 | 134, 240 | 0 | 17 |
+| Ramp, joins and cutover | 150 to 270 | 380, 1,540 | 5.4 | 588, 7,800 | 34,334 | 76 |
+| Peak | 270 to 320 | 385, 644 | 3.7 | 1,020, 3,290 | 17,002 | 91 |
+| A writer is slow for 45 s | 320 to 375 | 404, 1,360 | 9.0 | 1,680, 5,060 | 31,408 | 97 |
+| One is killed | 415 to 450 | 406, 1,010 | 2.0 | 1,460, 6,820 | 14,994 | 93 |
+| One is paused for 40 s | 478 to 530 | 395, 795 | 4.6 | 1,680, 7,790 | 26,313 | 97 |
+| The load falls | 530 to 560 | 347, 452 | 0.6 | 140, 1,820 | 35 | 59 |
+| The added writers leave | 560 to 600 | 384, 604 | 0.8 | 680, 5,460 | 1,250 | 33 |
+| **All after the cold start** | 30 to 600 | **386, 1,030** | 9.0 | **1,090, 6,850** | **153,190** | 68 |
+
+Queries get 503 until the added writers have taken work, and again from the cutover until the load falls. The owners of the most queried metrics are then short of cores.
+[The journal](incident-at-full-size.md) has every run, including the previous release's.
+

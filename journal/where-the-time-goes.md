@@ -59,6 +59,65 @@ From the ramp on, and in the cold start, a generator was at times a limit: its o
 
 **The question for separate machines.** With admission before the fan-out, symbols, one pass for each departure, standing sums and one allocator, does the same incident still collapse, and where does its time go now? Their gains were each measured on a few cores, where neither the tunnel nor 48 gateways show.
 
+### The second run: 339b6700
+
+The same seed and flags. A cutover still cut every range anew. **These machines were another kind, with AVX-512, so some of the gain is theirs.** The audit was exact, and no answer was wrong. The acknowledgment p99 was 3.6 s, and 51% of the queries failed.
+
+| Phase | Acknowledgments | Queries | Failed | Cores | Computing | Node's kernel time | Tunnel and interrupts | Stolen | Idle |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Cold start | 743; 11,100 | 140; 461 | 0 | 22 | 34 | 11 | 11 | 3 | 41 |
+| Steady | 384; 855 | 145; 469 | 0 | 17 | 28 | 5 | 10 | 5 | 52 |
+| Surge, on 12 | 450; 4,880 | 1,630; 8,550 | 4,648 | 25 | 43 | 9 | 12 | 6 | 30 |
+| 36 join | 683; 2,780 | 1,610; 8,250 | 15,613 | 66 | 26 | 8 | 14 | 7 | 45 |
+| Ramp and cutover | 667; 5,480 | 1,620; 2,210 | 39,810 | 72 | 30 | 7 | 16 | 6 | 42 |
+| Peak | 444; 950 | 1,620; 1,970 | 32,313 | 72 | 31 | 6 | 16 | 5 | 42 |
+| One is slow | 585; 1,670 | 1,620; 2,220 | 52,042 | 75 | 33 | 6 | 15 | 3 | 43 |
+| One is killed | 711; 1,710 | 1,620; 2,270 | 38,248 | 73 | 33 | 6 | 14 | 4 | 43 |
+| One is paused | 530; 1,880 | 1,620; 2,200 | 31,772 | 72 | 32 | 5 | 15 | 4 | 44 |
+| The load falls | 379; 581 | 149; 1,320 | 31 | 45 | 19 | 3 | 12 | 3 | 62 |
+| 35 leave | 390; 650 | 581; 6,960 | 1,168 | 32 | 21 | 4 | 9 | 3 | 63 |
+
+- **The collapse is gone, and the failures are not.** At the peak 11.6 cores went to answered queries and 1.5 to failed ones, where it had been 2 and 14. But 42% of the time was idle. In both runs these figures lack each task's last poll.
+- **The last one was a slower machine.** From the join on it lost 33 to 55% of its time to its host, and kept a range of 7 MB/s to the end. From the slow phase to the pause, 74 to 90% of the late writes waited for it.
+- Rules and graphs of the largest metric failed most, and a service's lines and traces by id least. That these too waited for that machine is likely, and not shown.
+- Half of the added writers logged after 10 s, 90% after 15, and that machine after 20.
+
+### The third run: 3d18ec37
+
 **The question for the third run.** One machine that lost 43% of its time held a hot range to the end. Now that steal lowers capacity, a standby stands in sooner and a cutover keeps its boundaries, do queries get through, and what is next?
+
+The same seed and flags, on machines with the first run's instruction sets. The audit was exact, and no answer was wrong. **The acknowledgment p99 was 32 s, and 51% of the queries failed.** The nodes used 41,500 CPU-seconds, which is seven times the limit above, and no less than before.
+Generators were at times a limit from the join on, with an own delay of 167 ms at the peak's p99. [Three faults of admission](admission.md) were mended after this build.
+
+| Phase | Acknowledgments | Queries | Failed | Cores | Computing | Node's kernel time | Tunnel and interrupts | Stolen | Idle |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Cold start | 13,700; 28,900 | 146; 818 | 0 | 24 | 34 | 14 | 12 | 4 | 36 |
+| Steady | 427; 12,900 | 146; 416 | 0 | 22 | 37 | 8 | 13 | 6 | 37 |
+| Surge, on 12 | 647; 16,400 | 3,290; 8,460 | 7,178 | 29 | 46 | 14 | 16 | 8 | 16 |
+| 36 join | 6,280; 23,000 | 1,720; 9,040 | 21,197 | 84 | 30 | 13 | 16 | 10 | 30 |
+| Ramp and cutover | 8,470; 42,000 | 1,660; 6,620 | 44,177 | 95 | 38 | 10 | 18 | 11 | 22 |
+| Peak | 2,360; 28,100 | 1,670; 3,790 | 35,890 | 98 | 42 | 9 | 20 | 7 | 21 |
+| One is slow | 881; 10,800 | 1,630; 4,040 | 45,875 | 91 | 39 | 8 | 19 | 4 | 29 |
+| One is killed | 864; 2,480 | 1,640; 5,290 | 30,687 | 97 | 43 | 9 | 20 | 5 | 23 |
+| One is paused | 1,060; 5,740 | 1,660; 3,740 | 26,544 | 93 | 42 | 8 | 20 | 5 | 24 |
+| The load falls | 400; 833 | 148; 5,320 | 8 | 66 | 29 | 5 | 15 | 5 | 46 |
+| 35 leave | 636; 4,940 | 1,640; 8,250 | 2,876 | 36 | 19 | 4 | 11 | 5 | 61 |
+
+| Seconds until the writers had finished | Half | 90% | Last | Why the last was last |
+| --- | --- | --- | --- | --- |
+| Acknowledging in time after the cold start | 15 | 60 | 65 | A slower machine with more work: 19% was stolen and 7% idle, and 95% of the late writes waited for it |
+| Logging, after joining | 15 | 15 | 20 | Probably more work: it took a range of 12 MB/s |
+| Leaving | 17 | 31 | 39 | Waiting for the 12 that stay. Not traced |
+
+### What stands in the way
+
+1. **One range outgrows its machine, which does much else besides.** In seconds 195 to 225, over 90% of the late writes waited for a node that owned one range of 14 MB/s. It had 0.1 idle cores, while most machines had 0.9.
+   Its write threads ran on 1.05 cores and waited for 4.3, and its budget's threads ran on 1.3. So writes have no real priority, and the node stays a gateway and a standby while it is the cluster's limit. A cut begins two minutes after it is asked for, which is the whole ramp.
+2. **Queries wait for a few owners.** In each stretch that was looked at, five nodes had 67 to 81% of the wait for room. Rules and graphs of the largest metrics, and broad queries, failed most. Standbys seldom stood in, for a reason that is not known. The key has no job, so splitting a metric multiplies its tasks.
+3. **The write threads still take 40 cores or more at the peak,** against 11 when steady. Calls with writes stayed near 40,000 a second, and the tunnel takes a fifth of every machine.
+4. **Placement does not settle on these machines.** After the join's 104 handoffs came 72 more by second 315, against 22 in the second run. The likely cause is that steal now lowers capacity, and varies. A moved range loses its kept sums.
+5. **Flushes and compactions take as much as queries:** 16 to 26 cores from the peak on.
+
+**Wrong guess:** that the second run's gain would hold on any machines, and that its one robbed machine was what was left.
 
 **The question for a smaller cluster.** The third run's cold start was far worse than the first's. Is that the code or the machines? Twelve writers, four stores and three generators can run both builds in turn on the same machines.
