@@ -402,6 +402,26 @@ fn a_new_epoch_cuts_a_much_queried_range_finer_and_keeps_other_keys_on_their_nod
 }
 
 #[test]
+#[should_panic = "an unsplit range has left its ancestor"]
+fn known_issue_a_range_that_moves_just_after_a_cutover_takes_its_ancestor_along() {
+    let mut bench = Bench::with_members(3);
+    bench.scale(12);
+    bench.run(seconds(5));
+    while bench.map().time < bench.map().epochs[1].start {
+        bench.run(seconds(1));
+    }
+    bench.join(3..4);
+    bench.run(seconds(10));
+    assert_eq!(bench.shares(), [3; 4]);
+    let [old, new] = &bench.map().epochs[..] else { panic!() };
+    assert_eq!(old.firsts, new.firsts);
+    let is_scattered = bench.map().databases().any(|database| {
+        database.holding.owner().is_some() && bench.map().is_scattered(database.id)
+    });
+    assert!(!is_scattered, "an unsplit range has left its ancestor");
+}
+
+#[test]
 fn standbys_and_the_deputy_are_in_other_zones_and_a_lost_zone_opens_nothing_cold() {
     for (layout, in_each_zone) in [(ALL_OWN_UP_TO, 4), (HALF_OF_A_DOZEN, 2)] {
         let mut bench = Bench::adjusted(layout, 12, |_, beat| {
