@@ -45,19 +45,25 @@ impl Database {
             look_after = (look_after * 2).min(LAST_LOOK);
             let _turn = self.mending.lock().await;
             for gap in &self.manifest().table(signal).gaps {
-                let error = match self.look_into(signal, gap).await {
+                // Boxed, so that the tables which have no gap hold no room for these steps.
+                let error = match Box::pin(self.look_into(signal, gap)).await {
                     Ok(Ok(written)) => {
-                        self.close_gaps(signal, vec![(gap.clone(), written)]).await?;
+                        Box::pin(self.close_gaps(signal, vec![(gap.clone(), written)])).await?;
                         reopen_if_sequential(signal)?;
                         continue;
                     }
                     Ok(Err(waiting)) => {
                         let error = waiting.error();
-                        self.replace_gap(signal, gap, waiting).await?;
+                        Box::pin(self.replace_gap(signal, gap, waiting)).await?;
                         error
                     }
                     Err(error @ (Error::Stale(_) | Error::Corrupt(_))) => {
-                        self.replace_gap(signal, gap, gap.waiting_for(&gap.object, &error)).await?;
+                        Box::pin(self.replace_gap(
+                            signal,
+                            gap,
+                            gap.waiting_for(&gap.object, &error),
+                        ))
+                        .await?;
                         error
                     }
                     Err(error) => error,
