@@ -26,7 +26,13 @@ The 1.64 s came with [the mark that a sealer overwrites](lost-seal-loses-acknowl
 
 On real nodes behind the relay, both scripts that showed the faults now pass, in one run each.
 
+## A lost swap was paced like a write
+
+The simulated incident later made a write wait 1.70 s, though no manifest got 429 during the wait. The owner had died just after writing a manifest's backup, so its standby's first swap of that backup lost. The client noted the lost swap as its own write, and slept a second before the next one. It now notes no swap that has lost. The run's log is the same up to that swap, and the write waits 1.06 s.
+
+The first guess was the issue below, with quicker retries as the cure. The test then passed, but only because the run took another course before the kill. With kills timed to a commit, the first wait over 1.5 s in eight series of seeds was 1.59 to 2.01 s with or without them, so they were dropped.
+
 ## What is left
 
-A claim that comes within a second of the dead owner's last commit waits out that second. With five nodes and a kill timed to a commit, the longest write took 1.6 s at the median of 20 seeds, and 1.93 s at worst. `sim::rate_limits::known_issue_no_write_waits_over_1_5_s_when_an_owner_dies_as_it_commits` is expected to fail.
-Quicker retries were not tried, since they cannot close it: the commit's landing, the store's second and the takeover's two round trips come to 1.6 s when each takes 200 ms. A cure needs a claim that is not a write of the manifest.
+A claim that comes within a second of the dead owner's last commit waits out that second. With five nodes and a kill timed to a commit, the longest write took 1.6 s at the median of 20 seeds, and 1.93 s at worst. `sim::rate_limits::known_issue_no_write_waits_over_1_5_s_when_an_owner_dies_as_it_commits` is expected to fail. Its first wait over the limit went from 1.92 s to 2.27 s once lost swaps were no longer paced; the other seeds were not measured again.
+Quicker retries cannot close it: the commit's landing, the store's second and the takeover's two round trips come to 1.6 s when each takes 200 ms. A cure needs a claim that is not a write of the manifest.

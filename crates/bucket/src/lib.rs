@@ -241,7 +241,10 @@ impl Bucket {
             self.rewrites.until_due(path).await;
         }
         let swap = self.persist(Transfer::Write(body.content_length() as u64), attempt).await;
-        self.rewrites.note_written(path);
+        // A lost swap wrote nothing, and the version that it found may be old enough to replace at once.
+        if !matches!(swap, Ok((Swap::Lost(_), _))) {
+            self.rewrites.note_written(path);
+        }
         swap
     }
 

@@ -180,6 +180,7 @@ impl Store {
             let (written_at, refused) = paced.entry(path.clone()).or_default();
             if world.elapsed() < *written_at + Duration::from_secs(1) {
                 *refused += u64::from(condition.is_ok());
+                tracing::debug!(%path, ?written_at, "a write came too soon");
                 return Err(too_many_requests());
             }
             if condition.is_ok() {
