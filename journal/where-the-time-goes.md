@@ -120,4 +120,19 @@ Generators were at times a limit from the join on, with an own delay of 167 ms a
 
 **Wrong guess:** that the second run's gain would hold on any machines, and that its one robbed machine was what was left.
 
-**The question for a smaller cluster.** The third run's cold start was far worse than the first's. Is that the code or the machines? Twelve writers, four stores and three generators can run both builds in turn on the same machines.
+## The cold start, on the same machines
+
+**The question for a smaller cluster.** The third run's cold start was far worse than the first's. Is that the code or the machines? Twelve writers, eight stores and four generators can run both builds in turn on the same machines.
+
+Each build took the full steady load for 50 s, three times, with no audit. In every run some writer lost 18 to 28% of its time to its host.
+
+| | ac4d8574 | 3d18ec37 |
+| --- | --- | --- |
+| Seconds 0 to 30: acknowledgment p50, ms | 3,220, 509, 2,630 | 889, 427, 784 |
+| The same, p99 | 17,300, 9,740, 14,600 | 12,800, 8,620, 11,000 |
+| The same, CPU seconds | 726, 676, 698 | 679, 679, 708 |
+| Seconds 35 to 50: p99, ms | 1,810, 882, 1,290 | 529, 1,670, 540 |
+| The same, cores | 19.3, 18.7, 20.7 | 16.4, 18.1, 16.9 |
+
+So the new build's cold start is no slower, and the third run's was its machines' or its placement's. But the ranges overlap, and the target is 1 s: a new series that costs 40% less has hardly shortened it.
+Only such turns on the same machines can compare builds. The three full runs above differ by their machines too.
