@@ -136,3 +136,9 @@ Each build took the full steady load for 50 s, three times, with no audit. In ev
 
 So the new build's cold start is no slower, and the third run's was its machines' or its placement's. But the ranges overlap, and the target is 1 s: a new series that costs 40% less has hardly shortened it.
 Only such turns on the same machines can compare builds. The three full runs above differ by their machines too.
+
+## With the defaults
+
+### The fourth run: 9011a1da
+
+**The question for separate machines.** Every run so far asked for a cutover and spared the cluster bursts, resends and read-backs. With the defaults, that harsher load and the three fixes of admission, what gives way, and what do the nodes that queries wait for do with their cores?

@@ -33,17 +33,19 @@ def machine() -> dict[str, float]:
 
 
 def process(pid: int) -> dict[str, float]:
-    """CPU seconds and resident bytes, and by threads' name the seconds run and spent waiting for a core."""
+    """CPU seconds, page faults and resident bytes, and by threads' name their turns and waits for a core."""
     totals: dict[str, float] = collections.defaultdict(float)
     with contextlib.suppress(OSError):
         fields = (PROC / f"{pid}/stat").read_text().rpartition(")")[2].split()
+        totals["process:page_faults"] = int(fields[7])
         totals["process:user"] = int(fields[11]) / TICKS_PER_SECOND
         totals["process:system"] = int(fields[12]) / TICKS_PER_SECOND
         totals["process:resident"] = int(fields[21]) * os.sysconf("SC_PAGESIZE")
         for thread in (PROC / f"{pid}/task").iterdir():
             name = (thread / "comm").read_text().strip()
-            ran_ns, waited_ns, _ = (thread / "schedstat").read_text().split()
+            ran_ns, waited_ns, turns = (thread / "schedstat").read_text().split()
             totals[f"ran:{name}"] += int(ran_ns) / 1e9
+            totals[f"turns:{name}"] += int(turns)
             totals[f"waited:{name}"] += int(waited_ns) / 1e9
     return totals
 
