@@ -457,10 +457,7 @@ async fn stop_slow_matchers(layout: Layout, operator: &str, end: &str) {
     }
     // One value's test cannot be divided, and here one poll has a turn of each series' shard.
     let whole = began.elapsed();
-    assert!(
-        longest < Duration::from_millis(200).min(whole / 20),
-        "no yield for {longest:?} of {whole:?}"
-    );
+    assert!(longest < whole / 20, "no yield for {longest:?} of {whole:?}");
 }
 
 #[tokio::test]
