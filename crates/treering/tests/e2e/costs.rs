@@ -82,20 +82,27 @@ fn leases(cluster: &Cluster) -> Option<Vec<Vec<(String, u64)>>> {
     epochs.map(|epoch| epoch["databases"].as_array()?.iter().map(lease).collect()).collect()
 }
 
-/// Counts all signals through every node, at a time when no lease changes. Returns the calls that
-/// this took, and how many ranges of the second epoch had another owner than their ancestor.
-fn calls_to_count(cluster: &Cluster, expected: u64) -> ([u64; 3], u64) {
-    eventually("a count during which nothing moves", || {
+/// Counts all signals through every node, until a count in which no lease changes has called other
+/// owners only for the second epoch's ranges that have left their ancestors. A single count can call
+/// more, since a node with an old map or a busy owner sends a task elsewhere.
+///
+/// Returns the calls with tasks, and the number of those ranges.
+fn tasks_to_count(cluster: &Cluster, expected: u64) -> (u64, u64) {
+    eventually("a count that calls other owners only for moved ranges", || {
         let held = leases(cluster)?;
         let before = query_calls(cluster);
         for node in 0..NODES {
             assert_eq!(count_all_signals(cluster.url(node), now_millis()), [expected; 3]);
         }
         let after = query_calls(cluster);
-        let calls = std::array::from_fn(|kind| after[kind] - before[kind]);
+        let [tasks, reads, changes] = std::array::from_fn(|kind| after[kind] - before[kind]);
         let heirs = held[0].iter().zip(held.get(1)?);
-        let moved = heirs.filter(|((ancestor, _), (heir, _))| ancestor != heir).count();
-        (leases(cluster)? == held).then_some((calls, moved as u64))
+        let moved = heirs.filter(|((ancestor, _), (heir, _))| ancestor != heir).count() as u64;
+        println!("{tasks} tasks, {reads} reads and {changes} calls for changes, {moved} moved");
+        // Each node is asked for three signals. With no range moved, no call is allowed.
+        let visits = moved * 3 * NODES as u64;
+        let is_calm = reads <= visits * 2 && changes <= visits;
+        (is_calm && leases(cluster)? == held).then_some((tasks, moved))
     })
 }
 
@@ -110,21 +117,17 @@ fn a_query_across_a_cutover_that_splits_no_range_calls_other_owners_only_for_mov
     let filler = (1000..41_000).map(|id| span("filler", id + 1000, now_millis()));
     assert_eq!(deliver(otlp_spans(url, filler.collect())).0, 200);
     treering(&["scale", "12", "--url", url]);
-    let (before, _) = calls_to_count(&cluster, 500);
-    assert_eq!(before[1..], [0; 2], "each task runs at the owner of its ranges");
+    // The cutover may come during this count too.
+    let (before, _) = tasks_to_count(&cluster, 500);
 
     let cutover = status()["epochs"][1]["start"].as_i64().unwrap() / 1_000_000;
     let has_passed = || status()["time"].as_i64().unwrap() / 1_000_000 > cutover;
     eventually("the cutover", || has_passed().then_some(()));
     write_all_signals(url, 500..1000, cutover - 1);
     write_all_signals(url, 1000..1500, cutover);
-    let (across, moved) = calls_to_count(&cluster, 1500);
-    println!("{before:?} before, and {across:?} across with {moved} moved");
+    let (across, moved) = tasks_to_count(&cluster, 1500);
     // Load can move a range alone: journal/bugs/unsplit-range-moves-without-its-ancestor.md.
     assert!(moved <= 4, "{:#}", status()["epochs"]);
-    // Each node is asked for three signals. With no range moved, no call is allowed.
-    let visits = moved * 3 * NODES as u64;
-    assert!(across[1] <= visits * 2 && across[2] <= visits, "{:#}", status()["epochs"]);
     // A query's tasks run again if the map has just changed.
-    assert!(across[0] * 2 <= before[0] * 3);
+    assert!(across * 2 <= before * 3, "{before} tasks before the cutover, and {across} across it");
 }
