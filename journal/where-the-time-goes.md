@@ -142,3 +142,26 @@ Only such turns on the same machines can compare builds. The three full runs abo
 ### The fourth run: 9011a1da
 
 **The question for separate machines.** Every run so far asked for a cutover and spared the cluster bursts, resends and read-backs. With the defaults, that harsher load and the three fixes of admission, what gives way, and what do the nodes that queries wait for do with their cores?
+
+Seed 105. The audit found each of 4.6 billion records once, and no answer was wrong. **The acknowledgment p99 was 18 s, and 32% of the queries failed.** The nodes used 42,400 CPU-seconds. The defaults made no cutover: the 48 founding ranges served throughout.
+
+| Phase | Acknowledgments | Queries | Failed | Cores | Computing | Node's kernel time | Tunnel and interrupts | Stolen | Idle |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Cold start | 7,770; 24,100 | 197; 819 | 0 | 26 | 38 | 15 | 12 | 10 | 25 |
+| Steady | 359; 2,570 | 136; 253 | 0 | 18 | 32 | 5 | 12 | 3 | 47 |
+| Surge, on 12 | 1,640; 13,300 | 3,330; 8,700 | 7,951 | 28 | 42 | 15 | 16 | 8 | 18 |
+| 36 join | 627; 8,360 | 1,480; 9,640 | 12,569 | 80 | 30 | 12 | 17 | 5 | 36 |
+| Ramp | 877; 3,800 | 735; 3,090 | 7,113 | 91 | 38 | 9 | 19 | 4 | 30 |
+| Peak | 2,070; 21,900 | 778; 8,830 | 12,436 | 96 | 41 | 9 | 18 | 4 | 29 |
+| One is slow | 1,040; 18,800 | 1,640; 9,080 | 49,470 | 98 | 42 | 9 | 18 | 6 | 25 |
+| One is killed | 691; 5,260 | 1,630; 7,990 | 26,291 | 100 | 45 | 9 | 20 | 5 | 22 |
+| One is paused | 771; 4,180 | 1,640; 10,900 | 24,752 | 104 | 46 | 9 | 20 | 5 | 20 |
+| The load falls | 459; 1,830 | 176; 2,300 | 259 | 86 | 38 | 7 | 16 | 3 | 35 |
+| 35 leave | 424; 1,180 | 1,100; 6,970 | 3,279 | 34 | 23 | 5 | 11 | 3 | 59 |
+
+Half of the founders acknowledged in time after 20 s, and the last after 45. Half of the added writers logged after 10 s, and all after 15. Half of those that left took 9 s, 90% took 17, and the last 27. Why those were last was not traced.
+
+- **In every phase, one or two owners' tables had most of the late writes,** or a large part of them: the first had 15 to 85%.
+- **Fresh pages are a seventh of the surge's CPU.** The kernel's `post_alloc_hook` and `init_pages_in_batches` lead its profile, and two fifths of that is on the threads that fill the disk cache.
+- **In the surge, queries got 4 cores of 48** while 18% of the time was idle, and 71% of them failed.
+- **Queries fail more as the run goes on:** 9% in the ramp, 20% at the peak, and 41 to 52% from the slow machine on. Heavy queries grew from 5 to 15 cores.
