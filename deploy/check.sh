@@ -1,26 +1,31 @@
 #!/usr/bin/env bash
-# Applies the chart and the manifests to a real API server on loopback. No pod runs.
-# Needs helm, kubectl, kube-apiserver, etcd and openssl. Takes three ports from PORT.
+# Usage: deploy/check.sh TREERING_BINARY
+# Applies the chart and the manifests to a real control plane on loopback, whose machines are only
+# records. No pod runs, but a node starts with a pod's service account.
+# Needs helm, kubectl, Kubernetes's servers, etcd and openssl. Takes four ports from PORT.
 set -euo pipefail
+treering=$(realpath "$1")
 cd "$(dirname "$0")"
 port=${PORT:-16443}
 dir=$(mktemp -d)
 trap 'exec 2>/dev/null; jobs -p | xargs kill -9; wait; rm -rf "$dir"' EXIT
 export KUBECONFIG=$dir/config
 
-openssl req -x509 -newkey rsa:2048 -nodes -keyout "$dir/key" -out "$dir/cert" -subj /CN=check \
-  -addext subjectAltName=IP:127.0.0.1 2>/dev/null
+openssl req -x509 -newkey rsa:2048 -nodes -keyout "$dir/ca.key" -out "$dir/ca.crt" -subj /CN=authority 2>/dev/null
+openssl req -x509 -newkey rsa:2048 -nodes -keyout "$dir/key" -out "$dir/cert" -subj /CN=check -CA "$dir/ca.crt" \
+  -CAkey "$dir/ca.key" -addext subjectAltName=IP:127.0.0.1 -addext basicConstraints=CA:false 2>/dev/null
 token=$(openssl rand -hex 16)
 echo "$token,admin,1,system:masters" >"$dir/tokens"
 etcd=http://127.0.0.1:$((port + 1)) peer=http://127.0.0.1:$((port + 2))
 etcd --data-dir "$dir/etcd" --listen-client-urls "$etcd" --advertise-client-urls "$etcd" --listen-peer-urls "$peer" \
   --initial-advertise-peer-urls "$peer" --initial-cluster "default=$peer" &>"$dir/etcd.log" &
 kube-apiserver --etcd-servers "$etcd" --bind-address 127.0.0.1 --advertise-address 127.0.0.1 --secure-port "$port" \
+  --authorization-mode RBAC --disable-admission-plugins TaintNodesByCondition \
   --endpoint-reconciler-type none --service-cluster-ip-range 10.0.0.0/24 --token-auth-file "$dir/tokens" \
   --tls-cert-file "$dir/cert" --tls-private-key-file "$dir/key" --service-account-issuer check \
   --service-account-key-file "$dir/key" --service-account-signing-key-file "$dir/key" &>"$dir/api.log" &
 {
-  kubectl config set-cluster check --server "https://127.0.0.1:$port" --certificate-authority "$dir/cert"
+  kubectl config set-cluster check --server "https://127.0.0.1:$port" --certificate-authority "$dir/ca.crt"
   kubectl config set-credentials check --token "$token"
   kubectl config set-context check --cluster check --user check
   kubectl config use-context check
@@ -29,24 +34,42 @@ until kubectl label namespace default pod-security.kubernetes.io/warn=restricted
   ((SECONDS < 120)) || { tail "$dir"/*.log; exit 1; }
   sleep 1
 done
-# Stands for KEDA, and checks none of its fields.
-kubectl apply -f - <<END
+
+# Stands for an operator's resource, and checks none of its fields.
+define() {
+  local group=$1 version=$2 kind=$3
+  kubectl apply -f - <<END
 apiVersion: apiextensions.k8s.io/v1
 kind: CustomResourceDefinition
-metadata: {name: scaledobjects.keda.sh}
+metadata: {name: ${kind,,}s.$group}
 spec:
-  group: keda.sh
+  group: $group
   scope: Namespaced
-  names: {kind: ScaledObject, plural: scaledobjects}
+  names: {kind: $kind, plural: ${kind,,}s}
   versions:
-    - {name: v1alpha1, served: true, storage: true,
+    - {name: $version, served: true, storage: true,
        schema: {openAPIV3Schema: {type: object, x-kubernetes-preserve-unknown-fields: true}}}
 END
-kubectl wait --for condition=established crd/scaledobjects.keda.sh
+  await "$kind" kubectl get "${kind,,}s"
+}
+
+await() {
+  local deadline=$((SECONDS + 120))
+  until "${@:2}" &>"$dir/await.log"; do
+    ((SECONDS < deadline)) || { tail "$dir"/*.log; echo "error: gave up waiting for $1" >&2; exit 1; }
+    sleep 1
+  done
+}
+
+expect() {
+  [ "$2" = "$3" ] || { echo "error: $1: got '$2', and not '$3'" >&2; exit 1; }
+}
+
+define keda.sh v1alpha1 ScaledObject
+define monitoring.coreos.com v1 PodMonitor
 
 expect_pods() {
-  pods=$(kubectl get deployment "$1" -o 'jsonpath={.spec.replicas}')
-  [ "$pods" = "$2" ] || { echo "error: $1 has $pods pods, and not $2" >&2; exit 1; }
+  expect "the pods of $1" "$(kubectl get deployment "$1" -o 'jsonpath={.spec.replicas}')" "$2"
 }
 
 kubectl apply --warnings-as-errors -f kubernetes/treering.yaml
@@ -64,4 +87,62 @@ for pods_before in 3 20; do
   helm upgrade charted "${chart[@]}" --set autoscaler.enabled=true
   expect_pods charted "$pods_before"
 done
+for mistake in env.NAME.secretKeyRef.name=x queriers.store=x podLabels.team=1; do
+  if helm template "${chart[@]}" --set "$mistake" &>/dev/null; then expect "$mistake" accepted refused; fi
+done
+helm uninstall charted
+kubectl delete deployment treering
+
+# Zone a has as many machines as the others together, so spreading by machine alone would crowd it.
+for machine in a1 a2 a3 a4 b1 b2 c1 c2; do
+  kubectl apply -f - <<END
+apiVersion: v1
+kind: Node
+metadata:
+  name: $machine
+  labels: {kubernetes.io/hostname: $machine, topology.kubernetes.io/zone: zone-${machine:0:1}, kubernetes.io/os: linux}
+status:
+  allocatable: {cpu: "64", memory: 256Gi, pods: "110"}
+  capacity: {cpu: "64", memory: 256Gi, pods: "110"}
+END
+done
+control=(--kubeconfig "$KUBECONFIG" --secure-port 0 --leader-elect=false)
+kube-scheduler "${control[@]}" &>"$dir/scheduler.log" &
+kube-controller-manager "${control[@]}" --controllers deployment,replicaset &>"$dir/controllers.log" &
+kubectl create priorityclass telemetry --value 1000
+production=(production "${chart[@]}" --values helm/production.yaml)
+helm template "${production[@]}" | kubectl apply --warnings-as-errors --dry-run=server -f -
+helm install "${production[@]}"
+
+# Prints a line for each pod of a pool.
+of_pods() {
+  kubectl get pods -l "app.kubernetes.io/name=$1" -o "jsonpath={range .items[*]}$2{'\n'}{end}"
+}
+are_placed() {
+  [ "$(of_pods "$1" '{.spec.nodeName}' | grep -c .)" = "$2" ]
+}
+variable() {
+  of_pods "$1" "{.spec.containers[0].env[?(@.name=='$2')].$3}" | sort -u
+}
+await "the pods' places" are_placed treering 6
+await "the queriers' places" are_placed treering-querier 3
+expect "the pods' zones" "$(of_pods treering '{.spec.nodeName}' | cut -c1 | sort | tr -d '\n')" aabbcc
+expect "the queriers' zones" "$(of_pods treering-querier '{.spec.nodeName}' | cut -c1 | sort | tr -d '\n')" abc
+expect "the pods' roles" "$(variable treering TREERING_ROLES value)" ""
+expect "the queriers' roles" "$(variable treering-querier TREERING_ROLES value)" querier
+expect "a valueFrom" "$(variable treering-querier TREERING_ALERTMANAGER valueFrom.secretKeyRef.name)" alertmanager
+expect "the named machine" "$(variable treering TREERING_ZONE_OF_NODE valueFrom.fieldRef.fieldPath)" spec.nodeName
+settings='{.spec.priority} {.metadata.labels.team} {.spec.containers[0].resources.limits.memory}'
+expect "the queriers' settings" "$(of_pods treering-querier "$settings" | sort -u)" "1000 platform 16Gi"
+
+kubectl create token production >"$dir/token"
+KUBERNETES_SERVICE_HOST=127.0.0.1 KUBERNETES_SERVICE_PORT=$port TREERING_SERVICE_ACCOUNT_DIR=$dir \
+  TREERING_ZONE_OF_NODE=b2 "$treering" dev --nodes 1 --dir "$dir/dev" --port $((port + 3)) &>"$dir/dev.log" &
+cluster=$!
+is_in_zone() {
+  "$treering" status --json --url "http://127.0.0.1:$((port + 3))" | grep "\"$1\""
+}
+await "a node in its machine's zone" is_in_zone zone-b
+kill "$cluster"
+wait "$cluster"
 echo "The chart and the manifests are sound."

@@ -51,15 +51,17 @@ pub struct Args {
     #[arg(long, env = "TREERING_ROLES", value_delimiter = ',')]
     pub roles: Vec<Role>,
     /// This node's availability zone. Its standby is chosen from another.
-    #[arg(long, env = "TREERING_ZONE", value_parser = NonEmptyStringValueParser::new())]
+    #[arg(long, env = "TREERING_ZONE", group = "any_zone", value_parser = NonEmptyStringValueParser::new())]
     pub zone: Option<String>,
+    #[command(flatten)]
+    pub kubernetes: super::kubernetes::KubernetesArgs,
     /// Keep the databases' owners in this zone while it has enough writers. Give it to every node.
-    #[arg(long, env = "TREERING_ACTIVE_ZONE", requires = "zone", value_name = "ZONE")]
+    #[arg(long, env = "TREERING_ACTIVE_ZONE", requires = "any_zone", value_name = "ZONE")]
     pub active_zone: Option<String>,
     /// Pass writes to other zones through the bucket, where transfer is free. Acknowledgments take twice as long.
     // It saves over half of what senders in three zones cost. It is off because the 99th percentile
     // then passes 500 ms. Turn it on where zones' traffic is billed: journal/zone-traffic.md.
-    #[arg(long, env = "TREERING_CROSS_ZONE_VIA_BUCKET", requires = "zone")]
+    #[arg(long, env = "TREERING_CROSS_ZONE_VIA_BUCKET", requires = "any_zone")]
     pub cross_zone_via_bucket: bool,
 
     /// A TOML file of tokens and passwords, with their tenants and rights.
@@ -82,6 +84,9 @@ pub struct Args {
     /// The PEM authority that signed the other nodes' certificates [default: the system's].
     #[arg(long, env = "TREERING_TLS_CA", help_heading = "Access")]
     pub tls_ca: Option<PathBuf>,
+    /// The name that the other nodes' certificates must have [default: their advertised hosts].
+    #[arg(long, env = "TREERING_TLS_SERVER_NAME", requires = "tls_ca", help_heading = "Access")]
+    pub tls_server_name: Option<String>,
 
     /// How long records are kept, in a cluster that this node founds. Later it only lengthens the
     /// retention, and only until `treering settings` has set one [default: 30d].

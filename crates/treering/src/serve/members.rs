@@ -1,6 +1,6 @@
 //! Asks every member the same over HTTP, with the caller's own credentials and tenant.
 
-use std::{collections::BTreeSet, path::Path, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use anyhow::Result;
 use axum::http::{HeaderMap, HeaderName, Method, header};
@@ -39,9 +39,8 @@ impl Watched {
 }
 
 impl Members {
-    pub fn new(node: Node, authority: Option<&Path>) -> Result<Self> {
-        let client =
-            crate::client::http_builder(authority)?.no_proxy().timeout(ASK_TIMEOUT).build()?;
+    pub fn new(node: Node, client: reqwest::ClientBuilder) -> Result<Self> {
+        let client = client.timeout(ASK_TIMEOUT).build()?;
         let gateway_left_at = Arc::default();
         let members = Self { node, client, watching_since: Instant::now(), gateway_left_at };
         tokio::spawn(members.clone().keep_watching());

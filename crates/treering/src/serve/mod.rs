@@ -10,6 +10,7 @@ mod deletions;
 mod disk_cache;
 mod imports;
 mod kept_files;
+mod kubernetes;
 mod limits;
 mod link;
 mod listener;
@@ -17,6 +18,7 @@ mod machine;
 mod members;
 mod memory;
 mod page;
+mod peer_tls;
 mod peers;
 pub mod queries;
 mod reload;
@@ -65,7 +67,7 @@ use self::{
 };
 use crate::{bucket::Traffic, signals};
 
-pub fn run(args: Args) -> Result<()> {
+pub fn run(mut args: Args) -> Result<()> {
     ensure!(
         args.listen.ip().is_loopback() || args.credentials.is_some() || args.allow_anonymous,
         "{} can be reached from other machines: give --credentials, or --allow-anonymous to let \
@@ -74,7 +76,10 @@ pub fn run(args: Args) -> Result<()> {
     );
     let shares = args.shares();
     let threads = Threads::start(args.cores(), &shares)?;
-    let outcome = threads.writes.block_on(serve(&args, &shares, &threads));
+    let outcome = threads.writes.block_on(async {
+        args.zone = args.kubernetes.zone().await?.or(args.zone.take());
+        serve(&args, &shares, &threads).await
+    });
     threads.abandon();
     outcome
 }
@@ -112,8 +117,7 @@ async fn run_node(args: &Args, shares: &Shares, threads: &Threads, port: Port) -
     let config = args.cluster_config(port.address, shares)?;
     let url = config.address.clone();
 
-    let http = crate::client::http_builder(args.tls_ca.as_deref())?;
-    let peers = Arc::new(Client::new(http, threads.runtimes())?);
+    let peers = Arc::new(Client::new(peer_tls::client(args)?, threads.runtimes())?);
     let caches = Caches::new(shares);
     let env = environment(args, threads, caches.files.clone(), peers.clone(), engines)?;
     memory::watch(shares, env.cache.clone(), threads)?;
@@ -162,11 +166,11 @@ async fn run_node(args: &Args, shares: &Shares, threads: &Threads, port: Port) -
         Admin::new(node.clone(), env.clone(), threads.budget.clone(), telemetry, shares.fsck);
     let incoming = Incoming { node: node.clone(), worker };
     let mut routes = peers.routes(incoming).merge(admin.open_routes());
-    let usage = page::usage(node.clone(), args.tls_ca.as_deref())?;
+    let usage = page::usage(node.clone(), peer_tls::client(args)?)?;
     routes = routes.merge(access.require_admin_of_all(admin.routes().merge(usage)));
     routes = routes.merge(access.require_admin_of_all(caches.routes()));
     routes = routes.merge(access.require_admin_of_all(limits::routes(node.clone())));
-    let members = members::Members::new(node.clone(), args.tls_ca.as_deref())?;
+    let members = members::Members::new(node.clone(), peer_tls::client(args)?)?;
     let registry = Registry::new(&node.id().to_string(), args.log_queries_longer_than);
     let usage = tenants::Usage {
         node: node.clone(),

@@ -1,6 +1,6 @@
 //! The web page, built into the binary, and the members' figures that it shows.
 
-use std::{collections::BTreeMap, path::Path, time::Duration};
+use std::{collections::BTreeMap, time::Duration};
 
 use anyhow::Result;
 use axum::{Json, Router, http::header, routing::get};
@@ -88,9 +88,8 @@ pub fn files() -> Router {
 
 /// `/admin/usage`: the figures of each member that answers, by its id. A browser may be able to
 /// reach only this node.
-pub fn usage(node: Node, authority: Option<&Path>) -> Result<Router> {
-    let client =
-        crate::client::http_builder(authority)?.no_proxy().timeout(SCRAPE_TIMEOUT).build()?;
+pub fn usage(node: Node, client: reqwest::ClientBuilder) -> Result<Router> {
+    let client = client.timeout(SCRAPE_TIMEOUT).build()?;
     let gather = async move || {
         let map = node.map();
         let scrapes = map.members.iter().map(async |(id, member)| {

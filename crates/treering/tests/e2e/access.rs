@@ -140,6 +140,45 @@ fn nodes_speak_tls_to_clients_and_to_each_other() {
 }
 
 #[test]
+fn nodes_may_share_a_certificate_that_names_no_address() {
+    const NAME: &str = "treering.default.svc";
+    let cluster = Cluster::start(1, &[]);
+    let identity = rcgen::generate_simple_self_signed([NAME.into()]).unwrap();
+    let cert = write_file(cluster.dir.path(), "cert.pem", &identity.cert.pem());
+    let key = write_file(cluster.dir.path(), "key.pem", &identity.signing_key.serialize_pem());
+    let authority = reqwest::Certificate::from_pem(identity.cert.pem().as_bytes()).unwrap();
+    let client = Client::builder().no_proxy().tls_certs_only([authority]);
+    let client = client.resolve(NAME, ([127, 0, 0, 1], 0).into()).build().unwrap();
+    let start = |roles, expected_name| {
+        let port = free_ports(1);
+        let mut serve = Command::new(TREERING);
+        serve.args(["serve", "--store", "s3://treering/tls", "--roles", roles]);
+        serve.args(["--listen", &format!("127.0.0.1:{port}"), "--tls-server-name", expected_name]);
+        serve.args(["--tls-cert", &cert, "--tls-key", &key, "--tls-ca", &cert]);
+        let node = Running::start(serve.envs(&cluster.nodes[0].env).stderr(Stdio::null()));
+        (node, format!("https://{NAME}:{port}"))
+    };
+    let (_writer, _) = start("writer,coordinator,compactor", NAME);
+    let (_gateway, url) = start("gateway,querier", NAME);
+    let write =
+        remote_write(&url, vec![series(&[("__name__", "m")], &[(now_millis() - 1000, 42.0)])]);
+    eventually("the gateway", || {
+        client.get(format!("{url}/ready")).send().ok()?.error_for_status().ok()
+    });
+    assert_eq!(deliver(RequestBuilder::from_parts(client.clone(), write.build().unwrap())).0, 204);
+    assert!(deliver(client.get(format!("{url}/api/v1/query?query=m"))).1.contains("\"42\""));
+
+    let members_heard_by = |url: &str| {
+        let reply = client.get(format!("{url}/admin/usage")).send().ok()?;
+        let usage: serde_json::Value = reply.error_for_status().ok()?.json().ok()?;
+        Some(usage.as_object()?.len())
+    };
+    eventually("both members' figures", || members_heard_by(&url).filter(|&count| count == 2));
+    let (_doubter, url) = start("gateway", "another.default.svc");
+    assert_eq!(eventually("a node that expects another name", || members_heard_by(&url)), 0);
+}
+
+#[test]
 fn rules_change_only_for_a_tenant_that_the_token_both_reads_and_writes() {
     let entry = |token, tenant, right| {
         format!("[[credential]]\ntoken = '{token}'\ntenants = ['{tenant}']\nrights = ['{right}']\n")

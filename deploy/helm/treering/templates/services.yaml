@@ -1,10 +1,12 @@
+{{- range (include "treering.pools" . | fromJson).pools }}
+---
 apiVersion: v1
 kind: Service
 metadata:
-  name: {{ .Release.Name }}
-  labels: {{ include "treering.labels" . }}
+  name: {{ .name }}
+  labels: {{ .selector | toJson }}
 spec:
-  selector: {{ include "treering.labels" . }}
+  selector: {{ .selector | toJson }}
   ports:
     - {name: http, port: 9400, targetPort: http}
 ---
@@ -12,10 +14,11 @@ spec:
 apiVersion: v1
 kind: Service
 metadata:
-  name: {{ .Release.Name }}-nodes
+  name: {{ .name }}-nodes
 spec:
   clusterIP: None
   publishNotReadyAddresses: true
-  selector: {{ include "treering.labels" . }}
+  selector: {{ .selector | toJson }}
   ports:
     - {name: http, port: 9400, targetPort: http}
+{{- end }}
