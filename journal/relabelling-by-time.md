@@ -36,7 +36,21 @@ needs `--relabel-older` before a backfill. That switch also serves a label that 
 - One sender with a fast clock delays the start for all tenants, by its lead.
 - Former rules stay in the policy for the retention, once for each named tenant. Their patterns are now compiled at first use.
 - An exemplar goes by its own time, so [the search covers lines too](bugs/resent-exemplar-shows-under-both-labels.md). In a cluster with no samples, an exemplar that may be a resend is refused.
-- If the map is lost in the second between a change and its backup, the restored map has the former rules again.
+
+## A map that is lost before its backup
+
+A change took effect with the map, and its backup came after. Restoring the earlier backup brought back the former rules, or the later start, so a resend got other labels and counted twice.
+
+| Option | Verdict |
+| --- | --- |
+| Write the backup first | Reasoned. If the map's write then fails, the backup has rules that never held, which is the same fault in reverse |
+| After a restore, take up the newest policy in the bucket | Reasoned. It may be a proposal that lapsed, under which samples went on by the former rules |
+| Each gateway writes the backup before it uses new rules | Reasoned. A write from every node, and a check at every start |
+| Hold only the samples that the change affects | Reasoned. The policy would have to keep the rules of every version since the backup, to save other senders a second |
+| **The map says which policies its backup lacks, and gateways hold the tenant's samples meanwhile** | Built. New epochs wait for the backup in the same way |
+
+It costs one more write of the map for each of the two versions, and the tenant's samples wait for it, which is the second that the store wants between two writes. Other changes of the policy cost nothing.
+If backups cannot be written, that tenant's samples get 503. `a_resend_counts_once_although_the_map_is_lost_before_its_backup_has_the_new_rules` loses each version in turn, and failed before.
 
 ## Tests
 

@@ -2,8 +2,8 @@
 //!
 //! A backup has no leases, so every database outside the archive is claimed anew, and its tokens are
 //! above any that the lost map can have granted. It is written after the map that it stands for. So a
-//! new epoch, one that leaves the archive, a lower floor and a far horizon take effect only once a
-//! backup allows for them.
+//! new epoch, one that leaves the archive, a lower floor, a far horizon and new relabelling take effect
+//! only once a backup allows for them.
 
 use bytes::Bytes;
 use object_store::path::Path;
@@ -20,6 +20,7 @@ fn of(map: &Map) -> Map {
     backup.deputy = None;
     backup.changed = backup.generation;
     backup.floor = map.lowest_floor();
+    backup.policy.note_backup(map.policy.id);
     backup.unheard.clear();
     backup.members.clear();
     for epoch in backup.epochs.iter_mut().filter(|epoch| !epoch.is_archived()) {

@@ -68,12 +68,15 @@ pub struct PolicyState {
     /// By version, the times of the erased records that some database may still have.
     pub unpurged: BTreeMap<u64, TimeRange>,
     pub purged: BTreeMap<DatabaseId, Purged>,
+    /// The first version that changes relabelling, and that no backup of the map is known to name.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub unbacked_from: Option<u64>,
 }
 
 impl Default for PolicyState {
     fn default() -> Self {
         let (id, periods, unpurged, purged) = Default::default();
-        Self { id, aged: Timestamp::MIN, periods, unpurged, purged }
+        Self { id, aged: Timestamp::MIN, periods, unpurged, purged, unbacked_from: None }
     }
 }
 
@@ -89,6 +92,7 @@ pub enum PolicyRequest {
         horizon: Timestamp,
         periods: BTreeSet<Duration>,
         erases: TimeRange,
+        changes_relabelling: bool,
     },
     Purged(Target, Purged),
 }
@@ -96,6 +100,17 @@ pub enum PolicyRequest {
 impl PolicyState {
     pub fn now(&self) -> Purged {
         Purged { version: self.id.version, aged: self.aged }
+    }
+
+    /// Whether restoring the backup of the map would keep the relabelling that came with this version.
+    pub fn is_backed_up(&self, version: u64) -> bool {
+        version <= self.id.version && self.unbacked_from.is_none_or(|first| version < first)
+    }
+
+    /// Takes in that a backup of the map names the policy `backed_up`.
+    pub fn note_backup(&mut self, backed_up: PolicyId) {
+        let first = self.unbacked_from.filter(|_| backed_up != self.id);
+        self.unbacked_from = first.map(|first| first.max(backed_up.version + 1));
     }
 
     pub fn purged(&self, database: DatabaseId) -> Purged {
@@ -163,10 +178,21 @@ impl Map {
         let mut state = std::mem::take(&mut self.policy);
         for request in requests {
             match request {
-                PolicyRequest::Replace { from, to, until, horizon, periods, erases } => {
+                PolicyRequest::Replace {
+                    from,
+                    to,
+                    until,
+                    horizon,
+                    periods,
+                    erases,
+                    changes_relabelling,
+                } => {
                     if from == state.id && self.time <= until && self.horizon <= horizon {
                         state.id = to;
                         state.periods = periods;
+                        if changes_relabelling {
+                            state.unbacked_from.get_or_insert(to.version);
+                        }
                         state.unpurged.extend((!erases.is_empty()).then_some((to.version, erases)));
                     }
                 }

@@ -124,6 +124,9 @@ impl Planner {
             let delete_before;
             (is_commanded, delete_before) = self.obey_commands(&mut map, base);
             self.advance_time(&mut map, facts, delete_before);
+            if let Some(backed_up) = facts.backed_up {
+                map.policy.note_backup(backed_up.policy.id);
+            }
             map.advance_policy(self.roster.requests.policy.clone());
             self.deal(&mut map, base, is_gathered, facts);
             self.roster.requests.archive.iter().for_each(|offer| map.archive(offer));
@@ -282,6 +285,7 @@ fn differs_for_readers(old: &Map, new: &Map) -> bool {
 pub fn concerns_members(old: &Map, new: &Map) -> bool {
     let offices = |map: &Map| (map.coordinator, map.deputy, map.changed);
     offices(old) != offices(new)
+        || old.policy.unbacked_from != new.policy.unbacked_from
         || (&old.members, &old.unheard, &old.replicas)
             != (&new.members, &new.unheard, &new.replicas)
 }

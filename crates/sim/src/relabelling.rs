@@ -12,6 +12,7 @@ use treering_core::{
     WritePolicy, nanos, relabel::Relabel,
 };
 use treering_engine::Databases;
+use treering_map::layout;
 use treering_node::{Draft, Node};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -255,6 +256,42 @@ fn rules_start_after_a_sample_whose_slot_was_still_on_its_way() {
             send_twice(world.clone(), samples).await;
             let copies = copies(cluster.node(2), Signal::Metrics).await;
             assert_eq!(copies, BTreeMap::from([(0, 1)]), "seed {seed}");
+        });
+    }
+}
+
+/// The first version of a change starts the rules at the horizon, and the second brings that forward.
+#[test]
+fn a_resend_counts_once_although_the_map_is_lost_before_its_backup_has_the_new_rules() {
+    for (seed, lost_version) in itertools::iproduct!(0..5, [1_u64, 2]) {
+        simulate(async {
+            let config = Config { max_future: Some(seconds(600)), ..hurried(DAY) };
+            let cluster = Cluster::start(seed, 3, config).await;
+            let world = &cluster.world;
+            let store = &world.store;
+            send(cluster.node(1), vec![Sample { number: 0, time: world.now() }]).await.unwrap();
+            sleep(seconds(10)).await;
+            tokio::spawn(drop_label(cluster.node(0), "pod"));
+            // A version is stored before a map names it.
+            while cluster.objects_with(&format!("policy/{lost_version}-")) == 0 {
+                sleep(Duration::from_millis(1)).await;
+            }
+            store.faults.lock().unwritable = Some("spare/");
+            world.until_map(|map| map.policy.id.version == lost_version).await;
+            sleep(seconds(3)).await;
+            let time = if lost_version == 1 { cluster.node(1).map().horizon } else { world.now() };
+            let samples = vec![Sample { number: 1, time }];
+            _ = send(cluster.node(1), samples.clone()).await;
+
+            store.tamper(&layout::map(), None);
+            sleep(seconds(20)).await;
+            store.tamper(&layout::map(), Some(store.find("spare/").pop().unwrap().1));
+            store.faults.lock().unwritable = None;
+            sleep(seconds(60)).await;
+            assert_eq!(store.map().unwrap().policy.id.version, lost_version - 1);
+            timeout(seconds(300), send_twice(world.clone(), samples)).await.unwrap();
+            let copies = copies(cluster.node(2), Signal::Metrics).await;
+            assert_eq!(copies, BTreeMap::from([(0, 1), (1, 1)]), "seed {seed}, {lost_version}");
         });
     }
 }

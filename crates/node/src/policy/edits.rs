@@ -97,7 +97,16 @@ impl Edits {
             let expiries = policy.all_terms().flat_map(|terms| &terms.expiries);
             let periods =
                 expiries.filter(|expiry| expiry.is_current()).map(|expiry| expiry.period).collect();
-            let request = PolicyRequest::Replace { from, to, until, horizon, periods, erases };
+            let changes_relabelling = relabelling::differs(&old, &policy);
+            let request = PolicyRequest::Replace {
+                from,
+                to,
+                until,
+                horizon,
+                periods,
+                erases,
+                changes_relabelling,
+            };
             let is_over =
                 |map: &Map| map.policy.id != from || map.time > until || map.horizon > horizon;
             let map = cx.request_policy(request, is_over).await;

@@ -36,6 +36,15 @@ pub(super) fn note_changed_rules(base: &Policy, next: &mut Policy) {
     }
 }
 
+/// Whether some tenant's samples may get other labels under `next` than under `base`.
+pub(super) fn differs(base: &Policy, next: &Policy) -> bool {
+    let tenants = base.tenants.keys().chain(next.tenants.keys());
+    let named = tenants.map(|tenant| (base.terms(tenant), next.terms(tenant)));
+    named.chain([(&base.defaults, &next.defaults)]).any(|(old, new)| {
+        old.relabel != new.relabel && (old.relabel.changes_labels() || new.relabel.changes_labels())
+    })
+}
+
 /// Whether this version of the policy has rules that start at the horizon of the map it was made on.
 pub(super) fn starts_rules(policy: &Policy) -> bool {
     let mut provisional = policy.all_terms().filter_map(|terms| terms.relabel.provisional());

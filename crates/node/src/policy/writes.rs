@@ -10,7 +10,7 @@ use treering_core::{
     Signal, Tenant, TimeRange, Timestamp,
     policy::{Age, Policy},
 };
-use treering_map::timers::WRITE_DEADLINE;
+use treering_map::{Map, timers::WRITE_DEADLINE};
 
 use super::imports::{refuse_fenced, run_of};
 use crate::Node;
@@ -60,6 +60,13 @@ impl Node {
             let rules = policy.terms(batch.tenant()).rules_changed_by;
             if batch.relabelled_by().is_some_and(|applied| applied != rules) {
                 return Err(limits_changed());
+            }
+            if batch.relabelled_by().is_some() && !map.policy.is_backed_up(rules) {
+                // A restore would bring back the former rules, and so give a resend other labels.
+                let is_over = |map: &Map| map.policy.is_backed_up(rules);
+                let awaited = "a backup of the map that has the tenant's new relabelling";
+                map = within(WRITE_DEADLINE, awaited, cx.view.until(is_over)).await?;
+                continue;
             }
             let (passed, mut refusals) = Passed::of(batch, &policy, cx.age(&map));
             let write = async {
