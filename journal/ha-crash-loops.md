@@ -38,10 +38,8 @@ Reading one replica for the whole window was rejected on paper. Where a replica 
 ## What is left
 
 - In the one window that still counts too much, the skew matches the rhythm of the restarts, so that the samples fit right clocks too. No rule can tell those apart.
-- A subquery has an extra reset in 2 of 4,001 crash loops, both under wrong clocks, after [the second attempt](#subqueries-again).
-  In seed 2171 the replicas take turns at most scrapes. Each step traces what was shown from a bounded history, so the verdict changes as that slides, and the selector goes back and forth between the last two readings.
-  A test named `known_issue_a_subquery_counts_each_restart_once_…` is expected to fail. Seed 3039 goes wrong in the fixed series, between two replicas that have no overlap near the end, and was not traced further.
-- A remote read has no function that says that a series is a counter. One that falls twice within minutes passes for a gauge, whose samples all show in the order of their dates.
+- A subquery has an extra reset in 6 of 12,100 crash loops, all under wrong clocks, after [the third attempt](#one-fixed-series). `known_issue_a_subquery_counts_each_restart_once_…` has seed 7603, and is expected to fail.
+- A remote read that names no counter's function cannot say that a series is a counter. One that falls twice within minutes passes for a gauge, whose samples all show in the order of their dates.
 
 ## Subqueries again
 
@@ -65,6 +63,19 @@ Discounting witnesses of over a minute everywhere, and not only where the clocks
 
 Counting the history back from the chosen sample, and not from the step, mended seed 2171 but broke three others of the first 4,000, so it was undone. It had 8 wrong worlds in 8,100.
 A cure needs each step to know what the last one showed, and a step's answer must not depend on where its query began.
+
+## One fixed series
+
+| Change | Gain |
+| --- | --- |
+| A remote read whose hints name `rate`, `irate`, `increase` or `resets` is a counter's. I had overlooked that Prometheus sends the function | Of 400 crash loops, about 130 had an extra reset. Now none of 4,000 has |
+| A selector under a counter's subquery reads the fixed series, as range functions there did. `Holder` serves it only where that has nothing within the lookback | Mends seed 2171, since a fixed series cannot go back and forth |
+| `is_misdated` takes its past from the earlier of the two readings | Mends seed 3039. A lone reading fitted two lives, and the evidence against one of them slid out of reach for the third sample after it |
+
+That left none of the first 4,100 seeds wrong, which proved little, since the mends were made for them. Of 8,000 fresh ones, 6 are wrong: 6591, 7241, 7603, 10199, 10977 and 11863.
+Without the second change, 7 of those 8,000 are. So for subqueries the gain is small, and the rate is much as it was. The selector shows as many restarts as before, to 0.1%.
+
+In 7603 and 10199 a replica returns for two scrapes, and no replica falls twice within the evidence, so the skew's bound does not apply and the least growth decides alone.
 
 ## Tests
 

@@ -8,6 +8,7 @@ use treering_eval::{Pacer, http::now, text::push_float};
 use treering_metrics::is_stale;
 
 use super::{Call, remote_read::select, reply::Failure};
+use crate::scan::RawKind;
 use crate::{Timing, scan::RawSeries};
 
 pub(super) async fn federate(call: Call) -> Result<impl IntoResponse, Failure> {
@@ -16,7 +17,10 @@ pub(super) async fn federate(call: Call) -> Result<impl IntoResponse, Failure> {
     let mut pacer = Pacer::default();
     for matchers in call.lookup()?.selectors.into_iter().filter(|selector| !selector.is_empty()) {
         let millis = now_ms - lookback + 1..=now_ms;
-        all.extend(select(&*call.backend, &call.query, matchers, millis, lookback).await?);
+        all.extend(
+            select(&*call.backend, &call.query, matchers, millis, lookback, RawKind::Unknown)
+                .await?,
+        );
     }
     let mut metrics = BTreeSet::new();
     let mut labels = BTreeSet::new();

@@ -14,7 +14,7 @@ use treering_eval::{Grid, Pacer};
 use super::{lookup::MAX_SELECTORS, reply::Failure};
 use crate::{
     Timing, replica_list,
-    scan::{Extent, RawSeries, Task},
+    scan::{Extent, RawKind, RawSeries, Task},
     syntax::Edges,
 };
 
@@ -44,6 +44,9 @@ struct ReadQuery {
 
 #[derive(Message)]
 struct ReadHints {
+    /// The function or aggregation that takes the samples.
+    #[prost(string, tag = "2")]
+    function: String,
     /// The width of the range selector that the samples are for, or zero for an instant selector.
     #[prost(int64, tag = "7")]
     range_ms: i64,
@@ -152,9 +155,13 @@ pub(super) async fn read(
                 is_blocked_by(pattern, &matchers, &query)
             })?;
         }
-        let is_range = hints.is_some_and(|hints| hints.range_ms > 0);
+        let ReadHints { function, range_ms } = hints.unwrap_or_default();
+        let is_range = range_ms > 0;
+        let is_counter = matches!(&*function, "rate" | "irate" | "increase" | "resets");
+        let kind = if is_counter { RawKind::Counter } else { RawKind::Unknown };
         let lookback = if is_range { 0 } else { Timing::instant(last_ms).lookback };
-        let mut all = select(&*backend, &query, matchers, first_ms..=last_ms, lookback).await?;
+        let mut all =
+            select(&*backend, &query, matchers, first_ms..=last_ms, lookback, kind).await?;
         all.sort_unstable_by(|a, b| a.labels.iter().cmp(b.labels.iter()));
         let mut result = List::default();
         for series in all {
@@ -200,6 +207,7 @@ pub(super) async fn select(
     matchers: Vec<Matcher>,
     millis: RangeInclusive<i64>,
     lookback: i64,
+    kind: RawKind,
 ) -> Result<Vec<RawSeries>> {
     if millis.is_empty() {
         return Ok(Vec::new());
@@ -210,7 +218,7 @@ pub(super) async fn select(
     let extent = Extent { ends, width: last - first + 1, edges: Edges::Plain, lookback };
     let weigh = |all: &mut Vec<RawSeries>| all.iter().map(RawSeries::memory_bytes).sum();
     let shows_lists = replica_list::is_asked_for(&matchers);
-    let replies = Task::Raw(matchers, extent).scatter(backend, query, weigh).await?;
+    let replies = Task::Raw(matchers, extent, kind).scatter(backend, query, weigh).await?;
     let mut all = Vec::from_iter(replies.into_iter().flatten());
     if !shows_lists {
         replica_list::hide(&mut all, |series| &mut series.labels);

@@ -7,7 +7,7 @@ use treering_engine::Backend;
 use treering_eval::Grid;
 use treering_metrics::{MAX_REVISIONS, RECORDED_BY};
 
-use super::{Extent, RawSeries, Task, replicas};
+use super::{Extent, RawKind, RawSeries, Task, replicas};
 use crate::syntax::Edges;
 
 /// The stored samples on which a task's reply can depend.
@@ -26,7 +26,7 @@ impl Dependence {
                 (scan.source.matchers.clone(), scan.source.time(), margins)
             }
             Task::Samples(matchers, extent) => (matchers, extent.time(), (0, 0)),
-            Task::Raw(matchers, extent) => {
+            Task::Raw(matchers, extent, _) => {
                 let needs = replicas::needs_to_merge();
                 (matchers, extent.time(), (needs.history_ms, needs.lookahead_ms))
             }
@@ -45,7 +45,8 @@ impl Dependence {
         let extent =
             Extent { ends, width: millis.end - millis.start, edges: Edges::Plain, lookback: 0 };
         let weigh = |all: &mut Vec<RawSeries>| all.iter().map(RawSeries::memory_bytes).sum();
-        let replies = Task::Raw(matchers, extent).scatter(backend, query, weigh).await?;
+        let replies =
+            Task::Raw(matchers, extent, RawKind::Unknown).scatter(backend, query, weigh).await?;
         Ok(replies.into_iter().flatten().collect())
     }
 }

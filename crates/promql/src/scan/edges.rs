@@ -16,7 +16,7 @@ pub fn edges_of(task: &[u8]) -> Result<Option<Vec<(i64, i64)>>> {
             | Read::LatestTime(extent)
             | Read::InfoTime(extent) => extent,
         },
-        Task::Samples(_, extent) | Task::Raw(_, extent) => extent,
+        Task::Samples(_, extent) | Task::Raw(_, extent, _) => extent,
         Task::Series(_) | Task::Labels(..) | Task::Cardinality(_) => return Ok(None),
     };
     // A plain window is open at its start.

@@ -29,7 +29,7 @@ use futures::{FutureExt, TryStreamExt, future::BoxFuture, future::try_join_all};
 use itertools::Itertools;
 pub use keep::{Keep, Top};
 pub use ranked::{Counted, Focus, Ranked};
-pub use raw::RawSeries;
+pub use raw::{RawKind, RawSeries};
 pub use reduce::{Fold, Reduce, series_bytes};
 pub use reuse::work;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
@@ -57,7 +57,7 @@ pub enum Task {
     /// Replies with a [`Cardinality`].
     Cardinality(Lookup),
     /// Replies with each [`RawSeries`] in one window.
-    Raw(Vec<Matcher>, Extent),
+    Raw(Vec<Matcher>, Extent, RawKind),
 }
 
 /// A selector, and what is done to each of its series in turn.
@@ -126,7 +126,7 @@ impl Task {
         let keys = |matchers: &Vec<Matcher>| metrics::selector_keys(query.tenant(), matchers);
         let (keys, time) = match self {
             Self::Columns(scan, _) => (keys(&scan.source.matchers), scan.source.time()),
-            Self::Samples(matchers, extent) | Self::Raw(matchers, extent) => {
+            Self::Samples(matchers, extent) | Self::Raw(matchers, extent, _) => {
                 (keys(matchers), extent.time())
             }
             Self::Series(lookup) | Self::Labels(_, lookup) | Self::Cardinality(lookup) => {
@@ -162,7 +162,7 @@ impl Task {
 pub fn asked_by(task: &[u8]) -> Result<(Vec<Vec<Matcher>>, Option<metrics::Windows>)> {
     Ok(match Task::decode(task)? {
         Task::Columns(scan, _) => (vec![scan.source.matchers.clone()], Some(scan.source.windows())),
-        Task::Samples(matchers, extent) | Task::Raw(matchers, extent) => {
+        Task::Samples(matchers, extent) | Task::Raw(matchers, extent, _) => {
             (vec![matchers], Some(extent.stored(None)))
         }
         Task::Series(lookup) | Task::Labels(_, lookup) | Task::Cardinality(lookup) => {
@@ -176,7 +176,7 @@ pub fn with_matchers(task: &[u8], more: impl FnOnce(&[Matcher]) -> Vec<Matcher>)
     let mut task = Task::decode(task)?;
     let matchers = match &mut task {
         Task::Columns(scan, _) => &mut scan.source.matchers,
-        Task::Samples(matchers, _) | Task::Raw(matchers, _) => matchers,
+        Task::Samples(matchers, _) | Task::Raw(matchers, ..) => matchers,
         Task::Series(_) | Task::Labels(..) | Task::Cardinality(_) => &mut Vec::new(),
     };
     matchers.extend(more(matchers));
@@ -191,8 +191,8 @@ fn compute(shard: Shard, task: Bytes) -> BoxFuture<'static, Result<Bytes>> {
             Task::Samples(matchers, extent) => {
                 wire::encode(&samples(shard, &matchers, extent).await?)
             }
-            Task::Raw(matchers, extent) => {
-                wire::encode(&raw::read(shard, &matchers, extent).await?)
+            Task::Raw(matchers, extent, kind) => {
+                wire::encode(&raw::read(shard, &matchers, extent, kind).await?)
             }
             Task::Cardinality(lookup) => wire::encode(&cardinality::count(shard, &lookup).await?),
             Task::Series(Lookup { selectors, time, limit }) => {

@@ -9,6 +9,14 @@ use treering_metrics::{self as metrics, Histogram, STALE_NAN};
 use super::{Extent, replicas};
 use crate::{Value, values::label_bytes};
 
+/// What the reader has said of the series.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum RawKind {
+    Unknown,
+    /// It will take each fall for a restart.
+    Counter,
+}
+
 #[derive(Serialize, Deserialize)]
 pub struct RawSeries {
     pub labels: Labels,
@@ -32,7 +40,12 @@ impl RawSeries {
 }
 
 /// An HA pair gives one series, of which a single Prometheus would make the pair's answers.
-pub async fn read(shard: &Shard, matchers: &[Matcher], extent: Extent) -> Result<Vec<RawSeries>> {
+pub async fn read(
+    shard: &Shard,
+    matchers: &[Matcher],
+    extent: Extent,
+    kind: RawKind,
+) -> Result<Vec<RawSeries>> {
     let mut parts =
         metrics::select(shard, matchers, extent.time(), replicas::needs_to_merge()).await?;
     let millis = extent.ends.start - extent.width + 1..=extent.ends.start;
@@ -49,7 +62,7 @@ pub async fn read(shard: &Shard, matchers: &[Matcher], extent: Extent) -> Result
                     series.histogram_times.iter().copied().zip(series.histograms.iter().cloned());
                 histograms.extend(histogram_samples.filter(|sample| millis.contains(&sample.0)));
             } else {
-                for (time, value) in replicas::merged(&series, &extent)? {
+                for (time, value) in replicas::merged(&series, &extent, kind)? {
                     match value {
                         None => floats.push((time, STALE_NAN)),
                         Some(Value::Float(float)) => floats.push((time, float)),

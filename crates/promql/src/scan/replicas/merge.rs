@@ -23,7 +23,9 @@ pub fn is_misdated(
     is_counter: impl Fn(Readings<'_>) -> bool,
 ) -> bool {
     let readings = Readings { replicas, start: late.1 - CONTEXT_MS, end: late.1 + MAX_SKEW_MS };
-    late.0 != early.0 && is_counter(readings) && readings.is_older(late, early)
+    // Every later sample is judged against `early` by the same past, so that the verdicts agree.
+    let with_past = Readings { start: early.1.min(late.1) - CONTEXT_MS, ..readings };
+    late.0 != early.0 && is_counter(readings) && with_past.is_older(late, early)
 }
 
 /// The samples after `start`, up to and including `end`. [`Timelines::fillers`] explains `reach_ms`.

@@ -20,7 +20,8 @@ use treering_eval::Column;
 use treering_metrics::{Needs, Series};
 
 use super::{
-    Context, Extent, Read, Source, Windows, source::Buffer, windows::is_named_like_a_counter,
+    Context, Extent, RawKind, Read, Source, Windows, source::Buffer,
+    windows::is_named_like_a_counter,
 };
 use crate::{
     functions::{Samples, seconds},
@@ -120,12 +121,17 @@ pub fn needs_to_merge() -> Needs {
 ///
 /// A reader with a lookback gets no sample while the series is ended, since that would revive it. It
 /// gets one wherever the series returns, by whichever replica.
-pub fn merged(series: &Series<'_>, extent: &Extent) -> Result<Vec<(i64, Option<Value>)>> {
+pub fn merged(
+    series: &Series<'_>,
+    extent: &Extent,
+    kind: RawKind,
+) -> Result<Vec<(i64, Option<Value>)>> {
     let mut buffers = Vec::new();
     let start = extent.ends.start - extent.width;
     let end = extent.ends.start;
     let pair = Pair::new(series, &mut buffers, false)?;
-    let is_counter = |readings: Readings<'_>| pair.looks_like_a_counter(readings);
+    let is_counter =
+        |readings: Readings<'_>| kind == RawKind::Counter || pair.looks_like_a_counter(readings);
     let shows = |time: i64| pair.timelines.instant(time - LOOKAHEAD_MS, time).is_some();
     let picks = merge::samples(
         &pair.timelines,
@@ -206,12 +212,26 @@ impl<'a> Pair<'a> {
         let mut picks = Vec::with_capacity(ends.len);
         let is_counter = matches!(source.read, Read::Counter(_));
         let mut holder = counter::Holder::new(&self.timelines, width);
+        // The steps of a counter's subquery read one fixed series, so that none goes back behind another.
+        let mut fixed = Vec::new();
+        if is_counter {
+            let time = (ends.start - width, ends.end());
+            fixed = merge::samples(&self.timelines, &self.samples, time, LOOKAHEAD_MS, |_| true);
+            context
+                .budget
+                .pace(CHOICE_POINTS * self.samples.iter().map(Samples::len).sum::<usize>())
+                .await?;
+        }
         for end in ends.times() {
             let readings = self.readings(
                 end - width - if is_counter { HISTORY_MS } else { 0 },
                 end + LOOKAHEAD_MS,
             );
             picks.push(self.timelines.instant(end - width, end).map(|chosen| {
+                let latest = fixed[..fixed.partition_point(|pick| pick.1 <= end)].last();
+                if let Some(&shown) = latest.filter(|pick| pick.1 > end - width) {
+                    return (chosen, shown);
+                }
                 let is_counter = || is_counter || self.looks_like_a_counter(readings);
                 (chosen, holder.show(readings, chosen, is_counter))
             }));

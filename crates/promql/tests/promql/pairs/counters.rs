@@ -90,7 +90,7 @@ async fn check_that_no_growth_counts_twice(world: &World) -> f64 {
 }
 
 /// A target that restarts up to 30 times, after lives of 20 s to 6 minutes.
-fn in_a_crash_loop(seed: u64, world: World) -> World {
+pub(super) fn in_a_crash_loop(seed: u64, world: World) -> World {
     let random = &mut StdRng::seed_from_u64(seed ^ 77);
     let life_ms = *[40_000, 100_000, 250_000].choose(random).unwrap();
     let mut time = random.random_range(0..world.end_ms / 2);
@@ -155,9 +155,21 @@ async fn a_range_function_under_a_subquery_counts_each_restart_of_a_crash_loop_o
 }
 
 #[tokio::test]
-#[should_panic = "a restart counts twice"]
-async fn known_issue_a_subquery_counts_each_restart_once_where_replicas_switch_at_most_scrapes() {
+async fn a_subquery_counts_each_restart_once_where_replicas_switch_at_most_scrapes() {
     let seed = 2171;
+    check_the_resets_of_a_subquery(&in_a_crash_loop(seed, World::generate(seed, 90_000))).await;
+}
+
+#[tokio::test]
+async fn a_subquery_counts_each_restart_once_where_a_lone_reading_fits_two_lives() {
+    let seed = 3039;
+    check_the_resets_of_a_subquery(&in_a_crash_loop(seed, World::generate(seed, 90_000))).await;
+}
+
+#[tokio::test]
+#[should_panic = "a restart counts twice"]
+async fn known_issue_a_subquery_counts_each_restart_once_where_a_replica_returns_for_two_scrapes() {
+    let seed = 7603;
     check_the_resets_of_a_subquery(&in_a_crash_loop(seed, World::generate(seed, 90_000))).await;
 }
 

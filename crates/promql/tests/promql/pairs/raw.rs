@@ -28,6 +28,8 @@ struct ReadQuery {
 
 #[derive(Message)]
 struct Hints {
+    #[prost(string, tag = "2")]
+    function: String,
     #[prost(int64, tag = "7")]
     range_ms: i64,
 }
@@ -188,7 +190,13 @@ async fn a_read_for_a_range_has_the_last_scrapes_of_a_replica_whose_clock_is_ahe
     world.replicas[1].skew_ms = 0;
     let local = store(&world.data(), Layout::Head).await;
     let window = -1..world.end_ms + MINUTE;
-    let copy = hinted_read(&local, "build", window.clone(), Some(Hints { range_ms: MINUTE })).await;
+    let copy = hinted_read(
+        &local,
+        "build",
+        window.clone(),
+        Some(Hints { range_ms: MINUTE, ..Hints::default() }),
+    )
+    .await;
     let first = copy.iter().find(|series| series.0.get("version") == Some("0")).unwrap();
     let dates = world.dates(&world.replicas[0], &(0..5 * MINUTE + 39_000));
     let lacking = dates.iter().filter(|&&date| first.1.iter().all(|sample| sample.0 != date));
@@ -217,4 +225,20 @@ async fn a_label_that_changes_and_changes_back_shows_one_series_at_every_moment(
             assert!(counts.len() == 841 && counts.iter().all(|point| point.1 == 1.0), "{seconds}");
         }
     }
+}
+
+#[tokio::test]
+async fn a_read_for_a_counters_function_has_each_restart_of_a_crash_loop_once() {
+    let mut wrong = Vec::new();
+    for (seed, world) in worlds(400) {
+        let world = counters::in_a_crash_loop(seed, world);
+        let window = -4 * MINUTE..world.end_ms + 4 * MINUTE;
+        let hints = Hints { function: "resets".into(), range_ms: window.end - window.start };
+        let pair = store(&world.data(), Layout::Head).await;
+        let copy = hinted_read(&pair, "hits", window.clone(), Some(hints)).await;
+        let resets = number(&store(&copy, Layout::Head).await, "resets(hits$)", &window).await;
+        let truth = number(&counters::one_prometheus(&world).await, "resets(hits$)", &window).await;
+        wrong.extend((resets > truth).then_some(seed));
+    }
+    assert!(wrong.is_empty(), "a restart counts twice for the seeds {wrong:?}");
 }
