@@ -23,6 +23,10 @@ Or a query could treat a change of source as a gap in a counter, which would als
 
 **Prometheus.** Version 2.42 scraped two targets every 2 s, with counters near 10 and 900 that each rose by 1, and `labeldrop` of `instance`. It stored 902, 10, 903, 11 and so on in one series, and logged no warning.
 `increase` over 12 s gave 4,868, where the two counters had grown by 12. So it also merges series that are too far apart in time to collide here.
+A second check, with 2.34, stored 10, 904, 11, 905 and so on, also with no warning, and gave 5,616 for 12. No Prometheus 3 was at hand.
 
-**Tests.** `known_issue_a_series_keeps_its_source_at_a_cutover` and `known_issue_a_series_keeps_its_source_at_a_takeover_that_misses_its_last_sample`.
+**So it is not listed as a known issue.** The reference has a false step at every scrape, in silence. Here there is one at a cutover, and one of the two senders is told of each refused sample, before and after.
+A flag in the seed for a series that is contested was also weighed. It tells a rival from a successor, but refusals are not stored, so it would be lost at the very takeovers in question.
+
+**Tests.** `one_source_is_still_refused_after_a_cutover` and `one_source_is_still_refused_after_a_takeover_that_misses_the_last_sample` check that the two never take turns. They were expected failures, which asked for the first source.
 `a_series_keeps_its_source_at_a_takeover_that_meets_its_last_sample` has the table's first row.
