@@ -73,5 +73,19 @@ That is off by default, because a wrong total is worse than a named gap. Senders
 - The earlier release's import had filled the whole second before its 1,100 deltas, so those that it had left had no room. A sum may now also move ahead.
 - My test of the standby first passed without the note, twice. Its idle owner never met the seal, so nothing replayed the standby's log.
 
-**Limits.** An id has 32 bits. If each cluster has a thousand equal deltas of one merged series and moment that the other lacks, two share an id about once in 4,000 such moments, and count as one.
-No real Loki was asked. The time that an import takes was not measured: a metric with deltas now takes two writes in a row, and four more reads.
+### Ids of 53 bits
+
+An id had 32 bits. If each cluster had a thousand equal deltas of one merged series and moment that the other lacked, two shared an id about once in 4,000 such moments, and counted as one.
+It was no fault of imports alone. A search of 200,000 pods found three pairs whose deltas shared an id, and under `labeldrop` one cluster took the second of each for a resend.
+
+| Option | Verdict |
+| --- | --- |
+| Another hash from the upgrade on | Two clusters are upgraded at different times, so one delta would have two ids that cannot be compared. |
+| All 64 bits of the float | Some patterns are NaN or the stale marker, and a claim would no longer be an integer. |
+| **Keep the 32 bits, and add 21 above them** | Chosen. A float holds it exactly. The added bits are never zero, so a short id is known as one, and matches by what it has. |
+
+By calculation, the same case now comes once in 9 billion such moments. A claim has 21 more random bits, so about 6.6 bytes for 4, which was not measured. A sum lists each id as two bounds, and so has at most 2,048.
+Deltas from before the upgrade keep their short ids, since a resend must find its claim. For those the two histories have the same bytes, as [the manual](../docs/migrating.md#otlp-deltas) says.
+`merged_deltas_whose_ids_share_32_bits_all_count` has the three pairs, and read 1 for 2 before.
+
+**Limits.** No real Loki was asked. The time that an import takes was not measured: a metric with deltas now takes two writes in a row, and four more reads.

@@ -207,9 +207,6 @@ def restored(lab: Lab, new: str) -> str:
         lab.binary = new
         load.ports = lab.start_nodes(2)
         load.check(flushed)
-        # A backup may have a delta without its claim, which only the first order of sending restores.
-        for number in range(1, load.sent["deltas"] + 1):
-            load.send("deltas", number, copies=1)
         outcome = load.resend_and_check(lab)
         for port in load.ports:
             lab.kill(port)

@@ -135,6 +135,11 @@ pub trait Sink: Send + Sync + 'static {
     fn version_5_from(&self) -> Timestamp {
         Timestamp::MIN
     }
+
+    /// All records that came from a backup are dated before this.
+    fn restored_below(&self) -> Timestamp {
+        Timestamp::MIN
+    }
 }
 
 /// Why a record is refused for good.

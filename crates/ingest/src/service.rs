@@ -17,6 +17,7 @@ use treering_core::{
     Batch, Error, Headroom, LabelsRef, Overrides, Reason, Refusals, Result, Signal, Sink, Tenant,
     Timestamp, WritePolicy, budget::Turns, internal, relabel::Relabelling,
 };
+use treering_engine::Databases;
 use treering_logs::FineClocks;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -68,6 +69,8 @@ pub struct Config {
     pub cores: usize,
     /// The bucket, for the spellings that format 2 stored.
     pub store: Arc<dyn ObjectStore>,
+    /// Read only for the deltas of times that came from a backup.
+    pub databases: Option<Arc<dyn Databases>>,
     /// Dates metric metadata, so it must not rest on this node's clock alone.
     pub now: Arc<dyn Fn() -> Timestamp + Send + Sync>,
 }
@@ -87,6 +90,7 @@ impl Config {
             replica_labels: vec!["prometheus_replica".into()],
             cores: 1,
             store: Arc::new(InMemory::new()),
+            databases: None,
             now: Arc::new(move || now),
         }
     }
@@ -298,15 +302,27 @@ impl Ingest {
             } else {
                 let erased = self.sink.erased(&decoded.records).await;
                 let erased = erased.map_err(|error| Error::Unavailable(error.to_string()))?;
+                let unclaimed = self.unclaimed(&decoded).await?;
                 let write = |claims| self.write(Some(claims));
                 shared.moves =
-                    otlp::settle(permit.tenant(), &decoded.deltas, &erased, write).await?;
+                    otlp::settle(permit.tenant(), &decoded.deltas, &erased, &unclaimed, write)
+                        .await?;
                 if shared.moves.is_empty() {
                     return Ok(decoded);
                 }
             }
             permit.decoded(body.len());
         }
+    }
+
+    async fn unclaimed(&self, decoded: &Decoded) -> Result<otlp::Unclaimed> {
+        let Some(databases) = &self.config.databases else {
+            return Ok(otlp::Unclaimed::default());
+        };
+        let restored_below = self.sink.restored_below();
+        let found =
+            otlp::Unclaimed::find(databases, restored_below, &decoded.deltas, &*decoded.records);
+        Box::pin(found).await.map_err(|error| Error::Unavailable(error.to_string()))
     }
 
     /// Counts what a write refuses, or that it fails as a whole. One that is dropped, because its

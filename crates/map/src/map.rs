@@ -240,6 +240,10 @@ pub struct Map {
     /// databases. Each is listed until an owner has reported after the upgrade.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub open_at_upgrade: BTreeMap<DatabaseId, version::OpenAtUpgrade>,
+    /// The horizon of the last backup that this cluster was restored from. Before it, a delta may be
+    /// stored without its claim.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub restored_below: Option<Timestamp>,
 }
 
 /// What a map says of one database.
@@ -287,6 +291,7 @@ impl Map {
             replicas: BTreeMap::new(),
             ended: BTreeMap::new(),
             open_at_upgrade: BTreeMap::new(),
+            restored_below: None,
         }
     }
 

@@ -462,4 +462,8 @@ impl Sink for Node {
     fn version_5_from(&self) -> Timestamp {
         self.map().start_of(treering_map::version::FENCED_UPGRADE)
     }
+
+    fn restored_below(&self) -> Timestamp {
+        self.map().restored_below.unwrap_or(Timestamp::MIN)
+    }
 }

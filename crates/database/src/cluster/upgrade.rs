@@ -20,7 +20,7 @@ use treering_map::{
 use treering_wal::{Scanner, Source, close_log};
 
 use crate::{
-    copy::mark_losses,
+    copy::{is_unused_copy, mark_losses},
     manifest::{Manifest, Stored},
 };
 
@@ -49,6 +49,9 @@ pub(crate) async fn step(
 ) -> Result<()> {
     mark_losses(bucket, map).await?;
     let mut next = Map { nonce, ..map.without_members() };
+    if is_unused_copy(map) {
+        next.restored_below = Some(map.horizon);
+    }
     if Map::is_in_old_format(&object.bytes) {
         if !may_convert(bucket, (object, map), node.roles).await? {
             return Ok(());

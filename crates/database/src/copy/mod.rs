@@ -154,6 +154,7 @@ fn at_rest(mut map: Map, dormant: impl Fn(DatabaseId) -> Dormant) -> Map {
         }
         epoch.woken_from.fill(0);
     }
+    map.restored_below = Some(map.horizon);
     let (coordinator, deputy, members, unheard, replicas, ended) = Default::default();
     Map { nonce: UNUSED_NONCE, coordinator, deputy, members, unheard, replicas, ended, ..map }
 }

@@ -20,6 +20,7 @@
 //! no retries. Nothing can tell those from a resend, so such deltas are refused.
 
 pub mod claims;
+mod unclaimed;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -34,6 +35,7 @@ use treering_core::{
 use treering_metrics::SampleBatch;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed, xxh3_128};
 
+pub(crate) use self::unclaimed::Unclaimed;
 use super::{
     point::{Instrument, Shape, number, text_of},
     source::{Rules, Source},
@@ -66,8 +68,12 @@ pub(crate) struct Claim {
     series: u128,
     millis: i64,
     fingerprint: u32,
+    /// See [`claims::DeltaId::extension`].
+    extension: u32,
     /// A hash of how the series differs from the one that was sent. It is zero if they are equal.
     relabelling: u32,
+    /// The point's value, if it is a number.
+    amount: Option<f64>,
     /// Whether it tries another millisecond if it loses. If not, it goes with the claim before it.
     moves_point: bool,
     /// A stale marker tries only its own millisecond.
@@ -110,7 +116,7 @@ pub(crate) struct Deltas {
     /// The current point's claim as its series were sent, if it is a delta.
     sent: Option<Claim>,
     /// How often each delta has come, by its series, its fingerprint and where equal ones all count.
-    copies: HashMap<(u128, u32, u32), u32>,
+    copies: HashMap<(u128, u64, u32), u32>,
 }
 
 /// A delta point, and what it translates to.
@@ -192,16 +198,26 @@ impl Deltas {
         let series = series_hash(name, delta.labels);
         let is_finer = i128::from(end) >= context.finer_identity_from.0.into();
         let exemplars = if is_finer { delta.exemplars_hash() } else { 0 };
-        let fingerprint = delta.fingerprint(start, end)? ^ exemplars;
+        let mut hash = delta.fingerprint(start, end)? ^ exemplars;
+        let mut extension = 0;
+        if i128::from(end) >= context.version_5_from.0.into() {
+            extension = claims::extension_of(hash, series);
+        } else {
+            hash &= u64::from(u32::MAX);
+        }
         // Equal points of one metric are streams whose attributes a collector has dropped. Elsewhere
         // in a request they are a resend, unless they are events that a coarse clock has dated.
         let is_event = (start == 0 || start == end) && end.is_multiple_of(MILLISECOND);
         let among = if is_event { 0 } else { self.metric };
-        let copies = self.copies.entry((series, fingerprint, among)).or_default();
-        let fingerprint = fingerprint.wrapping_add(std::mem::replace(copies, *copies + 1));
+        let copies = self.copies.entry((series, hash, among)).or_default();
+        let fingerprint = (hash as u32).wrapping_add(std::mem::replace(copies, *copies + 1));
         let point = self.point;
         let rows = (0, 0);
         let moves_point = is_finer;
+        let amount = match delta.instrument.shape {
+            Shape::Number => number(delta.point.clone(), 4, 6)?,
+            _ => None,
+        };
         self.sent = Some(Claim {
             point,
             rows,
@@ -209,6 +225,8 @@ impl Deltas {
             series,
             millis,
             fingerprint,
+            extension,
+            amount,
             relabelling: 0,
             moves_point,
             is_marker: false,
@@ -233,6 +251,8 @@ impl Deltas {
             series: series_hash(name, marker.labels),
             millis,
             fingerprint: MARKER,
+            extension: 0,
+            amount: None,
             relabelling: 0,
             moves_point: true,
             is_marker: true,
@@ -311,17 +331,17 @@ impl Delta<'_> {
 
     /// Hashes when and in which spans its exemplars were measured, in any order. Two processes do
     /// not share those, even if they share a resource.
-    fn exemplars_hash(&self) -> u32 {
+    fn exemplars_hash(&self) -> u64 {
         let hash = |exemplar: Fields<'_>| {
             let of_span = xxh3_64_with_seed(exemplar.bytes(4).ok()?, exemplar.number(2).ok()?);
-            Some(xxh3_64_with_seed(exemplar.bytes(5).ok()?, of_span) as u32)
+            Some(xxh3_64_with_seed(exemplar.bytes(5).ok()?, of_span))
         };
         let all = self.point.repeated(self.instrument.shape.fields().2).map_while(Result::ok);
-        all.map(Fields).filter_map(hash).fold(0, u32::wrapping_add)
+        all.map(Fields).filter_map(hash).fold(0, u64::wrapping_add)
     }
 
     /// Hashes the whole point but its exemplars, however it is encoded. This never changes.
-    fn fingerprint(&self, start: u64, end: u64) -> Result<u32> {
+    fn fingerprint(&self, start: u64, end: u64) -> Result<u64> {
         let point = self.point;
         let shape = self.instrument.shape;
         // These are its value, or its count and sum, which are all that format 2 went by.
@@ -330,7 +350,7 @@ impl Delta<'_> {
         let totals = [start, end, value, point.number(5)?].map(u64::to_le_bytes);
         let mut hash = xxh3_64(totals.as_flattened());
         if self.rules == Rules::Format2 {
-            return Ok(hash as u32);
+            return Ok(hash);
         }
         let mut words = Vec::new();
         let scalars: &[u32] = match shape {
@@ -354,7 +374,7 @@ impl Delta<'_> {
         for word in words.into_iter().chain([self.stream]) {
             hash = xxh3_64([hash, word].map(u64::to_le_bytes).as_flattened());
         }
-        Ok(hash as u32)
+        Ok(hash)
     }
 }
 
@@ -365,7 +385,7 @@ impl Claim {
 
     fn add_to(&self, batch: &mut SampleBatch, millis: i64) {
         batch.series(claim_labels((self.name, self.series)).iter());
-        batch.float(millis, self.value().into());
+        batch.float(millis, (u64::from(self.extension) << 32 | u64::from(self.value())) as f64);
     }
 }
 
@@ -390,6 +410,7 @@ pub(crate) async fn settle<F: Future<Output = Result<Refusals>>>(
     tenant: &Tenant,
     Deltas { claims, .. }: &Deltas,
     erased: &Refusals,
+    unclaimed: &Unclaimed,
     write: impl Fn(Arc<dyn Batch>) -> F,
 ) -> Result<Moves> {
     let tenant = tenant.internal(internal::DELTAS);
@@ -402,26 +423,37 @@ pub(crate) async fn settle<F: Future<Output = Result<Refusals>>>(
         moves.refused.extend(reason.map(|&why| (point, (why, example(erased, why).into()))));
         reason.is_none()
     });
+    for delta in pending.extract_if(.., |delta| unclaimed.may_include(&delta[0])) {
+        let cause = "the restored backup has a sample that may be this delta, but not the claim \
+                     that would tell, so it is not counted again";
+        moves.refused.insert(delta[0].point, (Reason::TooOld, cause.into()));
+    }
     for attempt in 0.. {
         if pending.is_empty() {
             break;
         }
         let mut batch = SampleBatch::new(&tenant);
         let mut rows = Vec::new();
+        let mut lost = BTreeSet::new();
         for (number, &delta) in pending.iter().enumerate() {
             let millis = millis_at(&delta[0], attempt);
+            if unclaimed.takes(&delta[0], millis) {
+                lost.insert(number);
+                continue;
+            }
             for claim in delta {
                 claim.add_to(&mut batch, millis);
                 rows.push((number, claim));
                 moves.millis.extend((attempt > 0).then_some(((claim.point, claim.series), millis)));
             }
         }
-        let refusals = write(Arc::new(batch)).await?;
+        let refusals =
+            if batch.is_empty() { Refusals::default() } else { write(Arc::new(batch)).await? };
         let refused = || refusals.by_row().map(|(row, reason)| (rows[row as usize], reason));
         // Only a conflict lasts. After any other refusal, a resend may get this millisecond.
-        let lost =
+        let conflicts =
             refused().filter(|((_, claim), why)| claim.moves_point && *why == Reason::Conflict);
-        let lost = BTreeSet::from_iter(lost.map(|((number, _), _)| number));
+        lost.extend(conflicts.map(|((number, _), _)| number));
         // A marker needs its claim only to be in no delta's way.
         let failed =
             refused().filter(|((number, claim), _)| !lost.contains(number) && !claim.is_marker);
@@ -461,6 +493,8 @@ mod tests {
             series: point as u128,
             millis: 5000,
             fingerprint: 1,
+            extension: 0,
+            amount: None,
             relabelling: 0,
             moves_point: true,
             is_marker: false,
@@ -475,7 +509,10 @@ mod tests {
             Ok(refusals)
         };
         let deltas = Deltas { claims: [0, 1, 2, 3].map(claim).into(), ..Deltas::default() };
-        let moves = settle(&Tenant::default(), &deltas, &Refusals::default(), write).await.unwrap();
+        let moves =
+            settle(&Tenant::default(), &deltas, &Refusals::default(), &Unclaimed::default(), write)
+                .await
+                .unwrap();
         let outcome = |point| match moves.refused.get(&point) {
             Some((reason, _)) => Err(*reason),
             None => Ok(moves.millis_of(&claim(point))),

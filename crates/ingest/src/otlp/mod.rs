@@ -19,7 +19,7 @@ use treering_traces::SpanBatch;
 
 pub use self::deltas::claims;
 pub(crate) use self::{
-    deltas::{Deltas, Moves, no_sender_cause, settle},
+    deltas::{Deltas, Moves, Unclaimed, no_sender_cause, settle},
     logs::{STREAM_ATTRIBUTES, is_label},
 };
 use crate::{

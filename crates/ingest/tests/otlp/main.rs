@@ -5,6 +5,7 @@ mod deltas;
 mod format2;
 mod names;
 mod relabelled;
+mod restored;
 mod twins;
 
 use std::{collections::BTreeMap, sync::Arc};
@@ -44,6 +45,7 @@ struct Databases {
     switch: Timestamp,
     finer_from: Timestamp,
     version_5_from: Timestamp,
+    restored_below: Timestamp,
     /// The chance that a write fails, before or after it is stored.
     failing: f64,
     random: Mutex<StdRng>,
@@ -82,6 +84,10 @@ impl Sink for Databases {
     fn version_5_from(&self) -> Timestamp {
         self.version_5_from
     }
+
+    fn restored_below(&self) -> Timestamp {
+        self.restored_below
+    }
 }
 
 struct Gateway {
@@ -102,11 +108,24 @@ impl Gateway {
     fn over(local: Local, [switch, finer_from]: [Timestamp; 2], failing: f64, seed: u64) -> Self {
         let random = Mutex::new(StdRng::seed_from_u64(seed));
         let version_5_from = finer_from;
-        Self::of(Databases { local, switch, finer_from, version_5_from, failing, random })
+        let restored_below = Timestamp::MIN;
+        Self::of(Databases {
+            local,
+            switch,
+            finer_from,
+            version_5_from,
+            restored_below,
+            failing,
+            random,
+        })
     }
 
     fn of(databases: Databases) -> Self {
-        let config = Config { cores: 4, ..Config::unlimited(START) };
+        let config = Config {
+            cores: 4,
+            databases: Some(Arc::new(databases.local.clone())),
+            ..Config::unlimited(START)
+        };
         let Config { store: bucket, overrides, ledger, .. } = config.clone();
         let local = databases.local.clone();
         let router = Ingest::router(Arc::new(databases), config);

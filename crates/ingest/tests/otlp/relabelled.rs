@@ -110,7 +110,8 @@ async fn a_relabelled_delta_that_0_5_0_stored_counts_once_when_it_is_resent_afte
     let of_user =
         |user, value| export("cart", vec![delta("orders", START.0, value, json!({"user": user}))]);
     // 0.5.0 claimed as if there were no rules, and then stored the relabelled series.
-    let old = Gateway::new(Timestamp::MIN, 0.0, 0).await;
+    let old = Gateway::new(Timestamp::MIN, 0.0, 0).await.local;
+    let old = Gateway::over(old, [Timestamp::MIN, Timestamp::MAX], 0.0, 0);
     old.export(&[of_user(1, 100), of_user(1, 20)]).await.unwrap();
     let local = Gateway::new(Timestamp::MIN, 0.0, 0).await.local;
     for tenant in [Tenant::default(), Tenant::default().internal(internal::DELTAS)] {
@@ -196,6 +197,7 @@ async fn a_relabelled_series_goes_on_across_the_upgrade_and_its_late_samples_and
     let upgraded_at = |version_5_from| {
         local.note_upgrade(version_5_from);
         let gateway = Gateway::of(Databases {
+            restored_below: Timestamp::MIN,
             local: local.clone(),
             switch: Timestamp::MIN,
             finer_from: Timestamp::MIN,
@@ -284,4 +286,26 @@ async fn a_merged_delta_moves_for_a_stale_marker_that_lacks_the_dropped_label() 
     }
     let stored = Vec::from_iter(gateway.stored().await.into_values().flatten());
     assert!(matches!(stored[..], [(_, 5.0), (_, marker)] if is_stale(marker)), "{stored:?}");
+}
+
+fn of_pod(pod: u32) -> Value {
+    export("cart", vec![delta("clicks", START.0 + 5, 1, json!({"pod": pod}))])
+}
+
+/// A search of 200,000 pods found these pairs, whose deltas have ids with the same low 32 bits.
+#[tokio::test]
+async fn merged_deltas_whose_ids_share_32_bits_all_count() {
+    for pods in [[39_260, 170_190], [24_357, 94_648], [98_035, 170_587]] {
+        let gateway = Gateway::new(Timestamp::MIN, 0.0, 0).await;
+        gateway.relabel(json!([{"action": "labeldrop", "regex": "pod"}]));
+        for pod in pods.repeat(2) {
+            assert_eq!(gateway.export(&[of_pod(pod)]).await.unwrap().0, 0);
+        }
+        assert_eq!(totals(&gateway, ["clicks"]).await, [2.0]);
+
+        let claims = gateway.stored_for(Tenant::default().internal(internal::DELTAS)).await;
+        let values = claims.values().flat_map(BTreeMap::values);
+        let low_bits = BTreeSet::from_iter(values.map(|&value| value as u64 as u32));
+        assert_eq!(low_bits.len(), 1, "these pods no longer show the case");
+    }
 }

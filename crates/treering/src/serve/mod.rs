@@ -284,6 +284,7 @@ fn write_routes(
         replica_labels: args.replica_labels.clone(),
         cores: args.cores(),
         store: treering_bucket::FileStore::new(&treering_bucket::Bucket::data(store)),
+        databases: Some(Arc::new(node.clone())),
         now: Arc::new(move || dating.time()),
     };
     Ingest::router(Arc::new(node.clone()), config)

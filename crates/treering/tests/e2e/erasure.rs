@@ -263,17 +263,8 @@ fn a_backup_of_a_running_cluster_is_kept_up_to_date_and_restored_with_its_deleti
     let cluster = Cluster::start(2, &BRISK);
     let now = now_millis();
     let shop = Team { url: cluster.url(0), name: "shop", now };
-    let run = |words: &str| {
-        let mut command = Command::new(TREERING);
-        command.args(words.replace('@', "s3://treering/").split(' ')).env_clear();
-        command.env("AWS_ACCESS_KEY_ID", "backup").env("AWS_REGION", "us-east-1");
-        command.env("AWS_SECRET_ACCESS_KEY", treering_devstore::SECRET_ACCESS_KEY);
-        let done =
-            command.env("AWS_ENDPOINT", &cluster.nodes[0].env["AWS_ENDPOINT"]).output().unwrap();
-        String::from_utf8([done.stdout, done.stderr].concat()).unwrap()
-    };
     let says = |words: &str, part: &str| {
-        let said = run(words);
+        let said = cluster.run_on_store(words);
         assert!(said.contains(part), "{words}: {said}");
     };
     for hours_ago in [3, 2] {
@@ -291,11 +282,7 @@ fn a_backup_of_a_running_cluster_is_kept_up_to_date_and_restored_with_its_deleti
     says("restore @safe @new", "files: copied");
     says("restore @safe @new", "files: copied 0,");
 
-    let dir = tempfile::tempdir().unwrap();
-    let [from, to] = [(&cluster.dir, "new"), (&dir, "dev")]
-        .map(|(dir, prefix)| dir.path().join("store/treering").join(prefix));
-    crate::fixture::copy_objects(&from, &to);
-    let restored = Cluster::start_in(dir, 2, &BRISK);
+    let restored = cluster.start_on_copy_of("new", 2, &BRISK);
     let again = Team { url: restored.url(1), ..shop };
     assert_eq!(again.counts(), ["a2 b2 c2", "a4 c4", "a2 b2 c2"]);
     [2, 1].into_iter().for_each(|hours_ago| drop(again.write(hours_ago)));

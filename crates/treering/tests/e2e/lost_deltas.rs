@@ -207,3 +207,29 @@ fn after_the_retention_is_raised_the_deltas_of_the_times_that_it_deleted_are_ref
     check_refused(url, old);
     check_accepted(url, new);
 }
+
+/// The samples are sent as a gauge's, which leaves what a backup has of deltas whose claims were not flushed.
+#[test]
+fn a_restored_sample_without_its_claim_is_neither_displaced_nor_counted_again() {
+    let cluster = Cluster::start(1, &[("TREERING_FLUSH_INTERVAL", "1s")]);
+    let at = now_millis() - 1000;
+    let export = |url: &str, kind: &str, micros: i64, value: i64| {
+        let point = json!({"timeUnixNano": (at * 1000 + micros) * 1000, "asInt": value});
+        let reply = deliver(export_deltas(url, ["jobs", kind], &[point]));
+        assert_eq!(reply.0, 200);
+        reply.1
+    };
+    export(cluster.url(0), "gauge", 100, 1);
+    eventually("a backup that has the sample", || {
+        let said = cluster.run_on_store("backup @dev @safe");
+        (said.contains("files: copied") && !said.contains("has 0 files")).then_some(())
+    });
+    let restored = cluster.start_on_copy_of("safe", 2, &[]);
+    assert_eq!(total(restored.url(0), at), 1.0);
+    for url in [restored.url(0), restored.url(1)] {
+        assert_eq!(export(url, "sum", 200, 10), "{}");
+        let refusal = export(url, "sum", 100, 1);
+        assert!(refusal.contains("the restored backup has"), "{refusal}");
+        assert_eq!(total(url, at), 11.0);
+    }
+}

@@ -10,6 +10,7 @@ use std::{
 };
 
 use treering_core::{Labels, Timestamp, imports::DELTA_REACH_MS as REACH_MS, relabel::Relabelling};
+use treering_ingest::claims::DeltaId;
 
 use super::{
     Cause, LeftOut,
@@ -27,7 +28,7 @@ pub struct Terms<'a> {
     /// See [`crate::import::Args`].
     pub copies_lookalikes: bool,
     /// The ids of deltas that this import has brought from the source's other metrics.
-    pub renamed: &'a HashSet<u32>,
+    pub renamed: &'a HashSet<DeltaId>,
 }
 
 /// One of the source's series, for as long as the target has the same rules.
@@ -47,7 +48,7 @@ pub struct Sample<'a> {
     pub millis: i64,
     pub value: &'a Value,
     /// There are none unless it is known to be a delta, or a sum of deltas.
-    pub ids: &'a [u32],
+    pub ids: &'a [DeltaId],
 }
 
 /// One of the target's samples.
@@ -55,7 +56,7 @@ struct Held<'a> {
     series: &'a Labels,
     millis: i64,
     value: &'a Value,
-    ids: &'a [u32],
+    ids: &'a [DeltaId],
     /// How many of its deltas the source has not been seen to have. It is one for a sample with no claim.
     unmatched: usize,
 }
@@ -70,8 +71,9 @@ struct Comparison<'a> {
     terms: &'a Terms<'a>,
     held: Vec<Held<'a>>,
     series: HashMap<&'a Labels, HeldSeries<'a>>,
-    /// The positions in `held` of the deltas that are still unmatched.
-    by_id: HashMap<u32, Vec<usize>>,
+    /// The positions in `held` of the deltas that are still unmatched, with their ids, by
+    /// [`DeltaId::short`].
+    by_id: HashMap<u32, Vec<(DeltaId, usize)>>,
 }
 
 /// The source's series that the target's rules keep, with the labels that they give them.
@@ -140,7 +142,9 @@ impl<'a> Comparison<'a> {
             let mut samples = BTreeMap::new();
             for (&millis, value) in values {
                 let ids = if value.is_stale() { &[] } else { claims.ids(millis) };
-                ids.iter().for_each(|&id| all.by_id.entry(id).or_default().push(all.held.len()));
+                for &id in ids {
+                    all.by_id.entry(id.short).or_default().push((id, all.held.len()));
+                }
                 samples.insert(millis, all.held.len());
                 all.held.push(Held { series, millis, value, ids, unmatched: ids.len().max(1) });
             }
@@ -150,8 +154,8 @@ impl<'a> Comparison<'a> {
     }
 
     /// Takes the target's copy of one of a sample's deltas, if it has one.
-    fn match_by_id(&mut self, sample: Sample<'_>, id: u32) -> bool {
-        let Some(positions) = self.by_id.get_mut(&id) else { return false };
+    fn match_by_id(&mut self, sample: Sample<'_>, id: DeltaId) -> bool {
+        let Some(positions) = self.by_id.get_mut(&id.short) else { return false };
         let Sent { labels, home, .. } = sample.series;
         // Each cluster may have dropped labels of its own choice.
         let agree = |a: &Labels, b: &Labels| {
@@ -165,14 +169,15 @@ impl<'a> Comparison<'a> {
                 || self.terms.relabelling.apply(other.clone(), time).as_ref() == Some(home)
         };
         let find = |is_its_series: &dyn Fn(&Labels) -> bool| {
-            positions
-                .iter()
-                .map(|&at| &self.held[at])
-                .position(|held| held.may_be_copy_of(sample) && is_its_series(held.series))
+            positions.iter().position(|&(other, at)| {
+                let held = &self.held[at];
+                id.matches(other) && held.may_be_copy_of(sample) && is_its_series(held.series)
+            })
         };
         let found = find(&|series| series == home).or_else(|| find(&is_akin));
         let Some(found) = found else { return false };
-        self.held[positions.swap_remove(found)].unmatched -= 1;
+        let (_, at) = positions.swap_remove(found);
+        self.held[at].unmatched -= 1;
         true
     }
 
@@ -201,15 +206,18 @@ impl<'a> Comparison<'a> {
             }
         }
         self.by_id.retain(|_, positions| {
-            positions.retain(|&at| self.held[at].unmatched > 0);
+            positions.retain(|&(_, at)| self.held[at].unmatched > 0);
             !positions.is_empty()
         });
     }
 
     /// Whether an unmatched delta has its id, as if a rule of the source had rewritten its labels.
     fn has_under_other_labels(&self, sample: Sample<'_>) -> bool {
-        let alike = sample.ids.iter().filter_map(|id| self.by_id.get(id)).flatten();
-        alike.map(|&at| &self.held[at]).any(|held| {
+        let alike = sample.ids.iter().flat_map(|id| {
+            let candidates = self.by_id.get(&id.short).into_iter().flatten();
+            candidates.filter(|(other, _)| id.matches(*other))
+        });
+        alike.map(|&(_, at)| &self.held[at]).any(|held| {
             held.may_be_copy_of(sample) && held.series.get("le") == sample.series.labels.get("le")
         })
     }

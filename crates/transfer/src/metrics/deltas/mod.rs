@@ -23,7 +23,7 @@ use serde::Deserialize;
 use stored::{Samples, Stored};
 use tokio::sync::OnceCell;
 use treering_core::{Labels, METRIC_NAME, relabel::Relabelling};
-use treering_ingest::claims::claims_for;
+use treering_ingest::claims::{DeltaId, claims_for};
 
 use super::{NOT_PROMETHEUS, Prometheus};
 use crate::{
@@ -41,7 +41,7 @@ pub struct Deltas<'a> {
     of_target: OnceCell<Status>,
     copies_lookalikes: bool,
     /// See [`Terms::renamed`]. It holds those of the current window.
-    renamed: RefCell<HashSet<u32>>,
+    renamed: RefCell<HashSet<DeltaId>>,
 }
 
 #[derive(Deserialize)]
@@ -282,11 +282,49 @@ mod tests {
 
     /// Has claims with these milliseconds and ids, and a sample of 1 at some of them.
     fn cluster(claims: &[(i64, u32)], samples: &[i64]) -> Stored {
-        let claims = claims.iter().map(|&(millis, id)| (millis, vec![id])).collect();
+        let ids = |short| vec![DeltaId { short, extension: 0 }];
+        let claims = claims.iter().map(|&(millis, short)| (millis, ids(short))).collect();
         let samples = samples.iter().map(|&millis| (millis, Value::Float(1f64.to_bits())));
         Stored {
             series: [(series(), samples.collect())].into(),
             claims: [(claims_for(&series()).remove(0), claims)].into(),
+        }
+    }
+
+    /// Has one sample, whose claim has been through the stored format.
+    fn with_sum(ids: &[DeltaId]) -> Stored {
+        let hidden = claims_for(&series()).remove(0);
+        let claims = [(hidden, [(100, ids.to_vec())].into())].into();
+        let mut stored = Stored { claims: Default::default(), ..cluster(&[], &[100]) };
+        stored.add_claims(stored::encode_claims(&claims)).unwrap();
+        assert_eq!(stored.claims, claims);
+        stored
+    }
+
+    #[test]
+    fn deltas_whose_ids_share_32_bits_are_two_unless_one_is_from_before_the_upgrade() {
+        let id = |extension| DeltaId { short: u32::MAX, extension };
+        let largest = (1 << 21) - 1;
+        let relabelling = Relabelling::default();
+        let terms = Terms {
+            relabelling: &relabelling,
+            comparable_from: 0,
+            copies_lookalikes: true,
+            renamed: &HashSet::new(),
+        };
+        for (sent, held, lacked) in [
+            (id(largest), vec![id(1)], 1),
+            (id(largest), vec![id(1), id(2)], 1),
+            (id(largest), vec![id(1), id(largest)], 0),
+            (id(largest), vec![id(0)], 0),
+            (id(0), vec![id(largest)], 0),
+        ] {
+            let source = with_sum(&[sent]);
+            let target = with_sum(&held);
+            let relabelled = compare::relabel(&source, &relabelling);
+            let mut left_out = LeftOut::default();
+            let lacking = compare::lacking(&relabelled, &target, &terms, 0..=1000, &mut left_out);
+            assert_eq!((lacking.len(), left_out.0.len()), (lacked, 0), "{sent:?} in {held:?}");
         }
     }
 

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, HashSet};
 
 use treering_core::{Labels, imports::DELTA_REACH_MS};
-use treering_ingest::claims::claims_for;
+use treering_ingest::claims::{DeltaId, claims_for};
 
 use super::{
     Cause, LeftOut,
@@ -15,7 +15,7 @@ use super::{
 };
 
 /// The deltas in one sum, which keeps a claim within 32 KiB. Further ones make another sum.
-const MOST_IN_SUM: usize = 4096;
+const MOST_IN_SUM: usize = 2048;
 
 /// One or more deltas that become one sample.
 pub struct Sum<'a> {
@@ -26,7 +26,7 @@ pub struct Sum<'a> {
     claimed_in: usize,
     millis: i64,
     value: Value,
-    ids: Vec<u32>,
+    ids: Vec<DeltaId>,
 }
 
 #[derive(Default)]
@@ -100,7 +100,7 @@ pub fn place(sums: &[Sum<'_>], held: &BTreeMap<Labels, Samples>, claims: &Claims
 }
 
 impl Sum<'_> {
-    fn claim_at<'a>(&self, claims: &'a Claims, millis: i64) -> Option<&'a Vec<u32>> {
+    fn claim_at<'a>(&self, claims: &'a Claims, millis: i64) -> Option<&'a Vec<DeltaId>> {
         self.hidden.iter().find_map(|labels| claims.get(labels)?.get(&millis))
     }
 }

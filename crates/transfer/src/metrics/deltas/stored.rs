@@ -6,7 +6,7 @@ use anyhow::Result;
 use bytes::Bytes;
 use prost::Message;
 use treering_core::Labels;
-use treering_ingest::claims::{claims_for, delta_id};
+use treering_ingest::claims::{DeltaId, claims_for};
 use treering_segments::is_stale;
 
 use crate::metrics::{
@@ -20,7 +20,7 @@ const SAMPLES_PER_PIECE: usize = 1000;
 pub type Samples = BTreeMap<i64, Value>;
 /// By the labels of their hidden series and their millisecond, the ids of the deltas that a sample
 /// adds up, rising. A sender's claim has one.
-pub type Claims = HashMap<Labels, BTreeMap<i64, Vec<u32>>>;
+pub type Claims = HashMap<Labels, BTreeMap<i64, Vec<DeltaId>>>;
 
 #[derive(Default)]
 pub struct Stored {
@@ -84,11 +84,14 @@ impl Stored {
         for encoded in all {
             let series = Series::decode(encoded)?;
             let labels = labels_of(&series)?;
-            let id = |value: &f64| delta_id(&labels, *value as u64 as u32);
+            let id = |value: u64| DeltaId::of_claim(&labels, value);
             let claims = self.claims.entry(labels.clone()).or_default();
-            claims.extend(series.samples.iter().map(|it| (it.millis, vec![id(&it.value)])));
+            claims.extend(series.samples.iter().map(|it| (it.millis, vec![id(it.value as u64)])));
             for list in &series.histograms {
-                claims.insert(list.millis, list.custom_values.iter().map(id).collect());
+                let half = |bound: f64| u64::from(bound as u64 as u32);
+                let pairs = list.custom_values.as_chunks().0.iter();
+                let ids = pairs.map(|&[low, high]| id(half(high) << 32 | half(low)));
+                claims.insert(list.millis, ids.collect());
             }
         }
         Ok(())
@@ -96,7 +99,7 @@ impl Stored {
 }
 
 /// The hidden series in which the claims for one stored series may lie.
-pub struct ClaimsOfSeries<'a>(Vec<Option<&'a BTreeMap<i64, Vec<u32>>>>);
+pub struct ClaimsOfSeries<'a>(Vec<Option<&'a BTreeMap<i64, Vec<DeltaId>>>>);
 
 impl<'a> ClaimsOfSeries<'a> {
     pub fn new(claims: &'a Claims, series: &Labels) -> Self {
@@ -104,7 +107,7 @@ impl<'a> ClaimsOfSeries<'a> {
     }
 
     /// The ids of a millisecond's deltas. There are none if it has no claim.
-    pub fn ids(&self, millis: i64) -> &'a [u32] {
+    pub fn ids(&self, millis: i64) -> &'a [DeltaId] {
         self.0.iter().find_map(|claims| (*claims)?.get(&millis)).map_or(&[], Vec::as_slice)
     }
 
@@ -141,15 +144,15 @@ pub fn encode(labels: &Labels, samples: &Samples) -> Vec<Bytes> {
 
 /// Encodes claims as [`treering_ingest::claims`] describes them.
 pub fn encode_claims(claims: &Claims) -> Vec<Bytes> {
-    let of_series = |(labels, claims): (&Labels, &BTreeMap<i64, Vec<u32>>)| {
-        let value =
-            |(place, &id): (u64, &u32)| (place << 32 | u64::from(delta_id(labels, id))) as f64;
-        let sample = |(&millis, ids): (&i64, &Vec<u32>)| {
-            let values = Vec::from_iter((0..).zip(ids).map(value));
-            match values[..] {
-                [only] => (millis, Value::Float(only.to_bits())),
-                _ => (millis, Value::of(&Histogram::with_bounds(values))),
+    let of_series = |(labels, claims): (&Labels, &BTreeMap<i64, Vec<DeltaId>>)| {
+        let halves = |id: &DeltaId| [id.to_claim(labels) as u32, id.extension];
+        let bound = |(place, half): (u64, u32)| (place << 32 | u64::from(half)) as f64;
+        let sample = |(&millis, ids): (&i64, &Vec<DeltaId>)| {
+            if let [only] = ids[..] {
+                return (millis, Value::Float((only.to_claim(labels) as f64).to_bits()));
             }
+            let bounds = (0..).zip(ids.iter().flat_map(halves)).map(bound).collect();
+            (millis, Value::of(&Histogram::with_bounds(bounds)))
         };
         encode(labels, &claims.iter().map(sample).collect())
     };
