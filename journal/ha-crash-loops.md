@@ -68,7 +68,7 @@ A cure needs each step to know what the last one showed, and a step's answer mus
 
 | Change | Gain |
 | --- | --- |
-| A remote read whose hints name `rate`, `irate`, `increase` or `resets` is a counter's. I had overlooked that Prometheus sends the function | Of 400 crash loops, about 130 had an extra reset. Now none of 4,000 has |
+| A remote read whose hints name `rate`, `irate`, `increase` or `resets` is a counter's. I had overlooked that Prometheus sends the function | Of 400 crash loops, 145 had an extra reset. Now none of 4,000 has |
 | A selector under a counter's subquery reads the fixed series, as range functions there did. `Holder` serves it only where that has nothing within the lookback | Mends seed 2171, since a fixed series cannot go back and forth |
 | `is_misdated` takes its past from the earlier of the two readings | Mends seed 3039. A lone reading fitted two lives, and the evidence against one of them slid out of reach for the third sample after it |
 
