@@ -39,6 +39,7 @@ fn gateway(on_decoding: impl Fn() + Send + Sync + 'static) -> Router {
         replica_labels: Vec::new(),
         cores: 1,
         store: Arc::new(object_store::memory::InMemory::new()),
+        databases: None,
         now: Arc::new(move || {
             on_decoding();
             Timestamp::from_secs(1_800_000_000)
