@@ -7,14 +7,14 @@ mod make;
 mod records;
 mod three_releases;
 
-use std::{fs, path::Path};
+use std::{fs, path::Path, process::Command};
 
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use treering_database::manifest::Manifest;
 
 use crate::{
-    harness::{Cluster, HTTP, eventually, get_json, now_millis, only_value, treering},
+    harness::{Cluster, HTTP, TREERING, eventually, get_json, now_millis, only_value, treering},
     senders::{count_all_signals, deliver, loki_push, write_all_signals},
 };
 
@@ -94,6 +94,27 @@ pub fn copy_objects(from: &Path, to: &Path) {
             fs::create_dir_all(to).unwrap();
             fs::copy(entry.path(), to.join(entry.file_name())).unwrap();
         }
+    }
+}
+
+impl Cluster {
+    /// Starts another cluster on a copy of a prefix of this one's bucket.
+    pub fn start_on_copy_of(&self, prefix: &str, nodes: u16, variables: &[(&str, &str)]) -> Self {
+        let dir = tempfile::tempdir().unwrap();
+        let from = self.dir.path().join("store/treering").join(prefix);
+        copy_objects(&from, &dir.path().join("store/treering/dev"));
+        Self::start_in(dir, nodes, variables)
+    }
+
+    /// Runs a command in which `@` stands for this cluster's bucket, and returns all that it prints.
+    pub fn run_on_store(&self, words: &str) -> String {
+        let mut command = Command::new(TREERING);
+        command.args(words.replace('@', "s3://treering/").split(' ')).env_clear();
+        command.env("AWS_ACCESS_KEY_ID", "backup").env("AWS_REGION", "us-east-1");
+        command.env("AWS_SECRET_ACCESS_KEY", treering_devstore::SECRET_ACCESS_KEY);
+        let done =
+            command.env("AWS_ENDPOINT", &self.nodes[0].env["AWS_ENDPOINT"]).output().unwrap();
+        String::from_utf8([done.stdout, done.stderr].concat()).unwrap()
     }
 }
 

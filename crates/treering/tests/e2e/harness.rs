@@ -95,25 +95,6 @@ impl Cluster {
         Self::start_with(dir, nodes, &[], variables)
     }
 
-    /// Starts another cluster on a copy of a prefix of this one's bucket.
-    pub fn start_on_copy_of(&self, prefix: &str, nodes: u16, variables: &[(&str, &str)]) -> Self {
-        let dir = tempfile::tempdir().unwrap();
-        let from = self.dir.path().join("store/treering").join(prefix);
-        crate::fixture::copy_objects(&from, &dir.path().join("store/treering/dev"));
-        Self::start_in(dir, nodes, variables)
-    }
-
-    /// Runs a command in which `@` stands for this cluster's bucket, and returns all that it prints.
-    pub fn run_on_store(&self, words: &str) -> String {
-        let mut command = Command::new(TREERING);
-        command.args(words.replace('@', "s3://treering/").split(' ')).env_clear();
-        command.env("AWS_ACCESS_KEY_ID", "backup").env("AWS_REGION", "us-east-1");
-        command.env("AWS_SECRET_ACCESS_KEY", treering_devstore::SECRET_ACCESS_KEY);
-        let done =
-            command.env("AWS_ENDPOINT", &self.nodes[0].env["AWS_ENDPOINT"]).output().unwrap();
-        String::from_utf8([done.stdout, done.stderr].concat()).unwrap()
-    }
-
     pub fn start_with(
         dir: TempDir,
         nodes: u16,
