@@ -10,6 +10,7 @@ mod account;
 mod cores;
 mod headroom;
 mod link;
+mod lock;
 mod memory;
 mod queue;
 pub mod room;
@@ -28,6 +29,7 @@ pub use self::{
     cores::CpuTime,
     headroom::Headroom,
     link::{download, upload},
+    lock::Lock,
     memory::HeldReply,
     room::{Credit, Order, Topic},
     task::{Task, give_way, spawn},

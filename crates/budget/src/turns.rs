@@ -11,8 +11,9 @@ use std::{
     time::Duration,
 };
 
-use parking_lot::Mutex;
 use tokio::{sync::oneshot, time::Instant};
+
+use crate::Lock;
 
 const KINDS: usize = 3;
 /// New work keeps one turn for so many cores.
@@ -35,7 +36,7 @@ pub struct Work {
 
 /// Cheap to clone.
 #[derive(Clone)]
-pub struct Turns(Arc<Mutex<State>>);
+pub struct Turns(Arc<Lock<State>>);
 
 /// A core, until this is dropped.
 pub struct Turn {
@@ -73,7 +74,7 @@ type Waiter = (Work, oneshot::Sender<Turn>);
 
 impl Turns {
     pub fn new(cores: usize) -> Self {
-        Self(Arc::new(Mutex::new(State { cores, ..State::default() })))
+        Self(Arc::new(Lock::new(State { cores, ..State::default() })))
     }
 
     /// Whether more work would have to wait.
@@ -241,7 +242,7 @@ mod tests {
     /// The milliseconds of the cores that each gets in 12 s, if it always has turns of this length waiting.
     async fn shares<const N: usize>(cores: usize, flows: [(Work, u64); N]) -> [u64; N] {
         let turns = Turns::new(cores);
-        let used = Mutex::new([0; N]);
+        let used = Lock::new([0; N]);
         let keep_working = async |number: usize| {
             let (work, millis) = flows[number % N];
             loop {
@@ -253,7 +254,7 @@ mod tests {
         };
         let workers = join_all((0..3 * N * cores).map(keep_working));
         let _ = timeout(Duration::from_secs(12), workers).await;
-        used.into_inner().map(|millis| (millis + 250) / 500 * 500)
+        used.lock().map(|millis| (millis + 250) / 500 * 500)
     }
 
     #[tokio::test(start_paused = true)]

@@ -2,18 +2,18 @@
 //!
 //! Tokio's `watch` wakes its waiters in a random order, which a simulation could not replay.
 
-use parking_lot::Mutex;
 use tokio::sync::Notify;
+use treering_core::budget::Lock;
 
 #[derive(Default)]
 pub struct Watched<T> {
-    value: Mutex<T>,
+    value: Lock<T>,
     changed: Notify,
 }
 
 impl<T> Watched<T> {
     pub fn new(value: T) -> Self {
-        Self { value: Mutex::new(value), changed: Notify::new() }
+        Self { value: Lock::new(value), changed: Notify::new() }
     }
 
     pub fn read<R>(&self, look: impl FnOnce(&T) -> R) -> R {

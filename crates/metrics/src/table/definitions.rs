@@ -5,7 +5,7 @@
 
 use std::{collections::VecDeque, sync::Arc};
 
-use parking_lot::Mutex;
+use treering_core::budget::Lock;
 
 use super::postings::Postings;
 use crate::{
@@ -51,7 +51,7 @@ impl Definitions {
 /// One record's new series, which have their ids, and may not yet be in their generation's index.
 pub struct Indexing {
     /// Locked for as long as the work takes, and empty afterwards.
-    work: Mutex<Option<Work>>,
+    work: Lock<Option<Work>>,
 }
 
 struct Work {
@@ -61,7 +61,7 @@ struct Work {
 
 impl Indexing {
     pub fn new(postings: Arc<Postings>, definitions: Vec<Definitions>) -> Arc<Self> {
-        Arc::new(Self { work: Mutex::new(Some(Work { postings, definitions })) })
+        Arc::new(Self { work: Lock::new(Some(Work { postings, definitions })) })
     }
 
     /// Returns once the series are in the index, whichever thread put them there.
@@ -84,7 +84,7 @@ impl Indexing {
 /// What a replay's serial steps have left for the threads that prepare its later records, or else for the
 /// next reader.
 #[derive(Default)]
-pub struct Backlog(Mutex<VecDeque<Arc<Indexing>>>);
+pub struct Backlog(Lock<VecDeque<Arc<Indexing>>>);
 
 impl Backlog {
     pub fn push(&self, indexing: Arc<Indexing>) {

@@ -12,16 +12,16 @@
 use std::{
     collections::BTreeMap,
     sync::{
-        Arc,
+        Arc, MutexGuard,
         atomic::{AtomicUsize, Ordering},
     },
 };
 
 use foldhash::HashMap;
 use itertools::Itertools;
-use parking_lot::{Mutex, MutexGuard};
 use treering_core::{
     DatabaseId, Overrides, Timestamp,
+    budget::Lock,
     quota::{Grant, Quota, Report, Use, ceiling},
 };
 
@@ -59,14 +59,14 @@ pub struct SeriesLimit {
     capacity: usize,
     /// How many writers hold each series.
     copies: AtomicUsize,
-    counts: Mutex<HashMap<Pool, Counts>>,
+    counts: Lock<HashMap<Pool, Counts>>,
     /// The cluster's time at the last report. This and the next two are taken after `counts`.
-    present: Mutex<Option<Tick>>,
+    present: Lock<Option<Tick>>,
     /// The tables that are in `counts`.
-    counted: Mutex<Vec<DatabaseId>>,
-    grants: Mutex<Grants>,
+    counted: Lock<Vec<DatabaseId>>,
+    grants: Lock<Grants>,
     /// By a tenant's seed. Held from reading its grant until the series that spend it are counted.
-    spending: [Mutex<()>; 32],
+    spending: [Lock<()>; 32],
 }
 
 /// The series that count together.
@@ -265,10 +265,10 @@ impl SeriesLimit {
             overrides: Overrides::default(),
             capacity: (memory_bytes / BYTES_PER_SERIES) as usize,
             copies: 1.into(),
-            counts: Mutex::default(),
-            present: Mutex::default(),
-            counted: Mutex::default(),
-            grants: Mutex::default(),
+            counts: Lock::default(),
+            present: Lock::default(),
+            counted: Lock::default(),
+            grants: Lock::default(),
             spending: Default::default(),
         }
     }

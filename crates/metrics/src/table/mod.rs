@@ -48,7 +48,9 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
-use treering_core::{DatabaseId, Error, FileList, FileMeta, Query, Result, Selection, TimeRange};
+use treering_core::{
+    DatabaseId, Error, FileList, FileMeta, Query, Result, Selection, TimeRange, budget::Lock,
+};
 use treering_engine::{Bounds, Log, Outcome, Replay, Seeds, Table, Together, View};
 use treering_files::{FileWriter, Files};
 
@@ -105,7 +107,7 @@ pub struct SampleTable {
     /// Held by a write until its record has its place in the log, so that the log has records in
     /// the order they were staged. `state` cannot do this, because a log may call `freeze` under a
     /// lock that `append` takes.
-    appending: Mutex<()>,
+    appending: Lock<()>,
     state: Mutex<State>,
     /// The samples of each record that is not yet durable, all in the active generation. Taken
     /// after `state`.

@@ -13,8 +13,7 @@ use std::{
     },
 };
 
-use parking_lot::Mutex;
-use treering_core::{Key, KeySet, Labels, LabelsRef, MatchOp, Matcher, re2::MatchPacer};
+use treering_core::{Key, KeySet, Labels, LabelsRef, MatchOp, Matcher, budget::Lock, re2::MatchPacer};
 
 use super::{
     definitions::{Definition, Definitions},
@@ -130,9 +129,9 @@ pub struct Postings {
     pairs: boxcar::Vec<Pair>,
     index: Index,
     bytes: AtomicUsize,
-    appender: Mutex<Appender>,
+    appender: Lock<Appender>,
     /// The last used first. Only readers take this lock.
-    remembered: Mutex<VecDeque<Remembered>>,
+    remembered: Lock<VecDeque<Remembered>>,
 }
 
 #[inline]
