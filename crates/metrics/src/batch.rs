@@ -43,6 +43,7 @@ struct Row {
 }
 
 const LABELS_AHEAD_BYTES: usize = 1024;
+const LABELLED_ROWS_AHEAD: usize = 4;
 const FLOAT: u32 = u32::MAX;
 
 impl SampleBatch {
@@ -132,8 +133,20 @@ impl SampleBatch {
     }
 
     fn labels_of(&self, series: usize) -> &str {
+        &self.labels[self.place_of_labels(series)]
+    }
+
+    fn place_of_labels(&self, series: usize) -> Range<usize> {
         let start = series.checked_sub(1).map_or(0, |before| self.series[before].labels_end);
-        &self.labels[start..self.series[series].labels_end]
+        start..self.series[series].labels_end
+    }
+
+    /// By the time that an owner asks for a row's labels, they have left the processor's cache.
+    #[inline]
+    fn warm_labels(&self, row: u32) {
+        let place = self.place_of_labels(self.rows[row as usize].series as usize);
+        let labels = &self.labels.as_bytes()[place];
+        labels.iter().step_by(64).chain(labels.last()).for_each(prefetch);
     }
 }
 
@@ -167,12 +180,18 @@ impl Batch for SampleBatch {
         let label_bytes = complete.len() * LABELLED_SERIES_BYTES;
         let mut part = PartWriter::new(rows.len(), label_bytes);
         let mut current = None;
+        for &position in complete.iter().take(LABELLED_ROWS_AHEAD + 1) {
+            self.warm_labels(rows[position as usize]);
+        }
         for (position, &index) in rows.iter().enumerate() {
             let row = &self.rows[index as usize];
             let series = row.series as usize;
             let wants_labels = complete.first() == Some(&(position as u32));
             if wants_labels {
                 complete = &complete[1..];
+                if let Some(&later) = complete.get(LABELLED_ROWS_AHEAD) {
+                    self.warm_labels(rows[later as usize]);
+                }
                 part.labelled_series(self.labels_of(series), self.series[series].variant);
             } else if current != Some(series) {
                 part.series(self.series[series].hash);

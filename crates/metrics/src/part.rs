@@ -7,9 +7,11 @@
 //! ```text
 //! bytes tenant
 //! for each of the parts that were joined, or the only one:
-//!     varint series, varint rows
-//!     for each series: 4 bytes of hash          for each group of series: 8 bytes of checksum
-//!     varint series with labels, and for each: varint position, varint variant, its labels as symbols
+//!     varint series, varint rows, varint series with labels
+//!     for each series with labels: varint twice the series skipped, plus 1 if a varint variant follows
+//!     for each other series: 4 bytes of hash
+//!     for each group of series: 8 bytes of checksum
+//!     the labels, as symbols
 //!     for each row: a code, flagged if it starts the next series, and any histogram
 //! 8 zero bytes
 //! ```
@@ -33,7 +35,7 @@ use crate::{
     life::Tick,
     row::{Code, Decoded, Sample, checked_time, put_histogram},
     samples::Millis,
-    symbols::{SymbolReader, SymbolWriter, Symbols},
+    symbols::{CodedLabels, SymbolReader, SymbolWriter, Symbols},
 };
 
 /// The series that share a checksum.
@@ -52,7 +54,7 @@ const BLOCK_BYTES: usize = 8 << 10;
 
 thread_local! {
     /// The buffers of this thread's last part. A request has hundreds, of a few rows each.
-    static SPARE: Cell<(Vec<u8>, Vec<u64>, Vec<u8>)> = Cell::default();
+    static SPARE: Cell<Option<Box<Buffers>>> = const { Cell::new(None) };
     /// Where a part is put together, and what is left of the block.
     static OUTPUT: RefCell<(Vec<u8>, BytesMut)> = RefCell::default();
 }
@@ -79,14 +81,23 @@ pub fn checksum_term(position: usize, check: u64) -> u64 {
 }
 
 #[derive(Default)]
-pub struct PartWriter {
+struct Buffers {
+    /// Which series have labels, and their variants.
+    positions: Vec<u8>,
     prefixes: Vec<u8>,
     checksums: Vec<u64>,
-    labelled: usize,
     labels: Vec<u8>,
     symbols: SymbolWriter,
-    rows: usize,
     codes: Vec<u8>,
+}
+
+pub struct PartWriter {
+    buffers: Box<Buffers>,
+    series: usize,
+    labelled: usize,
+    /// The position after that of the last series with labels.
+    after_labelled: usize,
+    rows: usize,
     starts_series: bool,
     time_ms: i64,
     /// The current series' last float.
@@ -95,52 +106,72 @@ pub struct PartWriter {
 
 impl PartWriter {
     pub fn new(rows: usize, label_bytes: usize) -> Self {
-        let (mut prefixes, checksums, mut codes) = SPARE.take();
-        prefixes.reserve(4 * rows);
-        codes.reserve(rows * TYPICAL_ROW_BYTES + 32);
-        let labels = Vec::with_capacity(label_bytes);
-        Self { prefixes, checksums, labels, codes, ..Self::default() }
+        let mut buffers = SPARE.take().unwrap_or_default();
+        buffers.prefixes.reserve(4 * rows);
+        buffers.labels.reserve(label_bytes);
+        buffers.codes.reserve(rows * TYPICAL_ROW_BYTES + 32);
+        Self {
+            buffers,
+            series: 0,
+            labelled: 0,
+            after_labelled: 0,
+            rows: 0,
+            starts_series: false,
+            time_ms: 0,
+            value: 0.0,
+        }
     }
 
     /// Starts a series that the writer probably knows.
     #[inline]
     pub fn series(&mut self, hash: ShortHash) {
-        let position = self.prefixes.len() / 4;
-        if position.is_multiple_of(GROUP_SERIES) {
-            self.checksums.push(0);
-        }
-        let checksum = &mut self.checksums[position / GROUP_SERIES];
-        *checksum = checksum.wrapping_add(checksum_term(position % GROUP_SERIES, hash.check));
-        self.prefixes.extend_from_slice(&hash.prefix.to_le_bytes());
-        self.starts_series = true;
-        self.value = 0.0;
+        self.buffers.prefixes.extend_from_slice(&hash.prefix.to_le_bytes());
+        self.start_series(hash.check);
     }
 
     /// Starts a series with its labels. It adds nothing to the checksum.
     pub fn labelled_series(&mut self, packed: &str, variant: Variant) {
+        let Buffers { positions, symbols, labels, .. } = &mut *self.buffers;
+        let skipped = (self.series - self.after_labelled) as u64;
+        positions.put_varint(2 * skipped + u64::from(variant != Variant::NONE));
+        if variant != Variant::NONE {
+            positions.put_varint(variant.bits());
+        }
+        symbols.put(packed, labels);
+        self.start_series(0);
         self.labelled += 1;
-        self.labels.put_varint(self.prefixes.len() as u64 / 4);
-        self.labels.put_varint(variant.bits());
-        self.symbols.put(packed, &mut self.labels);
-        self.series(ShortHash::default());
+        self.after_labelled = self.series;
+    }
+
+    #[inline]
+    fn start_series(&mut self, check: u64) {
+        let checksums = &mut self.buffers.checksums;
+        if self.series.is_multiple_of(GROUP_SERIES) {
+            checksums.push(0);
+        }
+        let checksum = &mut checksums[self.series / GROUP_SERIES];
+        *checksum = checksum.wrapping_add(checksum_term(self.series % GROUP_SERIES, check));
+        self.series += 1;
+        self.starts_series = true;
+        self.value = 0.0;
     }
 
     /// Makes the last series a seed, in a part that has no rows.
     pub fn seed(&mut self, Seed { newest, is_expected }: Seed) {
-        self.codes.put_signed(2 * i64::from(newest.0) + i64::from(is_expected));
+        self.buffers.codes.put_signed(2 * i64::from(newest.0) + i64::from(is_expected));
     }
 
     #[inline]
     pub fn float(&mut self, time_ms: i64, value: f64) {
         let (flag, step_ms) = self.start_row(time_ms);
-        Code::float(flag, step_ms, self.value, value).put(&mut self.codes);
+        Code::float(flag, step_ms, self.value, value).put(&mut self.buffers.codes);
         self.value = value;
     }
 
     pub fn histogram(&mut self, time_ms: i64, flat: &[f64]) {
         let (flag, step_ms) = self.start_row(time_ms);
-        Code::histogram(flag, step_ms).put(&mut self.codes);
-        put_histogram(&mut self.codes, flat);
+        Code::histogram(flag, step_ms).put(&mut self.buffers.codes);
+        put_histogram(&mut self.buffers.codes, flat);
     }
 
     #[inline]
@@ -151,25 +182,28 @@ impl PartWriter {
     }
 
     pub fn finish(mut self, tenant: &Tenant) -> Bytes {
-        let sections = [&self.prefixes, &self.labels, &self.codes].map(Vec::len);
-        let others = tenant.as_str().len() + 8 * self.checksums.len() + 32;
+        let Buffers { positions, prefixes, checksums, labels, symbols, codes } = &mut *self.buffers;
+        let sections = [positions, prefixes, labels, codes];
+        let section_bytes: usize = sections.iter().map(|section| section.len()).sum();
+        let [positions, prefixes, labels, codes] = &sections;
         let part = written(|out| {
-            out.reserve_exact(sections.iter().sum::<usize>() + others);
+            out.reserve_exact(section_bytes + tenant.as_str().len() + 8 * checksums.len() + 32);
             out.put_bytes(tenant.as_str().as_bytes());
-            out.put_varint(self.prefixes.len() as u64 / 4);
+            out.put_varint(self.series as u64);
             out.put_varint(self.rows as u64);
-            out.extend_from_slice(&self.prefixes);
-            self.checksums.iter().for_each(|checksum| out.extend(checksum.to_le_bytes()));
             out.put_varint(self.labelled as u64);
-            out.extend_from_slice(&self.labels);
-            out.extend_from_slice(&self.codes);
+            out.extend_from_slice(positions);
+            out.extend_from_slice(prefixes);
+            checksums.iter().for_each(|checksum| out.extend(checksum.to_le_bytes()));
+            out.extend_from_slice(labels);
+            out.extend_from_slice(codes);
             out.extend(PADDING);
         });
-        if self.codes.capacity() + self.prefixes.capacity() <= MAX_SPARE_BYTES {
-            self.prefixes.clear();
-            self.checksums.clear();
-            self.codes.clear();
-            SPARE.set((self.prefixes, self.checksums, self.codes));
+        if sections.iter().map(|section| section.capacity()).sum::<usize>() <= MAX_SPARE_BYTES {
+            sections.into_iter().for_each(Vec::clear);
+            checksums.clear();
+            symbols.restart();
+            SPARE.set(Some(self.buffers));
         }
         part
     }
@@ -252,6 +286,8 @@ pub struct ParsedPart<'a> {
     pub groups: Vec<(Range<usize>, u64)>,
     pub labelled: Vec<Labelled>,
     pub symbols: Symbols,
+    /// Those symbols as they came.
+    pub coded_labels: Vec<CodedLabels<'a>>,
     pub rows: Vec<Row>,
     /// Each with its position in `labelled`.
     pub seeds: Vec<(usize, Seed)>,
@@ -275,6 +311,7 @@ impl<'a> ParsedPart<'a> {
             groups: Vec::new(),
             labelled: Vec::new(),
             symbols: Symbols::default(),
+            coded_labels: Vec::new(),
             rows,
             seeds: Vec::new(),
             time: Millis::EMPTY,
@@ -301,23 +338,21 @@ impl<'a> ParsedPart<'a> {
         let first_row = self.rows.len() as u32;
         let series_count = cursor.count()?;
         let row_count = cursor.count()?;
-        let unlabelled =
-            |&bytes| PartSeries { prefix: u32::from_le_bytes(bytes), labelled: None, first_row: 0 };
-        self.series.extend(cursor.take(4 * series_count)?.as_chunks().0.iter().map(unlabelled));
-        for start in (first_series..self.series.len()).step_by(GROUP_SERIES) {
-            let end = self.series.len().min(start + GROUP_SERIES);
-            self.groups.push((start..end, u64::from_le_bytes(cursor.array()?)));
-        }
-        let first_labelled = self.labelled.len();
         let labelled_count = cursor.count()?;
-        if labelled_count > 0 {
+        let first_labelled = self.labelled.len();
+        if labelled_count == 0 {
+            self.take_prefixes(cursor, series_count)?;
+            self.take_checksums(cursor, first_series)?;
+        } else {
             let labeller = labeller.get_or_insert_with(|| Labeller::new(self.tenant));
-            labeller.reader.restart();
-            self.symbols.reserve(labelled_count);
-            self.labelled.reserve(labelled_count);
-            for _ in 0..labelled_count {
-                self.take_labelled(cursor, first_series, bounds, labeller)?;
+            labeller.take_positions(cursor, labelled_count, series_count)?;
+            for (number, &(position, _)) in (first_labelled as u32..).zip(&labeller.positions) {
+                self.take_prefixes(cursor, first_series + position - self.series.len())?;
+                self.series.push(PartSeries { prefix: 0, labelled: Some(number), first_row: 0 });
             }
+            self.take_prefixes(cursor, first_series + series_count - self.series.len())?;
+            self.take_checksums(cursor, first_series)?;
+            self.take_labels(cursor, first_series, bounds, labeller)?;
         }
         for at in (first_labelled..self.labelled.len()).take_while(|_| row_count == 0) {
             let number = cursor.signed()?;
@@ -332,33 +367,55 @@ impl<'a> ParsedPart<'a> {
         Ok(())
     }
 
+    /// Takes so many series that have no labels.
     #[inline]
-    fn take_labelled(
+    fn take_prefixes(&mut self, cursor: &mut Cursor<'a>, count: usize) -> Result<()> {
+        let unlabelled =
+            |&bytes| PartSeries { prefix: u32::from_le_bytes(bytes), labelled: None, first_row: 0 };
+        self.series.extend(cursor.take(4 * count)?.as_chunks().0.iter().map(unlabelled));
+        Ok(())
+    }
+
+    fn take_checksums(&mut self, cursor: &mut Cursor<'a>, first_series: usize) -> Result<()> {
+        for start in (first_series..self.series.len()).step_by(GROUP_SERIES) {
+            let end = self.series.len().min(start + GROUP_SERIES);
+            self.groups.push((start..end, u64::from_le_bytes(cursor.array()?)));
+        }
+        Ok(())
+    }
+
+    /// Takes the labels of the series at the labeller's positions.
+    fn take_labels(
         &mut self,
         cursor: &mut Cursor<'a>,
-        first: usize,
+        first_series: usize,
         bounds: Bounds,
         labeller: &mut Labeller,
     ) -> Result<()> {
-        let position = cursor.varint()? as usize;
-        let variant = Variant::from_bits(cursor.varint()?);
-        let number = labeller.reader.take(cursor, &mut self.symbols)?;
-        let group = labeller.group(&self.symbols, number);
-        self.symbols.spell(self.symbols.labels_of(number), &mut labeller.packed);
-        let found = labeller.hasher.identify(&labeller.packed);
-        Bounds { keys: bounds.keys, ..Bounds::ALL }.check(found.key, Timestamp(0))?;
-        let series = self.series[first..].get_mut(position).ok_or_else(malformed)?;
-        let hash = ShortHash::of(found.hash, variant);
-        series.prefix = hash.prefix;
-        series.labelled = Some(number);
-        self.labelled.push(Labelled {
-            hash,
-            whole_hash: found.hash,
-            variant,
-            family: family_of(found.key.0),
-            group,
-            shown: ShortHash::shown_for(self.tenant, &labeller.packed),
-        });
+        let series = labeller.positions.len();
+        let before = cursor.0;
+        labeller.reader.take(cursor, series, &mut self.symbols)?;
+        self.coded_labels
+            .push(CodedLabels { series, bytes: &before[..before.len() - cursor.0.len()] });
+        self.labelled.reserve(series);
+        for at in 0..series {
+            let (position, variant) = labeller.positions[at];
+            let number = self.labelled.len() as u32;
+            let group = labeller.group(&self.symbols, number);
+            self.symbols.spell(self.symbols.labels_of(number), &mut labeller.packed);
+            let found = labeller.hasher.identify(&labeller.packed);
+            Bounds { keys: bounds.keys, ..Bounds::ALL }.check(found.key, Timestamp(0))?;
+            let hash = ShortHash::of(found.hash, variant);
+            self.series[first_series + position].prefix = hash.prefix;
+            self.labelled.push(Labelled {
+                hash,
+                whole_hash: found.hash,
+                variant,
+                family: family_of(found.key.0),
+                group,
+                shown: ShortHash::shown_for(self.tenant, &labeller.packed),
+            });
+        }
         Ok(())
     }
 
@@ -409,6 +466,8 @@ impl<'a> ParsedPart<'a> {
 /// What reading one part's labels carries from a series to the next.
 struct Labeller {
     reader: SymbolReader,
+    /// Of the current piece's series that have labels, rising, each with its variant.
+    positions: Vec<(usize, Variant)>,
     hasher: Hasher,
     packed: String,
     /// By label, whether it [`shapes_group`].
@@ -422,12 +481,35 @@ impl Labeller {
     fn new(tenant: &str) -> Self {
         Self {
             reader: SymbolReader::default(),
+            positions: Vec::new(),
             hasher: Hasher::new(tenant),
             packed: String::new(),
             is_shaping: Vec::new(),
             shaping: Vec::new(),
             group: group_of(""),
         }
+    }
+
+    fn take_positions(
+        &mut self,
+        cursor: &mut Cursor<'_>,
+        count: usize,
+        among: usize,
+    ) -> Result<()> {
+        self.positions.clear();
+        self.positions.reserve(count);
+        let mut next = 0u64;
+        for _ in 0..count {
+            let number = cursor.varint()?;
+            let position = next + number / 2;
+            if position >= among as u64 {
+                return Err(malformed());
+            }
+            let variant = Variant::from_bits(if number % 2 == 1 { cursor.varint()? } else { 0 });
+            self.positions.push((position as usize, variant));
+            next = position + 1;
+        }
+        Ok(())
     }
 
     /// One target's series mostly come together, and have one group.

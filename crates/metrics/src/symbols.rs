@@ -46,6 +46,23 @@ fn split_label(packed: &str) -> Option<(&str, &str)> {
     Some(packed.split_at(packed.len() - labels.packed().len()))
 }
 
+/// Compares a label of the usual length in two overlapping steps, which need no call.
+#[inline(always)]
+fn starts_with(text: &[u8], label: &[u8]) -> bool {
+    #[inline(always)]
+    fn ends_match<const BYTES: usize>(one: &[u8], other: &[u8]) -> bool {
+        (one.first_chunk::<BYTES>() == other.first_chunk())
+            & (one.last_chunk::<BYTES>() == other.last_chunk())
+    }
+    let Some(start) = text.get(..label.len()) else { return false };
+    match label.len() {
+        8..16 => ends_match::<8>(start, label),
+        16..32 => ends_match::<16>(start, label),
+        32..64 => ends_match::<32>(start, label),
+        _ => start == label,
+    }
+}
+
 /// For a few dozen bytes, a test for ASCII is several times quicker than one for UTF-8.
 #[inline]
 fn take_text<'a>(cursor: &mut Cursor<'a>) -> Result<&'a str> {
@@ -129,12 +146,17 @@ pub struct SymbolWriter {
 }
 
 impl SymbolWriter {
+    /// Goes on to another buffer, and keeps its memory.
+    pub fn restart(&mut self) {
+        if !self.spellings.is_empty() {
+            self.spellings.clear();
+            self.symbols.clear();
+        }
+        self.expectations.followers.clear();
+    }
+
     pub fn put(&mut self, packed: &str, out: &mut Vec<u8>) {
         let Self { expectations, spellings, symbols } = self;
-        if spellings.is_empty() {
-            spellings.reserve(USUAL_SYMBOLS);
-            *symbols = HashTable::with_capacity(USUAL_SYMBOLS);
-        }
         expectations.begin_series();
         let mut rest = packed;
         loop {
@@ -144,7 +166,7 @@ impl SymbolWriter {
             };
             let expected = expectations.expected();
             // A packed label has its lengths, so no other begins like it.
-            if expected != END && rest.as_bytes().starts_with(spelling(expected)) {
+            if expected != END && starts_with(rest.as_bytes(), spelling(expected)) {
                 rest = &rest[spelling(expected).len()..];
                 expectations.put(expected, out);
                 continue;
@@ -166,19 +188,25 @@ impl SymbolWriter {
     }
 }
 
+/// What one writer has coded.
+#[derive(Clone, Copy)]
+pub struct CodedLabels<'a> {
+    pub series: usize,
+    pub bytes: &'a [u8],
+}
+
 #[derive(Clone, Copy)]
 struct Label {
     start: u32,
     end: u32,
-    hash: u32,
 }
 
-/// Some series' labels, with each distinct label once. Labels and series go by their positions.
+/// Some series' labels. A label is there once for each writer that spelt it. Labels and series go by their
+/// positions.
 #[derive(Default)]
 pub struct Symbols {
     text: String,
     labels: Vec<Label>,
-    by_hash: HashTable<u32>,
     /// The labels of one series after another.
     uses: Vec<u32>,
     series_ends: Vec<u32>,
@@ -189,17 +217,15 @@ impl Symbols {
         self.labels.len()
     }
 
+    pub fn series_count(&self) -> usize {
+        self.series_ends.len()
+    }
+
     /// One label in packed form.
     #[inline]
     pub fn packed(&self, label: u32) -> &str {
-        let Label { start, end, .. } = self.labels[label as usize];
+        let Label { start, end } = self.labels[label as usize];
         &self.text[start as usize..end as usize]
-    }
-
-    /// A label's [`hash_of`].
-    #[inline]
-    pub fn hash(&self, label: u32) -> u32 {
-        self.labels[label as usize].hash
     }
 
     #[inline]
@@ -215,7 +241,7 @@ impl Symbols {
         let out = unsafe { out.as_mut_vec() };
         out.clear();
         for &label in labels {
-            let Label { start, end, .. } = self.labels[label as usize];
+            let Label { start, end } = self.labels[label as usize];
             let rest = &self.text.as_bytes()[start as usize..];
             let length = (end - start) as usize;
             // A copy of a fixed size needs no call.
@@ -235,11 +261,10 @@ impl Symbols {
         Labels::from_packed(&packed)
     }
 
-    pub fn reserve(&mut self, series: usize) {
+    fn reserve(&mut self, series: usize) {
         let labels = series + USUAL_LABELS;
         self.text.reserve(labels * USUAL_LABEL_BYTES);
         self.labels.reserve(labels);
-        self.by_hash.reserve(labels, |&label| spread(self.labels[label as usize].hash));
         self.uses.reserve(series * USUAL_LABELS);
         self.series_ends.reserve(series);
     }
@@ -247,7 +272,7 @@ impl Symbols {
     /// Adds a series that is given as text, and returns its position.
     pub fn push(&mut self, mut packed: &str) -> u32 {
         while let Some((label, rest)) = split_label(packed) {
-            let label = self.intern(label);
+            let label = self.add_label(label);
             self.uses.push(label);
             packed = rest;
         }
@@ -261,19 +286,11 @@ impl Symbols {
     }
 
     #[inline]
-    fn intern(&mut self, packed: &str) -> u32 {
-        let hash = hash_of(packed);
-        if let Some(&known) = self.by_hash.find(spread(hash), |&label| self.packed(label) == packed)
-        {
-            return known;
-        }
-        let label = self.labels.len() as u32;
+    fn add_label(&mut self, packed: &str) -> u32 {
         let start = self.text.len() as u32;
         self.text.push_str(packed);
-        self.labels.push(Label { start, end: self.text.len() as u32, hash });
-        self.by_hash
-            .insert_unique(spread(hash), label, |&label| spread(self.labels[label as usize].hash));
-        label
+        self.labels.push(Label { start, end: self.text.len() as u32 });
+        self.labels.len() as u32 - 1
     }
 
     /// Codes some of its series for one [`SymbolReader`].
@@ -297,27 +314,33 @@ impl Symbols {
     }
 }
 
-/// Reads what one writer has coded.
+/// Keeps its memory from one reading to the next.
 #[derive(Default)]
 pub struct SymbolReader {
     expectations: Expectations,
-    /// The label of each symbol but the end.
-    labels: Vec<u32>,
 }
 
 impl SymbolReader {
-    /// Goes on to what another writer has coded.
-    pub fn restart(&mut self) {
+    /// Adds the series that one writer has coded to `out`.
+    pub fn take(&mut self, cursor: &mut Cursor<'_>, count: usize, out: &mut Symbols) -> Result<()> {
         self.expectations.followers.clear();
-        self.labels.clear();
+        self.expectations.last = END;
+        self.expectations.begin_series();
+        out.reserve(count);
+        let first_label = out.label_count() as u32;
+        (0..count).try_for_each(|_| self.take_series(cursor, first_label, out))
     }
 
-    /// Adds the next series to `out`, which must be the same each time, and returns its position.
-    pub fn take(&mut self, cursor: &mut Cursor<'_>, out: &mut Symbols) -> Result<u32> {
-        let Self { expectations, labels } = self;
-        expectations.begin_series();
+    #[inline]
+    fn take_series(
+        &mut self,
+        cursor: &mut Cursor<'_>,
+        first_label: u32,
+        out: &mut Symbols,
+    ) -> Result<()> {
+        let expectations = &mut self.expectations;
         let start = out.uses.len();
-        loop {
+        'series: loop {
             let run = cursor.varint()?;
             // No series has a label twice.
             if run.saturating_add((out.uses.len() - start) as u64)
@@ -327,22 +350,22 @@ impl SymbolReader {
             }
             for _ in 0..run {
                 expectations.last = expectations.expected();
-                let Some(label) = expectations.last.checked_sub(1) else {
-                    return Ok(out.end_series());
-                };
-                out.uses.push(labels[label as usize]);
+                let Some(label) = expectations.last.checked_sub(1) else { break 'series };
+                out.uses.push(first_label + label);
             }
             let symbol = cursor.varint()?;
             if symbol > u64::from(expectations.next_unused()) {
                 return Err(damaged("an unknown symbol"));
             } else if symbol == u64::from(expectations.next_unused()) {
                 let label = split_label(take_text(cursor)?).filter(|(_, rest)| rest.is_empty());
-                labels.push(out.intern(label.ok_or_else(|| damaged("a bad label"))?.0));
+                out.add_label(label.ok_or_else(|| damaged("a bad label"))?.0);
             }
             expectations.learn(symbol as u32);
-            let Some(label) = symbol.checked_sub(1) else { return Ok(out.end_series()) };
-            out.uses.push(labels[label as usize]);
+            let Some(label) = (symbol as u32).checked_sub(1) else { break };
+            out.uses.push(first_label + label);
         }
+        out.end_series();
+        Ok(())
     }
 }
 
@@ -377,15 +400,14 @@ mod tests {
         out
     }
 
-    fn read_all(bytes: &[u8], reader: &mut SymbolReader, out: &mut Symbols) -> Result<Vec<Labels>> {
+    fn read_all(bytes: &[u8], count: usize, out: &mut Symbols) -> Result<Vec<Labels>> {
         let mut cursor = Cursor(bytes);
-        let mut series = Vec::new();
-        reader.restart();
-        while !cursor.0.is_empty() {
-            let position = reader.take(&mut cursor, out)?;
-            series.push(out.to_labels(position));
+        let first = out.series_count() as u32;
+        SymbolReader::default().take(&mut cursor, count, out)?;
+        if !cursor.0.is_empty() {
+            return Err(damaged("bytes after the last series"));
         }
-        Ok(series)
+        Ok((first..out.series_count() as u32).map(|series| out.to_labels(series)).collect())
     }
 
     #[test]
@@ -394,20 +416,35 @@ mod tests {
             let mut random = StdRng::seed_from_u64(seed);
             let pieces = [random_series(&mut random), random_series(&mut random)];
             let mut symbols = Symbols::default();
-            let mut reader = SymbolReader::default();
+            let mut distinct = 0;
             for piece in &pieces {
-                assert_eq!(&read_all(&coded(piece), &mut reader, &mut symbols).unwrap(), piece);
+                assert_eq!(&read_all(&coded(piece), piece.len(), &mut symbols).unwrap(), piece);
+                distinct += foldhash::HashSet::from_iter(piece.iter().flat_map(Labels::iter)).len();
             }
-            let all = pieces.concat();
-            let distinct = foldhash::HashSet::from_iter(all.iter().flat_map(Labels::iter));
-            assert_eq!(symbols.label_count(), distinct.len());
+            assert_eq!(symbols.label_count(), distinct);
 
-            let kept = Vec::from_iter((0..all.len() as u32).filter(|_| random.random_bool(0.7)));
-            let mut again = Vec::new();
-            symbols.put(kept.iter().copied(), &mut again);
-            let kept = Vec::from_iter(kept.iter().map(|&at| all[at as usize].clone()));
-            assert_eq!(again, coded(&kept), "seed {seed}");
-            assert_eq!(read_all(&again, &mut reader, &mut Symbols::default()).unwrap(), kept);
+            let all = pieces.concat();
+            for among in [pieces[0].len(), all.len()] {
+                let kept = Vec::from_iter((0..among as u32).filter(|_| random.random_bool(0.7)));
+                let mut again = Vec::new();
+                symbols.put(kept.iter().copied(), &mut again);
+                let kept = Vec::from_iter(kept.iter().map(|&at| all[at as usize].clone()));
+                assert!(among == all.len() || again == coded(&kept), "seed {seed}");
+                assert_eq!(read_all(&again, kept.len(), &mut Symbols::default()).unwrap(), kept);
+            }
+        }
+    }
+
+    #[test]
+    fn a_label_that_differs_in_any_one_byte_is_told_apart() {
+        for length in 1..80 {
+            let label = vec![b'a'; length];
+            assert!(starts_with(&[b'a'; 80], &label) && !starts_with(&label[1..], &label));
+            for at in 0..length {
+                let mut text = [b'a'; 80];
+                text[at] = b'b';
+                assert!(!starts_with(&text, &label), "{at} of {length}");
+            }
         }
     }
 
@@ -416,10 +453,11 @@ mod tests {
         let mut errors = 0;
         for seed in 0..2000 {
             let mut random = StdRng::seed_from_u64(seed);
-            let mut bytes = coded(&random_series(&mut random));
+            let series = random_series(&mut random);
+            let mut bytes = coded(&series);
             let at = random.random_range(0..bytes.len());
             bytes[at] = random.random();
-            let read = read_all(&bytes, &mut SymbolReader::default(), &mut Symbols::default());
+            let read = read_all(&bytes, series.len(), &mut Symbols::default());
             errors += usize::from(read.is_err());
         }
         assert!(errors > 200, "{errors}");

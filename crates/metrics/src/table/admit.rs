@@ -175,12 +175,7 @@ impl State {
             {
                 out.record.sample(Name::Ordinal(hot.ordinal), time_ms, &Sample::Float(value));
                 self.active.go_on(hot, time_ms, value);
-                out.staged.push(Staged {
-                    slot,
-                    tail: hot.tail,
-                    time_ms,
-                    sample: Sample::Float(value),
-                });
+                out.staged.push(Staged { slot, tail: hot.tail });
                 self.ending.now_ms = self.ending.now_ms.max(time_ms);
                 continue;
             }
@@ -436,7 +431,7 @@ impl State {
         };
         out.record.sample(name, time_ms, sample);
         let tail = self.active.append(&mut self.series, slot, time_ms, sample);
-        out.staged.push(Staged { slot, tail, time_ms, sample: sample.clone() });
+        out.staged.push(Staged { slot, tail });
     }
 
     /// Adds a part's seeds, whatever the tenant's limit, since they are established.

@@ -5,10 +5,10 @@
 
 use std::{collections::VecDeque, mem, sync::Arc};
 
-use parking_lot::Mutex;
+use treering_core::budget::Lock;
 
 use super::{
-    Staged, State,
+    Staged, StagedRecord, State,
     series::{Cold, Hot},
 };
 use crate::{
@@ -83,7 +83,7 @@ impl Ending {
 impl State {
     /// Sweeps if that is due, and freezes the marks. A series that a write has named since the
     /// last sweep stays, however old its samples.
-    pub fn freeze_marks(&mut self, staged: &Mutex<VecDeque<Vec<Staged>>>) {
+    pub fn freeze_marks(&mut self, staged: &Lock<VecDeque<StagedRecord>>) {
         let ending = &mut self.ending;
         ending.flushes += 1;
         if ending.now_ms.saturating_sub(ending.swept_ms) >= SWEEP_EVERY_MS
@@ -102,7 +102,7 @@ impl State {
         &mut self,
         part: &ParsedPart<'_>,
         is_flushing: bool,
-        staged: &Mutex<VecDeque<Vec<Staged>>>,
+        staged: &Lock<VecDeque<StagedRecord>>,
     ) {
         let now_ms = self.ending.now_ms.max(part.time.last);
         if now_ms.saturating_sub(self.ending.swept_for_room_ms) >= SWEEP_FOR_ROOM_EVERY_MS
@@ -114,7 +114,7 @@ impl State {
     }
 
     /// Ends the idle series that have no chain, and none of the flags `spared`.
-    fn sweep(&mut self, now_ms: i64, spared: u16, staged: &Mutex<VecDeque<Vec<Staged>>>) {
+    fn sweep(&mut self, now_ms: i64, spared: u16, staged: &Lock<VecDeque<StagedRecord>>) {
         let Self { series, ending, tenants, .. } = self;
         let moved = series.retain(|series, slot| {
             let hot = *series.hot_mut(slot);
@@ -131,7 +131,9 @@ impl State {
             !ends
         });
         if let Some(moved) = moved {
-            for Staged { slot, .. } in staged.lock().iter_mut().flatten() {
+            for Staged { slot, .. } in
+                staged.lock().iter_mut().flat_map(|record| &mut record.samples)
+            {
                 *slot = moved[*slot as usize].expect("a series with a staged sample has a chain");
             }
             self.ending.sweeps += 1;

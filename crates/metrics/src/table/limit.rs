@@ -576,10 +576,12 @@ pub struct Tenants {
     run: Option<Run>,
 }
 
-/// Series that count alike, as a target's series of one metric do.
+/// Series that count alike, as a target's do.
 struct Run {
     kind: Kind,
     change: i64,
+    /// The last series' [`Names`], each with the change since a series had another.
+    names: [(Option<u32>, i64); 2],
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -587,7 +589,6 @@ struct Kind {
     tenant: u32,
     standing: Standing,
     life: Life,
-    names: Names,
 }
 
 impl Tenants {
@@ -644,24 +645,34 @@ impl Tenants {
         (life, names): (Life, Names),
         change: i64,
     ) {
-        let kind = Kind { tenant, standing, life, names };
-        match &mut self.run {
-            Some(run) if run.kind == kind => run.change += change,
-            _ if self.database.is_some() => {
-                self.end_run();
-                self.run = Some(Run { kind, change });
+        if self.database.is_none() {
+            return;
+        }
+        let kind = Kind { tenant, standing, life };
+        if self.run.as_ref().is_some_and(|run| run.kind != kind) {
+            self.end_run();
+        }
+        let run = self.run.get_or_insert(Run { kind, change: 0, names: [(None, 0); 2] });
+        run.change += change;
+        for (name, last) in names.into_iter().zip(&mut run.names) {
+            if name != last.0
+                && let (Some(ended), its_change) = std::mem::replace(last, (name, 0))
+            {
+                self.all[tenant as usize].untold[standing as usize].add_name(ended, its_change);
             }
-            _ => {}
+            last.1 += change;
         }
     }
 
     fn end_run(&mut self) {
-        let Some(Run { kind, change }) = self.run.take() else { return };
+        let Some(Run { kind, change, names }) = self.run.take() else { return };
         let census = &mut self.all[kind.tenant as usize].untold[kind.standing as usize];
         census.series += change;
         adjust(&mut census.by_first, kind.life.first, change);
         adjust(&mut census.by_newest, kind.life.newest, change);
-        kind.names.into_iter().flatten().for_each(|name| census.add_name(name, change));
+        for (name, change) in names {
+            name.into_iter().for_each(|name| census.add_name(name, change));
+        }
     }
 
     /// Moves the newest tick of a series that has had samples.

@@ -21,6 +21,7 @@ mod kin;
 mod limit;
 mod loss;
 mod message;
+mod names;
 mod past;
 mod postings;
 pub(crate) mod prefetch;
@@ -46,6 +47,7 @@ use std::{
 use arc_swap::{ArcSwap, ArcSwapOption};
 use async_trait::async_trait;
 use bytes::Bytes;
+use itertools::Itertools;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use treering_core::{
@@ -54,7 +56,7 @@ use treering_core::{
 use treering_engine::{Bounds, Log, Outcome, Replay, Seeds, Table, Together, View};
 use treering_files::{FileWriter, Files};
 
-use crate::{row::Sample, samples::Millis, stored::FetchBudget};
+use crate::{samples::Millis, stored::FetchBudget};
 use chunks::Tail;
 use ending::Ending;
 pub use gap::GapTable;
@@ -62,8 +64,8 @@ use generation::{GenerationWriter, Generations};
 pub use limit::SeriesLimit;
 use limit::Tenants;
 use loss::Losses;
+use names::Names;
 use past::Pasts;
-use recover::Names;
 use series::SeriesSet;
 pub use tailer::Tailer;
 pub(crate) use unflushed::Request;
@@ -81,8 +83,13 @@ const MAX_UNFLUSHED_SERIES: u64 = 1 << 26;
 struct Staged {
     slot: u32,
     tail: Tail,
-    time_ms: i64,
-    sample: Sample,
+}
+
+/// A record that is not yet durable.
+struct StagedRecord {
+    samples: Vec<Staged>,
+    /// The record's rows, which have those samples' times and values, in the same order.
+    rows: Bytes,
 }
 
 struct State {
@@ -109,13 +116,12 @@ pub struct SampleTable {
     /// lock that `append` takes.
     appending: Lock<()>,
     state: Mutex<State>,
-    /// The samples of each record that is not yet durable, all in the active generation. Taken
-    /// after `state`.
-    staged: Mutex<VecDeque<Vec<Staged>>>,
+    /// In log order. Their samples are all in the active generation. Taken after `state`.
+    staged: Lock<VecDeque<StagedRecord>>,
     /// Each write holds a clone from when it is staged until the log has answered it. A record leaves
     /// `staged` earlier, before every reader sees it.
     unanswered: Arc<()>,
-    unapplied: Mutex<follow::Unapplied>,
+    unapplied: Lock<follow::Unapplied>,
     backlog: definitions::Backlog,
     /// Replaced only under `state`.
     generations: ArcSwap<Generations>,
@@ -145,7 +151,7 @@ impl SampleTable {
             state,
             staged: Default::default(),
             unanswered: Arc::default(),
-            unapplied: Mutex::default(),
+            unapplied: Lock::default(),
             backlog: Default::default(),
             generations,
             hidden: Default::default(),
@@ -167,10 +173,12 @@ impl SampleTable {
         let frozen = self.generations.load_full();
         // What is not yet durable stays hidden in the frozen generation, and goes in the next.
         state.active = GenerationWriter::new(frozen.active.chunks.series_count());
-        for staged in self.staged.lock().iter_mut().flatten() {
-            let Staged { slot, time_ms, .. } = *staged;
-            state.active.cover(Millis::EMPTY.include(time_ms));
-            staged.tail = state.active.append(&mut state.series, slot, time_ms, &staged.sample);
+        for StagedRecord { samples, rows } in &mut *self.staged.lock() {
+            let rows = record::read_rows(rows).expect("the table wrote them");
+            for (Staged { slot, tail }, (_, time_ms, sample)) in samples.iter_mut().zip_eq(rows) {
+                state.active.cover(Millis::EMPTY.include(time_ms));
+                *tail = state.active.append(&mut state.series, *slot, time_ms, &sample);
+            }
         }
         let Generations { active, list, .. } = Generations::clone(&frozen);
         let next = Generations { frozen: Some(active), active: state.active.shared(), list };
@@ -210,7 +218,7 @@ impl Table for SampleTable {
 
     fn apply(&self, record: Bytes) -> Result<()> {
         // No freeze runs beside this, so the samples stay in the active generation.
-        let Some(samples) = self.staged.lock().pop_front() else {
+        let Some(StagedRecord { samples, .. }) = self.staged.lock().pop_front() else {
             return self.replay(record::read(&record)?).map(|()| self.backlog.finish());
         };
         self.unapplied.lock().remove(&record);

@@ -13,7 +13,9 @@ use std::{
     },
 };
 
-use treering_core::{Key, KeySet, Labels, LabelsRef, MatchOp, Matcher, budget::Lock, re2::MatchPacer};
+use treering_core::{
+    Key, KeySet, Labels, LabelsRef, MatchOp, Matcher, budget::Lock, re2::MatchPacer,
+};
 
 use super::{
     definitions::{Definition, Definitions},
@@ -60,8 +62,9 @@ impl Pair {
         self.count.load(Ordering::Relaxed) as usize
     }
 
-    fn link(&self, last: u32, added: u32) {
-        self.count.store(self.count.load(Ordering::Relaxed) + added, Ordering::Relaxed);
+    #[inline]
+    fn link(&self, last: u32) {
+        self.count.store(self.count.load(Ordering::Relaxed) + 1, Ordering::Relaxed);
         self.last.store(last, Ordering::Release);
     }
 }
@@ -431,78 +434,63 @@ fn chain(last: u32, previous: impl Fn(u32) -> u32) -> impl Iterator<Item = u32> 
     std::iter::successors(some(last), move |&number| some(previous(number)))
 }
 
-/// What some new rows do to one pair. Readers learn of it once all of them are written.
-#[derive(Clone, Copy)]
-struct Link {
-    /// Or [`NONE`] until it is known.
-    pair: u32,
-    last: u32,
-    added: u32,
-}
+/// A pair, with its number.
+type Found<'a> = Option<(u32, &'a Pair)>;
 
 impl Postings {
-    /// Adds rows. Each distinct label is looked up once, and its pair is changed once.
+    /// Adds rows. Each of the symbols' labels is looked up once.
     pub fn add(&self, Definitions { tenant, symbols, series }: &Definitions) {
         if series.is_empty() {
             return;
         }
-        let mut links = self.look_up(symbols);
+        let mut pairs = self.look_up(symbols);
         let mut of_tenant = String::new();
         pack_stored(&mut of_tenant, tenant, "");
-        let tenant_label = links.len() as u32;
-        links.push(Link { pair: NONE, last: NONE, added: 0 });
 
         let mut appender = self.appender.lock();
+        let tenant_pair = appender.intern(self, &of_tenant);
         let mut place = 0;
         for series in series {
             let labels = symbols.labels_of(series.labels);
             place = appender.new_row(self, Row::HEAD_WORDS + 2 * (1 + labels.len()));
             let (head, label_words) = self.row(place).0.split_at(Row::HEAD_WORDS);
             put_head(series, 1 + labels.len(), head);
-            let labels = [&tenant_label].into_iter().chain(labels);
-            for (&label, [pair_word, previous]) in labels.zip(label_words.as_chunks().0) {
-                let link = &mut links[label as usize];
-                if link.added == 0 {
-                    if link.pair == NONE {
-                        let packed =
-                            if label == tenant_label { &of_tenant } else { symbols.packed(label) };
-                        link.pair = appender.intern(self, packed);
-                    }
-                    link.last = self.pair(link.pair).last.load(Ordering::Relaxed);
-                }
-                pair_word.store(link.pair, Ordering::Relaxed);
-                previous.store(link.last, Ordering::Relaxed);
-                link.last = place;
-                link.added += 1;
+            // A reader that meets the row before `end` has passed it only follows the link that led there.
+            let link = |(number, pair): (u32, &Pair), [pair_word, previous]: &[AtomicU32; 2]| {
+                pair_word.store(number, Ordering::Relaxed);
+                previous.store(pair.last.load(Ordering::Relaxed), Ordering::Relaxed);
+                pair.link(place);
+            };
+            let label_words = label_words.as_chunks().0;
+            link(tenant_pair, &label_words[0]);
+            for (&label, words) in labels.iter().zip(&label_words[1..]) {
+                let intern = || appender.intern(self, symbols.packed(label));
+                link(*pairs[label as usize].get_or_insert_with(intern), words);
             }
-        }
-        for link in links.iter().filter(|link| link.added > 0) {
-            self.pair(link.pair).link(link.last, link.added);
         }
         self.end.store(place + 1, Ordering::Release);
     }
 
     /// Finds most of the labels that have a pair. A look-up misses the cache in the index, the pair and
     /// its text, so each pass overlaps all labels' misses of one kind.
-    fn look_up(&self, symbols: &Symbols) -> Vec<Link> {
+    fn look_up(&self, symbols: &Symbols) -> Vec<Found<'_>> {
         let entries = self.index.entries();
-        let labels = 0..symbols.label_count() as u32;
-        labels.clone().for_each(|label| entries.warm(probe(symbols.hash(label))));
-        let mut links = Vec::with_capacity(labels.len() + 1);
-        for label in labels.clone() {
-            let guess = Self::candidates(&entries, symbols.hash(label)).next();
-            guess.into_iter().for_each(|pair| prefetch(self.pair(pair)));
-            links.push(Link { pair: guess.unwrap_or(NONE), last: NONE, added: 0 });
+        let labels = (0..symbols.label_count() as u32).map(|label| symbols.packed(label));
+        let hashes = Vec::from_iter(labels.clone().map(hash_of));
+        hashes.iter().for_each(|&hash| entries.warm(probe(hash)));
+        let guess = |&hash: &u32| {
+            let number = Self::candidates(&entries, hash).next()?;
+            prefetch(self.pair(number));
+            Some((number, self.pair(number)))
+        };
+        let mut pairs = Vec::from_iter(hashes.iter().map(guess));
+        for (_, pair) in pairs.iter().flatten() {
+            pair.packed.as_bytes().first().into_iter().for_each(prefetch);
         }
-        for link in links.iter().filter(|link| link.pair != NONE) {
-            self.pair(link.pair).packed.as_bytes().first().into_iter().for_each(prefetch);
+        for (packed, guess) in labels.zip(&mut pairs) {
+            guess.take_if(|(_, pair)| *pair.packed != *packed);
         }
-        for (label, link) in labels.zip(&mut links) {
-            if link.pair != NONE && *self.pair(link.pair).packed != *symbols.packed(label) {
-                link.pair = NONE;
-            }
-        }
-        links
+        pairs
     }
 }
 
@@ -552,15 +540,19 @@ impl Appender {
         place
     }
 
-    fn intern(&mut self, postings: &Postings, packed: &str) -> u32 {
-        if let Some(known) = postings.find(&self.index.entries, packed) {
-            return known;
-        }
+    #[inline(never)]
+    fn intern<'a>(&mut self, postings: &'a Postings, packed: &str) -> (u32, &'a Pair) {
+        let known = postings.find(&self.index.entries, packed);
+        let number = known.unwrap_or_else(|| self.push_label(postings, packed));
+        (number, postings.pair(number))
+    }
+
+    fn push_label(&mut self, postings: &Postings, packed: &str) -> u32 {
         let bare = bare_name(LabelsRef::from_packed(packed).next().unwrap_or_default().0);
         let known = postings.find(&self.index.entries, &bare);
         let name = known.unwrap_or_else(|| self.push(postings, &bare, NONE));
         let pair = self.push(postings, packed, postings.pair(name).last.load(Ordering::Relaxed));
-        postings.pair(name).link(pair, 1);
+        postings.pair(name).link(pair);
         pair
     }
 

@@ -19,7 +19,7 @@ use crate::{
     id::Id,
     identity::{Hasher, ShortHash, Variant, stored_hash, unpack_stored},
     row::{Code, Decoded, Sample, checked_time, put_histogram},
-    symbols::SymbolReader,
+    symbols::{CodedLabels, SymbolReader},
 };
 
 const VERSION: u8 = 4;
@@ -28,7 +28,14 @@ const SPELT: u8 = 3;
 /// In place of a step in the ordinal.
 const WHOLE_ID: u64 = 0;
 const TYPICAL_ROW_BYTES: usize = 6;
-const SERIES_HEAD_BYTES: usize = 16;
+const SERIES_HEAD_BYTES: usize = 8;
+/// The flags that begin a new series' head. Each says that a field follows, since it is not what the series
+/// before would suggest.
+const HAS_FAMILY: u8 = 1;
+const HAS_GROUP: u8 = 1 << 1;
+const HAS_ORDINAL: u8 = 1 << 2;
+const HAS_TIME: u8 = 1 << 3;
+const HAS_VARIANT: u8 = 1 << 4;
 /// With this, a new series weighs about half of the memory that a table needs for it, as samples do.
 const SERIES_WEIGHT: usize = 100;
 
@@ -49,6 +56,63 @@ pub fn take_id(cursor: &mut Cursor<'_>) -> Result<Id> {
     let family = u32::from_le_bytes(cursor.array()?);
     let group = u32::from_le_bytes(cursor.array()?);
     Ok(Id { family, group, ordinal: cursor.varint()? as u32 })
+}
+
+/// What a record has of a new series, besides its labels.
+#[derive(Clone, Copy, Default)]
+struct Head {
+    id: Id,
+    first_ms: i64,
+    variant: Variant,
+}
+
+impl Head {
+    #[inline]
+    fn put(self, last: Self, out: &mut Vec<u8>) {
+        let skipped = self.id.ordinal.wrapping_sub(last.id.ordinal).wrapping_sub(1);
+        let flags = (u8::from(self.id.family != last.id.family) * HAS_FAMILY)
+            | (u8::from(self.id.group != last.id.group) * HAS_GROUP)
+            | (u8::from(skipped != 0) * HAS_ORDINAL)
+            | (u8::from(self.first_ms != last.first_ms) * HAS_TIME)
+            | (u8::from(self.variant != last.variant) * HAS_VARIANT);
+        out.push(flags);
+        if flags & HAS_FAMILY != 0 {
+            out.extend(self.id.family.to_le_bytes());
+        }
+        if flags & HAS_GROUP != 0 {
+            out.extend(self.id.group.to_le_bytes());
+        }
+        if flags & HAS_ORDINAL != 0 {
+            out.put_varint(skipped.into());
+        }
+        if flags & HAS_TIME != 0 {
+            out.put_signed(self.first_ms.wrapping_sub(last.first_ms));
+        }
+        if flags & HAS_VARIANT != 0 {
+            out.put_varint(self.variant.bits());
+        }
+    }
+
+    /// Becomes the head that follows it.
+    #[inline]
+    fn take_next(&mut self, cursor: &mut Cursor<'_>) -> Result<()> {
+        let flags = cursor.byte()?;
+        if flags & HAS_FAMILY != 0 {
+            self.id.family = u32::from_le_bytes(cursor.array()?);
+        }
+        if flags & HAS_GROUP != 0 {
+            self.id.group = u32::from_le_bytes(cursor.array()?);
+        }
+        let skipped = if flags & HAS_ORDINAL != 0 { cursor.varint()? as u32 } else { 0 };
+        self.id.ordinal = self.id.ordinal.wrapping_add(1).wrapping_add(skipped);
+        if flags & HAS_TIME != 0 {
+            self.first_ms = self.first_ms.wrapping_add(cursor.signed()?);
+        }
+        if flags & HAS_VARIANT != 0 {
+            self.variant = Variant::from_bits(cursor.varint()?);
+        }
+        Ok(())
+    }
 }
 
 #[derive(Default)]
@@ -72,22 +136,27 @@ impl RecordWriter {
         self.series_count + self.row_count == 0
     }
 
-    /// Adds some series, given their labels as [`crate::symbols::Symbols::put`] codes them.
-    pub fn define(&mut self, Definitions { tenant, series, .. }: &Definitions, labels: &[u8]) {
+    /// Adds some series, given all their labels, in order.
+    pub fn define(
+        &mut self,
+        Definitions { tenant, series, .. }: &Definitions,
+        labels: &[CodedLabels<'_>],
+    ) {
         let out = &mut self.series;
         self.series_count += series.len();
-        out.reserve(tenant.len() + labels.len() + (series.len() + 1) * SERIES_HEAD_BYTES);
+        let label_bytes: usize = labels.iter().map(|coded| coded.bytes.len() + 2).sum();
+        out.reserve(tenant.len() + label_bytes + (series.len() + 4) * SERIES_HEAD_BYTES);
         out.put_bytes(tenant.as_bytes());
         out.put_varint(series.len() as u64);
-        out.extend_from_slice(labels);
-        let mut ordinal = 0;
-        let mut last_first_ms = 0i64;
+        for coded in labels {
+            out.put_varint(coded.series as u64);
+            out.extend_from_slice(coded.bytes);
+        }
+        let mut last = Head::default();
         for &Definition { id, first_ms, variant, .. } in series {
-            put_id(out, Id { ordinal: id.ordinal.wrapping_sub(ordinal), ..id });
-            out.put_signed(first_ms.wrapping_sub(last_first_ms));
-            out.put_varint(variant.bits());
-            ordinal = id.ordinal;
-            last_first_ms = first_ms;
+            let head = Head { id, first_ms, variant };
+            head.put(last, out);
+            last = head;
         }
     }
 
@@ -122,14 +191,17 @@ impl RecordWriter {
         }
     }
 
-    pub fn finish(self) -> Bytes {
+    /// Returns the record, and the end of it that [`read_rows`] takes.
+    pub fn finish(self) -> (Bytes, Bytes) {
         let mut out = Vec::with_capacity(self.series.len() + self.rows.len() + 12);
         out.push(VERSION);
         out.put_varint(self.series_count as u64);
         out.extend_from_slice(&self.series);
+        let rows_at = out.len();
         out.put_varint(self.row_count as u64);
         out.extend_from_slice(&self.rows);
-        out.into()
+        let record = Bytes::from(out);
+        (record.clone(), record.slice(rows_at..))
     }
 }
 
@@ -168,28 +240,21 @@ fn take_definitions(cursor: &mut Cursor<'_>) -> Result<Definitions> {
     let count = cursor.count()?;
     let mut out = Definitions { tenant: tenant.into(), ..Definitions::default() };
     let mut reader = SymbolReader::default();
-    out.symbols.reserve(count);
-    out.series.reserve(count);
-    for _ in 0..count {
-        reader.take(cursor, &mut out.symbols)?;
+    while out.symbols.series_count() < count {
+        let series = cursor.count()?;
+        reader.take(cursor, series, &mut out.symbols)?;
     }
+    out.series.reserve(count);
     let hasher = Hasher::new(tenant);
     let mut packed = String::new();
-    let mut ordinal = 0u32;
-    let mut first_ms = 0i64;
+    let mut head = Head::default();
     for labels in 0..count as u32 {
-        let id = take_id(cursor)?;
-        ordinal = ordinal.wrapping_add(id.ordinal);
-        first_ms = first_ms.wrapping_add(cursor.signed()?);
+        head.take_next(cursor)?;
+        let Head { id, first_ms, variant } = head;
         out.symbols.spell(out.symbols.labels_of(labels), &mut packed);
-        out.series.push(Definition {
-            id: Id { ordinal, ..id },
-            first_ms,
-            variant: Variant::from_bits(cursor.varint()?),
-            hash: hasher.hash(&packed),
-            shown: ShortHash::shown_for(tenant, &packed),
-            labels,
-        });
+        let hash = hasher.hash(&packed);
+        let shown = ShortHash::shown_for(tenant, &packed);
+        out.series.push(Definition { id, first_ms, variant, hash, shown, labels });
     }
     Ok(out)
 }
@@ -230,13 +295,15 @@ pub fn read(record: &[u8]) -> Result<Record> {
         version @ 1..SPELT => return record_format1::read(version, cursor),
         version => return Err(Error::Newer(format!("a log record of version {version}"))),
     }
-    let count = cursor.count()?;
-    out.rows = take_rows(&[cursor.0, &PADDING].concat(), count)?;
+    out.rows = read_rows(cursor.0)?;
     Ok(out)
 }
 
-fn take_rows(padded: &[u8], count: usize) -> Result<Vec<(Name, i64, Sample)>> {
-    let mut cursor = Cursor(padded);
+/// Reads what follows a record's series.
+pub fn read_rows(rows: &[u8]) -> Result<Vec<(Name, i64, Sample)>> {
+    let padded = [rows, &PADDING].concat();
+    let mut cursor = Cursor(&padded);
+    let count = cursor.count()?;
     let mut rows = Vec::with_capacity(count);
     let mut last = 0u32;
     let mut time_ms = 0i64;

@@ -3,7 +3,6 @@
 
 use std::sync::Arc;
 
-use foldhash::{HashMap, HashMapExt};
 use futures::{FutureExt, TryStreamExt};
 use treering_core::{DatabaseId, Error, FileMeta, Result};
 use treering_files::Files;
@@ -15,13 +14,14 @@ use super::{
     generation::GenerationWriter,
     limit::{SeriesLimit, Tenants},
     loss::{self, Losses},
+    names::Names,
     past::Pasts,
     prefetch::prefetch,
     record::{Name, Record},
     series::{Hot, SeriesSet},
 };
 use crate::{
-    codec::damaged, id::Id, identity::ShortHash, life::holds_ended, samples::Millis,
+    codec::damaged, id::Id, identity::ShortHash, life::holds_ended, row::Sample, samples::Millis,
     source::Source, stored,
 };
 
@@ -30,79 +30,6 @@ const SERIES_AT_ONCE: usize = 16 << 10;
 
 /// Rows take each step of a replay together, so that their cache misses overlap.
 const ROWS_AT_ONCE: usize = 256;
-
-const PAGE_ORDINALS: u32 = 8;
-
-/// The slots of the series that files and log records name.
-#[derive(Default)]
-pub struct Names {
-    /// Pages of 1 more than a slot, or 0, since neighbouring ordinals are looked up together.
-    by_ordinal: HashMap<u32, [u32; PAGE_ORDINALS as usize]>,
-    /// The slots of the series whose ordinal another family has too.
-    by_id: HashMap<Id, u32>,
-    /// Series come in the order of their slots more often than not.
-    last_slot: u32,
-}
-
-impl Names {
-    fn of(series: &mut SeriesSet) -> Self {
-        let mut names = Self::default();
-        (0..series.count() as u32).for_each(|slot| names.insert(series, series.id(slot), slot));
-        names
-    }
-
-    #[inline]
-    fn insert(&mut self, series: &mut SeriesSet, id: Id, slot: u32) {
-        let page = self.by_ordinal.entry(id.ordinal / PAGE_ORDINALS).or_default();
-        let entry = &mut page[(id.ordinal % PAGE_ORDINALS) as usize];
-        if let Some(other) = std::mem::replace(entry, slot + 1).checked_sub(1) {
-            self.by_id.insert(series.id(other), other);
-            for slot in [slot, other] {
-                series.hot_mut(slot).set(Hot::SHARES_ORDINAL, true);
-            }
-        }
-    }
-
-    #[inline]
-    fn last_with(&self, ordinal: u32) -> Option<u32> {
-        self.by_ordinal.get(&(ordinal / PAGE_ORDINALS))?[(ordinal % PAGE_ORDINALS) as usize]
-            .checked_sub(1)
-    }
-
-    /// Asks for the state of the series that some rows probably name. No look-up waits for the one before.
-    #[inline]
-    fn warm(&self, series: &SeriesSet, names: impl Iterator<Item = Name>) {
-        let mut page_number = None;
-        let mut page = None;
-        for name in names {
-            let (Name::Ordinal(ordinal) | Name::Whole(Id { ordinal, .. })) = name;
-            if page_number.replace(ordinal / PAGE_ORDINALS) != Some(ordinal / PAGE_ORDINALS) {
-                page = self.by_ordinal.get(&(ordinal / PAGE_ORDINALS));
-            }
-            let slot =
-                page.and_then(|page| page[(ordinal % PAGE_ORDINALS) as usize].checked_sub(1));
-            slot.into_iter().for_each(|slot| prefetch(series.hot(slot)));
-        }
-    }
-
-    #[inline]
-    fn slot(&mut self, series: &SeriesSet, name: Name) -> Option<u32> {
-        let (Name::Ordinal(ordinal) | Name::Whole(Id { ordinal, .. })) = name;
-        let has_ordinal =
-            |&slot: &u32| (slot as usize) < series.count() && series.hot(slot).ordinal == ordinal;
-        let slot = Some(self.last_slot + 1).filter(has_ordinal);
-        let slot = slot.or_else(|| self.last_with(ordinal).filter(has_ordinal));
-        let slot = match name {
-            Name::Ordinal(_) => slot,
-            Name::Whole(id) => {
-                let has_id = |&slot: &u32| series.id(slot) == id;
-                let others = || [self.last_with(ordinal), self.by_id.get(&id).copied()];
-                slot.filter(has_id).or_else(|| others().into_iter().flatten().find(has_id))
-            }
-        };
-        slot.inspect(|&slot| self.last_slot = slot)
-    }
-}
 
 struct Known {
     id: Id,
@@ -203,16 +130,15 @@ impl State {
 
         self.series = SeriesSet::with_room(known.len());
         self.active = GenerationWriter::new(known.len());
-        let mut names = Names {
-            by_ordinal: HashMap::with_capacity(known.len() / PAGE_ORDINALS as usize),
-            ..Names::default()
-        };
+        let mut names = Names::default();
         for some in order.chunks(SERIES_AT_ONCE) {
             for few in some.chunks(WARM_AT_ONCE) {
                 let few = few.iter().map(|&(_, at)| &known[at as usize]);
                 few.clone().for_each(prefetch);
                 self.series.warm(few.clone().map(|series| series.hash.prefix));
-                few.for_each(|series| self.restore(series, &mut names));
+                for series in few {
+                    self.restore(series, self.series.find(series.hash), &mut names);
+                }
             }
             tokio::task::yield_now().await;
         }
@@ -250,11 +176,12 @@ impl State {
         self.next_ordinal = self.next_ordinal.max(ordinal.saturating_add(1));
     }
 
+    /// `found` is the slot that has the series' hash.
     #[inline]
-    fn restore(&mut self, known: &Known, names: &mut Names) {
+    fn restore(&mut self, known: &Known, found: Option<u32>, names: &mut Names) {
         let &Known { id, tenant, hash, source, first_ms } = known;
         self.note_ordinal(id.ordinal);
-        let slot = match self.series.find(hash) {
+        let slot = match found {
             None => self.series.push(hash, id, first_ms, tenant),
             Some(slot) => {
                 if self.series.id(slot) == id {
@@ -284,14 +211,16 @@ impl State {
                 .warm(few.iter().map(|series| ShortHash::of(series.hash, series.variant).prefix));
             for series @ &Definition { id, first_ms, variant, hash, shown, .. } in few {
                 let hash = ShortHash::of(hash, variant);
+                let found = self.series.find(hash);
                 // A flush takes the labels of series whose records are still on their way.
-                if self.series.find(hash).is_some_and(|slot| self.series.id(slot) == id) {
+                if found.is_some_and(|slot| self.series.id(slot) == id) {
                     continue;
                 }
                 if names.slot(&self.series, Name::Whole(id)).is_some() {
                     return Err(damaged("a series out of sequence"));
                 }
-                self.restore(&Known { id, tenant, hash, source: variant.source, first_ms }, names);
+                let known = Known { id, tenant, hash, source: variant.source, first_ms };
+                self.restore(&known, found, names);
                 if let Some(shown) = shown {
                     self.restore_recorded(hash, shown);
                 }
@@ -325,9 +254,20 @@ impl State {
                 let slot = names.slot(&self.series, name).or_else(|| self.orphan(name, time_ms));
                 slots.push(slot.ok_or_else(|| damaged("an unknown series"))?);
             }
-            slots.iter().for_each(|&slot| self.active.chunks.warm(self.series.tail(slot)));
+            for tail in slots.iter().map(|&slot| self.series.tail(slot)) {
+                if tail.is_started() {
+                    self.active.chunks.warm(tail);
+                    self.active.chunks.chunks.warm_start(tail);
+                }
+            }
             for (&slot, (_, time_ms, sample)) in slots.iter().zip(few) {
-                if *time_ms <= self.series.hot(slot).newest_ms() {
+                let hot = self.series.hot_mut(slot);
+                if let (&Sample::Float(value), true) = (sample, hot.goes_on_at(*time_ms)) {
+                    self.active.go_on(hot, *time_ms, value);
+                    self.active.chunks.chunks.publish(hot.tail);
+                    continue;
+                }
+                if *time_ms <= hot.newest_ms() {
                     self.note_late(slot, *time_ms);
                 }
                 let tail = self.active.append(&mut self.series, slot, *time_ms, sample);

@@ -179,23 +179,28 @@ impl Shard {
         if position + 1 == self.entries.len() { 0 } else { position + 1 }
     }
 
+    /// Returns whether another slot has the prefix.
     #[inline]
-    fn insert(&mut self, prefix: u32, slot: u32) {
+    fn insert(&mut self, prefix: u32, slot: u32) -> bool {
         if 5 * (self.count + 1) > 4 * self.entries.len() {
             self.rebuild(self.count + 1, Some);
         }
         let mut position = self.home(prefix);
+        let mut is_shared = false;
         while self.entries[position] != 0 {
+            is_shared |= (self.entries[position] >> 32) as u32 == prefix;
             position = self.next(position);
         }
         self.entries[position] = u64::from(prefix) << 32 | u64::from(slot + 1);
         self.count += 1;
+        is_shared
     }
 
+    #[inline(never)]
     fn rebuild(&mut self, count: usize, moved: impl Fn(u32) -> Option<u32>) {
         let old = std::mem::replace(self, Self::with_room(count));
         for (prefix, slot) in old.used() {
-            moved(slot).into_iter().for_each(|slot| self.insert(prefix, slot));
+            moved(slot).into_iter().for_each(|slot| _ = self.insert(prefix, slot));
         }
     }
 }
@@ -383,8 +388,12 @@ impl SeriesSet {
     #[inline]
     pub fn push(&mut self, hash: ShortHash, id: Id, first_ms: i64, tenant: u32) -> u32 {
         let slot = self.new_slot();
-        self.shards[(hash.prefix >> (32 - SHARD_BITS)) as usize].insert(hash.prefix, slot);
-        self.reset(slot, hash, id, first_ms, tenant);
+        let shard = &mut self.shards[(hash.prefix >> (32 - SHARD_BITS)) as usize];
+        let shares_prefix = shard.insert(hash.prefix, slot);
+        self.fill(slot, hash, id, first_ms, tenant);
+        if shares_prefix {
+            self.note_variants(slot, hash);
+        }
         slot
     }
 
@@ -413,14 +422,22 @@ impl SeriesSet {
     }
 
     /// Gives a slot to a series with the same prefix.
-    #[inline]
     pub fn reset(&mut self, slot: u32, hash: ShortHash, id: Id, first_ms: i64, tenant: u32) {
+        self.fill(slot, hash, id, first_ms, tenant);
+        self.note_variants(slot, hash);
+    }
+
+    #[inline]
+    fn fill(&mut self, slot: u32, hash: ShortHash, id: Id, first_ms: i64, tenant: u32) {
         let Id { family, group, ordinal } = id;
         let first = Tick::of(first_ms);
         *self.prefix_mut(slot) = hash.prefix as u8;
         *self.cold_mut(slot) = Cold { family, group, first, since: first, tenant };
         *self.hot_mut(slot) = Hot { check: hash.check, ordinal, ..Hot::default() };
         self.hot_mut(slot).set_newest_ms(Hot::NO_TIME);
+    }
+
+    fn note_variants(&mut self, slot: u32, hash: ShortHash) {
         for other in Vec::from_iter(self.variants(hash)) {
             self.hot_mut(other).set(Hot::HAS_VARIANTS, true);
             self.hot_mut(slot).set(Hot::HAS_VARIANTS, true);

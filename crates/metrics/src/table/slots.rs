@@ -5,7 +5,7 @@
 //! starts with three misses that depend on each other. So many groups take each step together.
 
 use super::{State, prefetch::prefetch, series::SeriesSet};
-use crate::part::{Labelled, ParsedPart, PartSeries};
+use crate::part::{ParsedPart, PartSeries};
 
 /// Enough for their misses to overlap, and few enough that their series stay in the cache.
 const GROUPS_AT_ONCE: usize = 32;
@@ -17,7 +17,6 @@ const LEAST_RUN: usize = 8;
 /// The series of one part that share a checksum.
 struct Group<'a> {
     series: &'a [PartSeries],
-    labelled: &'a [Labelled],
     slots: &'a mut [Option<u32>],
     /// How many of the first slots have been found.
     found: usize,
@@ -28,7 +27,7 @@ impl Group<'_> {
     fn look_up(&mut self, set: &SeriesSet) -> Option<u32> {
         let sent = self.series[self.found];
         let slot = match sent.labelled {
-            Some(number) => set.find(self.labelled[number as usize].hash),
+            Some(_) => None,
             None => set.candidates(sent.prefix).next(),
         };
         self.push(set, slot);
@@ -64,7 +63,8 @@ impl Group<'_> {
 }
 
 impl State {
-    /// Fills in a slot, or none, for each series of each part. The groups' checksums must confirm them.
+    /// Fills in a slot, or none, for each series that came without labels. The groups' checksums must confirm
+    /// them. For the other series it only asks for the map's entries.
     pub fn find_slots<'a, 'b: 'a>(
         &self,
         parts: impl Iterator<Item = (&'a ParsedPart<'b>, &'a mut [Option<u32>])>,
@@ -74,7 +74,6 @@ impl State {
             for (range, _) in &part.groups {
                 groups.push(Group {
                     series: &part.series[range.clone()],
-                    labelled: &part.labelled,
                     slots: slots.split_off_mut(..range.len()).expect("each series has a place"),
                     found: 0,
                 });

@@ -74,9 +74,10 @@ impl State {
         if !out.incomplete.is_empty() {
             return out;
         }
+        let may_be_variants = !part.labelled.is_empty() && self.find_labelled(part, &mut out.slots);
         let forgotten_ms = self.ending.forgotten_ms;
         for (row, &Row { series, time_ms, ref sample }) in (0..).zip(&part.rows) {
-            let mut may_vary = true;
+            let mut may_vary = may_be_variants;
             if let Some(slot) = out.slots[series as usize] {
                 let hot = self.series.hot_mut(slot);
                 may_vary = hot.has(Hot::HAS_VARIANTS);
@@ -110,6 +111,21 @@ impl State {
             out.questioned = old.fold(Millis::EMPTY, |all, row| all.include(row.time_ms));
         }
         out
+    }
+
+    /// Finds the series that came with labels. Returns whether any that is new has the prefix of a known one,
+    /// as a variant would.
+    fn find_labelled(&self, part: &ParsedPart<'_>, slots: &mut [Option<u32>]) -> bool {
+        let mut shares_prefix = false;
+        for (series, slot) in slots.iter_mut().enumerate() {
+            if let Some(sent) = part.labels_of(series)
+                && self.series.candidates(sent.hash.prefix).next().is_some()
+            {
+                *slot = self.series.find(sent.hash);
+                shares_prefix |= slot.is_none();
+            }
+        }
+        shares_prefix
     }
 
     /// Checks the slots of the series that share a checksum, and mends them or asks for their labels.

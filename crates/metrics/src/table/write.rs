@@ -1,7 +1,7 @@
 //! Takes parts to the log, on as many threads at once as have parts for the table.
 //!
 //! A write has three steps, and only the second takes the table's lock:
-//! 1. It decodes its parts, hashes their new series, and codes those series' labels for the log.
+//! 1. It decodes its parts, and hashes their new series.
 //! 2. It judges the rows, gives out ids, stages the samples, and takes its place in the log.
 //! 3. It puts the new series' labels in the index: see [`super::definitions`].
 
@@ -14,7 +14,7 @@ use treering_core::{Error, Result, TimeRange};
 use treering_engine::{Bounds, Fate, Log, Outcome, Together};
 
 use super::{
-    SampleTable, Staged, State,
+    SampleTable, Staged, StagedRecord, State,
     definitions::{Definition, Definitions, Indexing},
     deltas,
     findings::{Findings, Lookup},
@@ -23,7 +23,7 @@ use super::{
     record::RecordWriter,
     survey::Survey,
 };
-use crate::part::{LABELLED_SERIES_BYTES, ParsedPart};
+use crate::{part::ParsedPart, symbols::CodedLabels};
 
 /// The most parts that read files at once. Without a bound, retries that come after a flush fill the link,
 /// every read times out, and all are sent again.
@@ -34,18 +34,13 @@ const LOOKUP_WAIT: Duration = Duration::from_secs(2);
 /// A part that is ready for the lock.
 struct Offer<'a> {
     part: ParsedPart<'a>,
-    /// What the record needs if every series that came with labels is new, as is usual.
-    coded_labels: Vec<u8>,
     /// By series, between finding them and the survey.
     slots: Vec<Option<u32>>,
 }
 
 impl<'a> Offer<'a> {
     fn new(bytes: &'a [u8], bounds: Bounds) -> Result<Self> {
-        let part = ParsedPart::parse(bytes, bounds)?;
-        let mut coded_labels = Vec::with_capacity(part.labelled.len() * LABELLED_SERIES_BYTES);
-        part.symbols.put(0..part.labelled.len() as u32, &mut coded_labels);
-        Ok(Self { part, coded_labels, slots: Vec::new() })
+        Ok(Self { part: ParsedPart::parse(bytes, bounds)?, slots: Vec::new() })
     }
 
     fn may_add_series(&self) -> bool {
@@ -84,19 +79,19 @@ impl Draft {
         }
     }
 
-    fn define(
-        &mut self,
-        Offer { part, coded_labels, .. }: &mut Offer<'_>,
-        series: Vec<Definition>,
-    ) {
-        let positions = series.iter().map(|series| series.labels);
-        if !positions.clone().eq(0..part.labelled.len() as u32) {
-            coded_labels.clear();
-            part.symbols.put(positions, coded_labels);
-        }
+    fn define(&mut self, part: &mut ParsedPart<'_>, series: Vec<Definition>) {
         let symbols = mem::take(&mut part.symbols);
         let definitions = Definitions { tenant: part.tenant.into(), symbols, series };
-        self.record.define(&definitions, coded_labels);
+        let positions = definitions.series.iter().map(|series| series.labels);
+        // Usually every series that came with labels is new, and those are logged as they came.
+        if positions.clone().eq(0..part.labelled.len() as u32) {
+            self.record.define(&definitions, &part.coded_labels);
+        } else {
+            let mut bytes = Vec::new();
+            definitions.symbols.put(positions, &mut bytes);
+            let series = definitions.series.len();
+            self.record.define(&definitions, &[CodedLabels { series, bytes: &bytes }]);
+        }
         self.definitions.push(definitions);
     }
 }
@@ -218,10 +213,10 @@ impl SampleTable {
             drop((all_staged, state));
             None
         } else {
-            all_staged.push_back(staged);
+            let (record, rows) = record.finish();
+            all_staged.push_back(StagedRecord { samples: staged, rows });
             let unanswered = self.unanswered.clone();
             drop(all_staged);
-            let record = record.finish();
             if !definitions.is_empty() {
                 let work = Indexing::new(state.active.postings.clone(), definitions);
                 self.unapplied.lock().add(record.clone(), indexing.insert(work).clone());
@@ -296,7 +291,7 @@ impl SampleTable {
             draft.time = draft.time.hull(part.time.range());
         }
         if !defined.is_empty() {
-            draft.define(offer, defined);
+            draft.define(&mut offer.part, defined);
         }
         Progress::Done(outcome)
     }
