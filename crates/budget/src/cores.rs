@@ -1,7 +1,8 @@
 //! The threads that poll every account's tasks, on the cores that higher classes leave.
 //!
-//! The kernel cannot keep this order. A priority that is low enough to protect writes also gives
-//! the cores to every other program on the machine, and does nothing about a cgroup's quota.
+//! Writes come in bursts, which only the kernel can follow. So polls run on threads of a lower priority.
+//! But that would give the cores to any busier program, and does nothing about a cgroup's quota. In those
+//! cases the cores that writes need on average are left free: `journal/write-priority.md`.
 
 use std::{
     cell::Cell,
@@ -26,14 +27,10 @@ use crate::{
 
 /// By class: whatever else runs, it may have one thread for one part in this many of the time.
 const FLOORS: [u32; 5] = [1, 3, 1, 4, 4];
-/// The floors once writes have used up their share of stops.
+/// The floors while writes need every core.
 const LEAST_FLOORS: [u32; 5] = [1, 1, 4, 8, 8];
 /// How much of a floor can be saved up, since floors are looked at only at ticks.
 const FLOOR_CREDIT: Duration = Duration::from_millis(20);
-/// A burst of writes that needs every core stops all other work, floors too, for this long at most.
-const LONGEST_STOP: Duration = Duration::from_millis(200);
-/// Writes earn that back so many times over while they leave a core free. So an overload stops no flush.
-const STOP_PER_LULL: f64 = 3.0;
 /// How often floors are looked at while tasks wait.
 const BUSY_TICK: Duration = Duration::from_millis(10);
 /// Cheap queries get a second thread once they have been busy this long. Most end sooner, and waking
@@ -63,22 +60,37 @@ struct State {
     /// What writes leave, in whole cores that change at each tick, and the fraction carried over.
     free_cores: usize,
     carried: f64,
-    /// See [`Budget::observe_unused_cores`].
-    unused_cores: f64,
-    floors: [u32; 5],
+    machine: MachineUse,
+    /// Writes need every core.
+    are_short: bool,
     /// Since when cheap queries have had a thread without a break.
     cheap_since: Option<Instant>,
-    /// For how many more seconds writes may stop all other work, as of `stop_checked_at`.
-    stop_credit: f64,
-    stop_checked_at: Instant,
-    /// What each second since then adds to it.
-    stop_gain: f64,
     /// By class.
     running: [usize; 5],
     floor_due: [Instant; 5],
     used: [CpuTime; 5],
-    /// The last to stop is the next to start, so that spare threads stay cold.
-    idle: Vec<Arc<Worker>>,
+    /// By priority. The last to stop is the next to start, so that spare threads stay cold.
+    idle: [Vec<Arc<Worker>>; 2],
+}
+
+/// How the CPUs on which this process may run have lately been used.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct MachineUse {
+    /// The cores that this node could have used, and that stood idle. Writes' threads count as needing a core
+    /// while they wait for one, which they also do in bursts and wake-ups on a machine that is partly idle.
+    /// These cores are taken off that need.
+    pub unused_cores: f64,
+    /// This process has had more of them than all others together.
+    pub is_main_user: bool,
+    /// They are no more than its cores, so it has no quota or `--cores` to keep within.
+    pub has_every_cpu: bool,
+}
+
+/// A thread's priority in the kernel. It is fixed, since only a privileged thread can raise its own.
+#[derive(Clone, Copy, PartialEq)]
+enum Priority {
+    Usual,
+    Lowered,
 }
 
 /// A poll that is under way.
@@ -99,6 +111,7 @@ pub struct CpuTime {
 
 struct Worker {
     thread: Thread,
+    priority: Priority,
     next: Mutex<Option<Runnable>>,
     chore: Mutex<Option<fn()>>,
 }
@@ -113,13 +126,10 @@ impl Cores {
             polls: Vec::new(),
             free_cores: count,
             carried: 0.0,
-            unused_cores: 0.0,
-            floors: FLOORS,
+            machine: MachineUse::default(),
+            are_short: false,
             cheap_since: None,
-            stop_credit: LONGEST_STOP.as_secs_f64(),
-            stop_checked_at: Instant::now(),
-            stop_gain: 0.0,
-            idle: Vec::new(),
+            idle: Default::default(),
         };
         Self { count, write_threads, has_waiting: false.into(), state: state.into() }
     }
@@ -134,27 +144,6 @@ impl Cores {
     fn kept_for(&self, class: Class) -> usize {
         if matches!(class, Class::Takeover | Class::Cheap) { self.kept_for_queries() } else { 0 }
     }
-
-    /// Whether a burst of writes needs all the cores that have no poll. Sharing those with it would
-    /// stretch each step of an acknowledgment several times, and finish nothing sooner.
-    fn makes_way(&self, state: &mut State, now: Instant) -> bool {
-        let passed = now - std::mem::replace(&mut state.stop_checked_at, now);
-        let gained = state.stop_gain * passed.as_secs_f64();
-        let most = LONGEST_STOP.as_secs_f64();
-        state.stop_credit = (state.stop_credit + gained).clamp(-most, most);
-        let free = self.count.saturating_sub(state.polls.len());
-        let burst = self.write_threads.burst_on(free, now);
-        let makes_way = burst.is_some() && !state.queue.is_empty() && state.stop_credit > 0.0;
-        let kept = Class::ALL
-            .map(|other_class| state.running[other_class as usize].min(self.kept_for(other_class)));
-        let kept: usize = kept.iter().sum();
-        state.stop_gain = match burst {
-            _ if makes_way && state.polls.len() == kept => -1.0,
-            Some(threads) if threads + kept >= self.count => 0.0,
-            _ => STOP_PER_LULL,
-        };
-        makes_way
-    }
 }
 
 impl Budget {
@@ -163,11 +152,8 @@ impl Budget {
         self.0.cores.state.lock().used
     }
 
-    /// Takes a measurement of the cores that have lately gone unused. Writes' threads count as needing a core
-    /// while they wait for one, which they also do in bursts and wake-ups on a machine that is partly idle.
-    /// These cores are taken off that need.
-    pub fn observe_unused_cores(&self, cores: f64) {
-        self.0.cores.state.lock().unused_cores = cores;
+    pub fn observe_machine(&self, machine: MachineUse) {
+        self.0.cores.state.lock().machine = machine;
     }
 
     /// What queriers may send here without asking.
@@ -202,7 +188,7 @@ impl Budget {
 
     /// Has the threads that are idle now do a chore of their own, such as freeing their pages.
     pub fn on_each_idle_thread(&self, chore: fn()) {
-        for worker in &self.0.cores.state.lock().idle {
+        for worker in self.0.cores.state.lock().idle.iter().flatten() {
             *worker.chore.lock() = Some(chore);
             worker.thread.unpark();
         }
@@ -220,24 +206,26 @@ impl Budget {
         }
     }
 
-    pub(crate) fn resume(&self) {
-        self.dispatch(&mut self.0.cores.state.lock());
-    }
-
     /// There are more threads than cores, so that a class need not wait for a lower one's poll.
-    pub(crate) fn start_threads(&self) -> io::Result<()> {
-        for _ in 0..2 * self.0.cores.count + FLOORS.len() {
-            let budget = self.clone();
-            thread::Builder::new().name("budget".into()).spawn(move || budget.work())?;
+    pub(crate) fn start_threads(&self, lower_priority: fn()) -> io::Result<()> {
+        for priority in [Priority::Usual, Priority::Lowered] {
+            for _ in 0..2 * self.0.cores.count + FLOORS.len() {
+                let budget = self.clone();
+                thread::Builder::new().name("budget".into()).spawn(move || {
+                    if priority == Priority::Lowered {
+                        lower_priority();
+                    }
+                    budget.work(priority)
+                })?;
+            }
         }
         let budget = self.clone();
         thread::Builder::new().name("budget-clock".into()).spawn(move || budget.tick()).map(drop)
     }
 
     /// A class may start a poll if its floor is due, or if it and those above it leave a core free.
-    fn next(&self, state: &mut State, worker: ThreadId, is_awake: bool) -> Option<Runnable> {
+    fn next(&self, state: &mut State, worker: &Worker, is_awake: bool) -> Option<Runnable> {
         let now = Instant::now();
-        let makes_way = self.0.cores.makes_way(state, now);
         // Floors go first, the most overdue of them, since writes may leave room for only one poll.
         let mut classes = Class::ALL;
         classes.sort_by_key(|&class| match state.running[class as usize] {
@@ -245,14 +233,17 @@ impl Budget {
             _ => now,
         });
         classes.into_iter().find_map(|class| {
+            if state.priority_of(class) != worker.priority {
+                return None;
+            }
             let index = class as usize;
             let ahead = state.ahead_of(class, self.0.cores.count);
             let is_due = state.running[index] == 0 && state.floor_due[index] <= now;
             let is_brief = class == Class::Cheap
                 && state.cheap_since.is_some_and(|since| now - since < WIDEN_AFTER);
             let is_kept = state.running[index] < self.0.cores.kept_for(class);
-            let has_core = is_kept || !makes_way && ahead < state.free_cores;
-            let may_start = is_due && !makes_way || has_core && (is_awake || !is_brief);
+            let has_core = is_kept || ahead < state.free_cores;
+            let may_start = is_due || has_core && (is_awake || !is_brief);
             let runnable = may_start.then(|| state.queue.pop(class, &self.0.memory))??;
             state.running[index] += 1;
             if class == Class::Cheap {
@@ -260,7 +251,7 @@ impl Budget {
             }
             let is_of_oldest = state.queue.is_turn_of_oldest(class);
             state.polls.push(Poll {
-                worker,
+                worker: worker.thread.id(),
                 class,
                 query: runnable.metadata().usage().map(|usage| usage.id),
                 started: now,
@@ -271,34 +262,36 @@ impl Budget {
     }
 
     fn dispatch(&self, state: &mut State) {
-        while !state.queue.is_empty()
-            && let Some(id) = state.idle.last().map(|worker| worker.thread.id())
-            && let Some(next) = self.next(state, id, false)
-            && let Some(worker) = state.idle.pop()
-        {
-            *worker.next.lock() = Some(next);
-            worker.thread.unpark();
+        for priority in [Priority::Usual, Priority::Lowered] {
+            while !state.queue.is_empty()
+                && let Some(worker) = state.idle[priority as usize].last().cloned()
+                && let Some(next) = self.next(state, &worker, false)
+            {
+                state.idle[priority as usize].pop();
+                *worker.next.lock() = Some(next);
+                worker.thread.unpark();
+            }
         }
         let has_waiting = !state.queue.is_empty() || !state.queue.room.is_at_rest();
         self.0.cores.has_waiting.store(has_waiting, SeqCst);
     }
 
-    fn work(&self) {
+    fn work(&self, priority: Priority) {
         let _timers = self.0.transfers.enter();
         let (next, chore) = Default::default();
-        let worker = Arc::new(Worker { thread: thread::current(), next, chore });
+        let worker = Arc::new(Worker { thread: thread::current(), priority, next, chore });
         let id = worker.thread.id();
         let mut used = Duration::ZERO;
         let mut cpu_time = thread_time();
         loop {
             let mut state = self.0.cores.state.lock();
             state.end_poll(id, used);
-            let mut next = self.next(&mut state, id, true);
+            let mut next = self.next(&mut state, &worker, true);
             if state.running[Class::Cheap as usize] == 0 {
                 state.cheap_since = None;
             }
             if next.is_none() {
-                state.idle.push(worker.clone());
+                state.idle[priority as usize].push(worker.clone());
             }
             self.dispatch(&mut state);
             unlock(state);
@@ -333,11 +326,12 @@ impl Budget {
             let for_link = is_due.then(|| self.0.downloads.waiting_queries());
             let mut state = self.0.cores.state.lock();
             let Cores { count, write_threads, .. } = &self.0.cores;
-            let left = *count as f64 - (write_threads.cores_needed() - state.unused_cores).max(0.0);
-            let free = left.max(0.0) + state.carried;
-            // The average alone counts their waits too, and so is high whenever the cores are full.
-            let are_short = left <= 0.0 && state.stop_credit < LONGEST_STOP.as_secs_f64() / 4.0;
-            state.floors = if are_short { LEAST_FLOORS } else { FLOORS };
+            let needed = write_threads.cores_needed() - state.machine.unused_cores;
+            let left = *count as f64 - needed.max(0.0);
+            // Where the kernel gives writes all that they need, nothing has to be kept free for them.
+            let is_kernels_job = state.machine.is_main_user && state.machine.has_every_cpu;
+            let free = if is_kernels_job { *count as f64 } else { left.max(0.0) + state.carried };
+            state.are_short = left <= 0.0;
             state.free_cores = free as usize;
             state.carried = free.fract();
             state.demote_long_polls(*count);
@@ -365,6 +359,17 @@ fn unlock(mut state: MutexGuard<'_, State>) {
 }
 
 impl State {
+    /// For the next poll of a class. Writes wait for takeovers, and under overload for flushes too, so
+    /// one thread of each stays level with them.
+    fn priority_of(&self, class: Class) -> Priority {
+        let is_awaited = class == Class::Takeover || class == Class::Flush && self.are_short;
+        let is_first = self.running[class as usize] == 0;
+        match self.machine.is_main_user && !(is_awaited && is_first) {
+            true => Priority::Lowered,
+            false => Priority::Usual,
+        }
+    }
+
     /// The polls that go before one more of this class. Nobody waits for a flush, so only a quarter of
     /// the cores are flushes' before they are cheap queries'.
     fn ahead_of(&self, class: Class, cores: usize) -> usize {
@@ -383,7 +388,8 @@ impl State {
         self.running[index] -= 1;
         let earliest = started.checked_sub(FLOOR_CREDIT).unwrap_or(started);
         let due = self.floor_due[index].clamp(earliest, started);
-        self.floor_due[index] = due + started.elapsed() * self.floors[index];
+        let floors = if self.are_short { LEAST_FLOORS } else { FLOORS };
+        self.floor_due[index] = due + started.elapsed() * floors[index];
         self.used[index].total += used;
         if used > LONG_POLL {
             self.used[index].unyielding += used;

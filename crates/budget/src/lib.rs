@@ -26,7 +26,7 @@ use tokio::runtime::Handle;
 
 pub use self::{
     account::{Account, Rank, Refusal},
-    cores::CpuTime,
+    cores::{CpuTime, MachineUse},
     headroom::Headroom,
     link::{download, upload},
     lock::Lock,
@@ -68,12 +68,20 @@ pub struct Config {
     pub link_bytes: u64,
     pub headroom: Headroom,
     pub write_threads: WriteThreads,
+    /// Lowers the calling thread's priority in the kernel.
+    pub lower_priority: fn(),
 }
 
 impl Default for Config {
     fn default() -> Self {
-        let (headroom, write_threads) = Default::default();
-        Self { cores: 1, query_bytes: 1 << 30, link_bytes: 16 << 20, headroom, write_threads }
+        Self {
+            cores: 1,
+            query_bytes: 1 << 30,
+            link_bytes: 16 << 20,
+            headroom: Headroom::default(),
+            write_threads: WriteThreads::default(),
+            lower_priority: || (),
+        }
     }
 }
 
@@ -99,7 +107,7 @@ impl Budget {
             uploads: Link::new(config.link_bytes),
             transfers,
         }));
-        budget.start_threads()?;
+        budget.start_threads(config.lower_priority)?;
         config.write_threads.read_on(budget.background(Class::Takeover));
         Ok(budget)
     }

@@ -1,4 +1,5 @@
 use std::{
+    cell::Cell,
     future::pending,
     sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst},
     time::{Duration, Instant},
@@ -131,7 +132,7 @@ async fn heavy_queries_have_only_their_floor_while_writes_use_every_core() {
     }
     sleep(Duration::from_millis(500)).await;
     let crowded = share_of_a_thread().await;
-    budget.observe_unused_cores(2.0);
+    budget.observe_machine(MachineUse { unused_cores: 2.0, ..MachineUse::default() });
     let beside_waits = share_of_a_thread().await;
     assert!(
         beside_waits > 1.0,
@@ -146,34 +147,56 @@ async fn heavy_queries_have_only_their_floor_while_writes_use_every_core() {
 }
 
 #[tokio::test]
-async fn a_burst_of_writes_stops_even_a_flush_but_not_for_long() {
+async fn where_the_kernel_puts_writes_first_queries_get_a_thread_for_every_core() {
     let write_threads = WriteThreads::default();
-    let mut writes = Builder::new_multi_thread();
-    write_threads.watch(&mut writes, 1);
-    let writes = writes.build();
-    let budget = budget(Config { write_threads, ..Config::default() });
-    let writes = writes.unwrap();
-    let polls = Arc::new(AtomicUsize::new(0));
-    let counted = polls.clone();
-    let _flush = budget.background(Class::Flush).spawn(async move {
-        loop {
-            compute(1).await;
-            counted.fetch_add(1, SeqCst);
-        }
+    // Its threads never start, and so count as busy.
+    write_threads.watch(&mut Builder::new_multi_thread(), 6);
+    let budget = budget(Config { cores: 4, write_threads, ..Config::default() });
+    budget.observe_machine(MachineUse {
+        unused_cores: 0.0,
+        is_main_user: true,
+        has_every_cpu: true,
     });
     sleep(Duration::from_millis(300)).await;
-    // The burst lasts until the flush has stood still, and has then gone on.
-    let burst = writes.spawn(async move {
-        let made_in = |millis| {
-            let before = polls.load(SeqCst);
-            std::thread::sleep(Duration::from_millis(millis));
-            polls.load(SeqCst) - before
+    let all_at_once = join_all([(); 4].map(async |()| block(&query(&budget, 1000)).await));
+    tokio::time::timeout(Duration::from_secs(30), all_at_once).await.expect("some got no thread");
+}
+
+thread_local! {
+    static IS_LOWERED: Cell<bool> = const { Cell::new(false) };
+}
+
+#[tokio::test]
+async fn what_writes_do_not_wait_for_has_a_lower_priority_unless_other_programs_would_gain() {
+    let write_threads = WriteThreads::default();
+    let lower_priority = || IS_LOWERED.set(true);
+    let config =
+        Config { write_threads: write_threads.clone(), lower_priority, ..Config::default() };
+    let budget = budget(config);
+    let [takeover, flush, compaction] =
+        [Class::Takeover, Class::Flush, Class::Compaction].map(|class| budget.background(class));
+    let accounts = [takeover, flush, query(&budget, 0), query(&budget, 1000), compaction];
+    let are_lowered = async || {
+        let mut found = Vec::new();
+        for account in &accounts {
+            found.push(account.spawn(async { IS_LOWERED.get() }).await);
+        }
+        found
+    };
+    let until_found = async |expected: [bool; 5]| {
+        let look = async {
+            while are_lowered().await != expected {
+                sleep(Duration::from_millis(5)).await;
+            }
         };
-        (made_in(30), (0..100).any(|_| made_in(100) > 3))
-    });
-    let (at_first, has_gone_on) = burst.await.unwrap();
-    writes.shutdown_background();
-    assert!(at_first <= 3 && has_gone_on, "{at_first} polls in the burst's first 30 ms");
+        tokio::time::timeout(Duration::from_secs(30), look).await.expect("other threads ran them")
+    };
+    assert_eq!(are_lowered().await, [false; 5]);
+    budget.observe_machine(MachineUse { is_main_user: true, ..MachineUse::default() });
+    until_found([false, true, true, true, true]).await;
+    // Its threads never start, and so count as busy.
+    write_threads.watch(&mut Builder::new_multi_thread(), 3);
+    until_found([false, false, true, true, true]).await;
 }
 
 fn alike(used_millis: u64) -> Rank {

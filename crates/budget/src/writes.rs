@@ -12,9 +12,6 @@ use crate::Account;
 
 /// Writes come in bursts at each tick of the log, and are averaged over about this long.
 const AVERAGE_OVER: Duration = Duration::from_millis(100);
-/// Other work makes way only for a burst that has lasted this long. Following each shorter one would
-/// put threads to sleep and wake them all the time, which costs more than it saves.
-const LEAST_BURST: Duration = Duration::from_micros(500);
 
 thread_local! {
     static OWN: OnceCell<WriteThreads> = const { OnceCell::new() };
@@ -26,10 +23,8 @@ pub struct WriteThreads(Arc<Mutex<Load>>, Arc<OnceLock<Account>>);
 
 #[derive(Debug, Default)]
 struct Load {
-    /// Since when at least one thread has been busy, since when two have, and so on.
-    busy: Vec<Instant>,
-    /// Other work waits for a thread to stop.
-    is_awaited: bool,
+    /// The threads that are not parked.
+    busy: usize,
     /// Of `busy`. It includes waiting for a core, so it rises when writes are being delayed.
     /// That leaves them slack: beside a flood of queries it is about 1.5 times their CPU time.
     average: f64,
@@ -48,26 +43,11 @@ impl WriteThreads {
     }
 
     fn note_unpark(&self) {
-        self.0.lock().up_to_now().busy.push(Instant::now());
+        self.0.lock().up_to_now().busy += 1;
     }
 
     fn note_park(&self) {
-        let mut load = self.0.lock();
-        load.up_to_now().busy.pop();
-        let was_awaited = std::mem::take(&mut load.is_awaited);
-        drop(load);
-        if was_awaited && let Some(account) = self.1.get() {
-            account.budget().resume();
-        }
-    }
-
-    /// How many threads are in a burst, if they leave none of so many `cores` free. The budget is
-    /// then resumed when the next one stops.
-    pub(crate) fn burst_on(&self, cores: usize, now: Instant) -> Option<usize> {
-        let mut load = self.0.lock();
-        let threads = load.busy.partition_point(|&since| since + LEAST_BURST <= now);
-        load.is_awaited = threads >= cores.max(1);
-        load.is_awaited.then_some(threads)
+        self.0.lock().up_to_now().busy -= 1;
     }
 
     pub(crate) fn read_on(&self, account: Account) {
@@ -89,7 +69,7 @@ impl Load {
         let now = Instant::now();
         let passed = self.at.replace(now).map_or(Duration::ZERO, |at| now - at);
         let weight = passed.div_duration_f64(AVERAGE_OVER).min(1.0);
-        self.average += (self.busy.len() as f64 - self.average) * weight;
+        self.average += (self.busy as f64 - self.average) * weight;
         self
     }
 }

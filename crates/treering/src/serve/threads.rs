@@ -1,4 +1,4 @@
-//! A node's threads. All keep the process's priority: the [`Budget`] decides who runs.
+//! A node's threads. All keep the process's priority, but for those that the [`Budget`] has lowered.
 
 use std::io;
 
@@ -13,6 +13,8 @@ use super::args::Shares;
 const TASKS_BETWEEN_POLLS: u32 = 8;
 const CORES_PER_RULES_THREAD: usize = 4;
 const CORES_PER_TRANSFER_THREAD: usize = 4;
+/// This gives a thread a tenth of the weight. With much less, one that holds a lock would keep it too long.
+const LOWERED_BY: i32 = 10;
 
 pub struct Threads {
     /// The map and the leases.
@@ -46,6 +48,7 @@ impl Threads {
             link_bytes: shares.link,
             headroom: shares.headroom.clone(),
             write_threads,
+            lower_priority,
         };
         Ok(Self {
             control: builder("control").worker_threads(1).build()?,
@@ -73,6 +76,15 @@ impl Threads {
     /// need the runtimes' timers.
     pub fn abandon(self) {
         std::mem::forget(self);
+    }
+}
+
+/// Only on Linux has each thread a niceness of its own.
+fn lower_priority() {
+    if cfg!(target_os = "linux")
+        && let Err(error) = rustix::process::nice(LOWERED_BY)
+    {
+        tracing::debug!(%error, "cannot lower a thread's priority");
     }
 }
 
@@ -136,6 +148,24 @@ mod tests {
             });
             assert_eq!(runtime.block_on(found).unwrap(), [niceness(); 2]);
         }
+        threads.abandon();
+    }
+
+    #[test]
+    #[cfg(target_os = "linux")]
+    fn on_a_machine_of_its_own_queries_yield_their_cores_to_writes() {
+        let args = Serve::parse_from(["serve", "--store", "s3://bucket"]).args;
+        let threads = Threads::start(2, &args.shares()).unwrap();
+        threads
+            .budget
+            .observe_machine(budget::MachineUse { is_main_user: true, ..Default::default() });
+        let niceness = || rustix::process::getpriority_process(None).unwrap();
+        let found = [Lane::Control, Lane::Log, Lane::Ingest, Lane::Queries].map(|lane| {
+            let (tell, told) = std::sync::mpsc::channel();
+            threads.lanes().spawn(lane, Box::pin(async move { tell.send(niceness()).unwrap() }));
+            told.recv().unwrap()
+        });
+        assert_eq!(found, [niceness(), niceness(), niceness(), (niceness() + LOWERED_BY).min(19)]);
         threads.abandon();
     }
 }

@@ -1,9 +1,9 @@
-//! Measures, by CPU time, the cores that this node could have used and did not.
+//! Measures, by CPU time, the cores that this node could have used and did not, and who used the others.
 
 use std::time::{Duration, Instant};
 
 use treering_context::{Clock, SystemClock};
-use treering_core::budget::Budget;
+use treering_core::budget::{Budget, MachineUse};
 
 /// The kernel counts idle time in hundredths of a second.
 const MEASURE_EVERY: Duration = Duration::from_millis(250);
@@ -13,23 +13,35 @@ const MEASURE_EVERY: Duration = Duration::from_millis(250);
 pub async fn keep_measuring(budget: Budget, cores: usize) {
     let read = |path| std::fs::read_to_string(path).unwrap_or_default();
     let status = read("/proc/self/status");
-    let measure = || {
-        let idle = idle_seconds(&read("/proc/stat"), &status);
-        (Instant::now(), idle, SystemClock.cpu_time())
-    };
+    let measure =
+        || (Instant::now(), cpu_seconds(&read("/proc/stat"), &status), SystemClock.cpu_time());
     let mut last = measure();
     loop {
         tokio::time::sleep(MEASURE_EVERY).await;
-        let (began, idle_before, used_before) = std::mem::replace(&mut last, measure());
-        let (now, idle, used) = last;
-        let idle_cores = (idle - idle_before) / (now - began).as_secs_f64();
-        let used_cores = (used - used_before).div_duration_f64(now - began);
-        budget.observe_unused_cores(idle_cores.min(cores as f64 - used_cores).max(0.0));
+        let (began, before, used_before) = std::mem::replace(&mut last, measure());
+        let (now, after, used) = last;
+        let passed = (now - began).as_secs_f64();
+        let idle_cores = (after.idle - before.idle) / passed;
+        let busy_cores = (after.busy - before.busy) / passed;
+        let used_cores = (used - used_before).as_secs_f64() / passed;
+        budget.observe_machine(MachineUse {
+            unused_cores: idle_cores.min(cores as f64 - used_cores).max(0.0),
+            is_main_user: busy_cores > 0.0 && used_cores > busy_cores - used_cores,
+            has_every_cpu: after.cpus <= cores,
+        });
     }
 }
 
-/// Sums the idle time of the CPUs on which the process may run.
-fn idle_seconds(proc_stat: &str, proc_status: &str) -> f64 {
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+struct CpuSeconds {
+    cpus: usize,
+    idle: f64,
+    /// In any program, or in the kernel on its behalf.
+    busy: f64,
+}
+
+/// Sums the times of the CPUs on which the process may run.
+fn cpu_seconds(proc_stat: &str, proc_status: &str) -> CpuSeconds {
     let allowed = proc_status.lines().find_map(|line| line.strip_prefix("Cpus_allowed_list:"));
     let is_allowed = |cpu: u32| {
         allowed.unwrap_or_default().trim().split(',').any(|span| {
@@ -38,12 +50,18 @@ fn idle_seconds(proc_stat: &str, proc_status: &str) -> f64 {
                 && last.parse().is_ok_and(|last| cpu <= last)
         })
     };
-    let idle_ticks = |line: &str| {
+    let of_cpu = |line: &str| {
         let mut words = line.split_whitespace();
         let cpu = words.next()?.strip_prefix("cpu")?.parse().ok()?;
-        words.nth(3).filter(|_| is_allowed(cpu))?.parse::<u64>().ok()
+        let mut seconds = || Some(words.next()?.parse::<u64>().ok()? as f64 / 100.0);
+        let [user, nice, system, idle] = [seconds()?, seconds()?, seconds()?, seconds()?];
+        is_allowed(cpu).then_some(CpuSeconds { cpus: 1, idle, busy: user + nice + system })
     };
-    proc_stat.lines().filter_map(idle_ticks).sum::<u64>() as f64 / 100.0
+    proc_stat.lines().filter_map(of_cpu).fold(CpuSeconds::default(), |all, cpu| CpuSeconds {
+        cpus: all.cpus + cpu.cpus,
+        idle: all.idle + cpu.idle,
+        busy: all.busy + cpu.busy,
+    })
 }
 
 #[cfg(test)]
@@ -51,10 +69,11 @@ mod tests {
     use super::*;
 
     #[test]
-    fn only_the_idle_time_of_allowed_cpus_counts() {
-        let stat = "cpu  9 9 9 1500 9\ncpu0 1 2 3 100 5\ncpu1 1 2 3 200 5\ncpu2 1 2 3 400 5\n\
-                    cpu3 1 2 3 800 5\nintr 9 9 9 9 9\n";
-        assert_eq!(idle_seconds(stat, "Name:\tx\nCpus_allowed_list:\t0,2-3\n"), 13.0);
-        assert_eq!(idle_seconds(stat, ""), 0.0);
+    fn only_the_times_of_allowed_cpus_count() {
+        let stat = "cpu  9 9 9 1500 9\ncpu0 25 25 50 100 5\ncpu1 1 2 3 200 5\ncpu2 100 0 0 400 5\n\
+                    cpu3 0 0 50 800 5\nintr 9 9 9 9 9\n";
+        let allowed = cpu_seconds(stat, "Name:\tx\nCpus_allowed_list:\t0,2-3\n");
+        assert_eq!(allowed, CpuSeconds { cpus: 3, idle: 13.0, busy: 2.5 });
+        assert_eq!(cpu_seconds(stat, ""), CpuSeconds::default());
     }
 }
