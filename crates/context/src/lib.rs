@@ -49,8 +49,7 @@ pub use crate::{
 };
 
 const SMALL_CLUSTER: usize = 16;
-/// Each tick takes a few messages from every gateway to every owner.
-const LEAST_SHORTENED_TICK: Duration = Duration::from_millis(175);
+const LEAST_SHORTENED_TICK: Duration = Duration::from_millis(100);
 
 pub struct Context {
     pub id: MemberId,
@@ -78,12 +77,12 @@ impl Context {
         self.env.clock.monotonic()
     }
 
-    /// The time between a log's slots. A request waits for the slowest of all logs' PUTs, so a large
-    /// cluster leaves more time for that: `journal/store-tail.md`.
+    /// The time between a log's slots. A request waits for the slowest of all owners. In a large cluster
+    /// one of them always misses a tick, so there must be time for two: `journal/one-departure.md`.
     pub fn tick(&self) -> Duration {
         let is_large = self.view.map().members.len() > SMALL_CLUSTER;
         let usual = self.config.log_interval;
-        if is_large { (usual * 3 / 4).max(LEAST_SHORTENED_TICK).min(usual) } else { usual }
+        if is_large { (usual / 2).max(LEAST_SHORTENED_TICK).min(usual) } else { usual }
     }
 
     pub async fn sleep_until(&self, moment: Duration) {

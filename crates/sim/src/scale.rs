@@ -35,7 +35,7 @@ fn acknowledgment(
 
 #[test]
 fn a_request_that_waits_for_48_logs_is_acknowledged_in_time() {
-    let (median, p99, puts) = acknowledgment(48, 334, 2_000_000);
+    let (median, p99, puts) = acknowledgment(48, 500, 2_000_000);
     println!("48 writers: p50 {median:?}, p99 {p99:?}, {puts:.2} PUTs a second each");
     assert!(median <= Duration::from_millis(350) && p99 <= Duration::from_millis(500));
     assert!(puts < 4.2);
@@ -80,6 +80,16 @@ fn a_busy_gateway_sends_a_writer_few_messages_whatever_their_clocks_say() {
         // With no time lost on the way, the longest wait is a tick and the slowest PUT.
         assert!(aligned.1.max(apart.1) < tick + Duration::from_millis(225));
         assert!(aligned.0 < tick + Duration::from_millis(120));
+    }
+}
+
+#[test]
+fn in_a_large_cluster_it_sends_one_message_a_tick_and_leaves_time_for_another_tick() {
+    let interval = Config::new("").log_interval;
+    for skew in [2_000_000, 90_000_000_000] {
+        let (median, p99, messages) = busy_gateways(24, interval, skew);
+        println!("p50 {median:?}, p99 {p99:?}, {messages:.2} messages in two ticks");
+        assert!(messages < 2.1 && p99 < Duration::from_millis(350));
     }
 }
 

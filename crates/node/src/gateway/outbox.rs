@@ -24,10 +24,8 @@ use super::{
 };
 use crate::writer::Writer;
 
-/// A message leaves at once when it is this full and its parts are large, or has its share of the bytes below.
+/// A message leaves at once when it is this full and its parts are large.
 const FULL_MESSAGE_BYTES: usize = 128 << 10;
-/// The most that is held for all writers, and so has to be sent and checked just before a tick.
-const HELD_BYTES: usize = 2 << 20;
 /// A part that is not yet packed counts as this many times smaller, if it is text.
 const TEXT_SHRINKAGE: usize = 3;
 /// After a reply that sends parts back, its ticket waits this long for them to leave again.
@@ -134,7 +132,6 @@ impl Outbox {
         let members = map.members.len().max(1);
         let ranges = map.epochs.last().map_or(0, |epoch| epoch.firsts.len());
         let full_bytes = FULL_MESSAGE_BYTES.max(LOOSE_BYTES * ranges / members);
-        let full_bytes = full_bytes.min(HELD_BYTES / members);
         let tick = self.cx.tick();
         let mut ready = Vec::new();
         let mut guard = self.queues.lock();

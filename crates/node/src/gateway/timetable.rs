@@ -8,7 +8,11 @@ use std::{collections::VecDeque, time::Duration};
 use treering_core::{Timestamp, nanos};
 use treering_map::message::Receipt;
 
-/// Messages leave to arrive this long before a tick. The first has most of the parts, and time for a
+/// A part that misses a tick this short is still in time with the next. So one message a tick will do.
+const SHORT_TICK: Duration = Duration::from_millis(100);
+/// That message leaves to arrive this long before the tick.
+const ONLY_LEAD: [Duration; 1] = [Duration::from_millis(30)];
+/// Before a longer tick, messages leave to arrive this long before it. The first has most of the parts, and time for a
 /// hiccup. The second has time for a second trip. The parts of the third have waited so little that
 /// the next tick is still in time for them.
 const LEADS: [Duration; 3] =
@@ -58,7 +62,11 @@ impl Timetable {
         // One that follows the tick before too closely would carry little.
         let is_useful =
             |lead: &Duration| now.monotonic < self.early_until && *lead < interval * 4 / 5;
-        let leads = EARLY_LEADS.into_iter().filter(is_useful).chain(LEADS);
+        let (early, usual) = match interval <= SHORT_TICK {
+            true => (&[][..], &ONLY_LEAD[..]),
+            false => (&EARLY_LEADS[..], &LEADS[..]),
+        };
+        let leads = early.iter().copied().filter(is_useful).chain(usual.iter().copied());
         let waits = leads.map(|lead| wait(lead).rem_euclid(nanos(interval).max(1)) as u64);
         now.monotonic + Duration::from_nanos(waits.min().unwrap_or_default())
     }
@@ -128,6 +136,14 @@ mod tests {
         assert_eq!([1001, 1080].map(|ready| departure(&timetable, ready, false)), [1079, 1134]);
         timetable.note_sent(at(31_000).monotonic);
         assert_eq!(departure(&timetable, 31_001, false), 31_134);
+    }
+
+    #[test]
+    fn a_short_tick_has_one_departure_even_while_series_are_new() {
+        let mut timetable = after_lags(&[5]);
+        timetable.note_new_series(WAVE_SERIES, at(1000).monotonic);
+        let departure = |ready| timetable.departure(at(ready), SHORT_TICK, false).as_millis();
+        assert_eq!([1001, 1064, 1065, 1099].map(departure), [1064, 1064, 1164, 1164]);
     }
 
     #[test]
