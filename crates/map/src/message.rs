@@ -197,6 +197,7 @@ impl Target {
 /// What a message of writes holds: parts, the shares of each in turn, and the pieces of each of those.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Waybill {
+    #[serde(with = "compact")]
     pub heads: Vec<PartHead>,
     #[serde(with = "compact")]
     pub shares: Vec<Share>,
@@ -207,12 +208,12 @@ pub struct Waybill {
     pub tickets: Vec<u64>,
 }
 
-/// Lists that may be long go without the names of their fields.
+/// What is in every write, or is long, goes without the names of its fields.
 mod compact {
     use super::*;
 
-    pub fn serialize<T: Serialize, S: Serializer>(list: &T, out: S) -> Result<S::Ok, S::Error> {
-        out.serialize_bytes(&wire::encode(list))
+    pub fn serialize<T: Serialize, S: Serializer>(value: &T, out: S) -> Result<S::Ok, S::Error> {
+        out.serialize_bytes(&wire::encode(value))
     }
 
     pub fn deserialize<'a, T: DeserializeOwned, D: Deserializer<'a>>(
@@ -234,7 +235,6 @@ pub struct PartHead {
     pub shares: u32,
     pub length: u64,
     pub is_compressed: bool,
-    #[serde(default, skip_serializing_if = "Option::is_none")]
     pub fence: Option<treering_core::Fence>,
 }
 
@@ -266,8 +266,10 @@ pub struct Written {
     /// Present while some parts are still under way.
     pub ticket: Option<u64>,
     /// In a message's first reply.
+    #[serde(with = "compact")]
     pub receipt: Option<Receipt>,
     /// Of the part that ended last.
+    #[serde(with = "compact")]
     pub times: WriterTimes,
 }
 
@@ -289,6 +291,8 @@ pub struct WriterTimes {
 pub struct Receipt {
     /// The writer's time of day when it had queued the message's parts for its log.
     pub queued_at: Timestamp,
+    /// How many times longer than usual a write should be waited for, since the store is slow.
+    pub stretch: f32,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

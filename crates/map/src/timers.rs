@@ -50,6 +50,8 @@ pub const STORE_LEASE: Duration = millis(5000);
 
 /// Inside the 5 s after which the first senders give up.
 pub const WRITE_DEADLINE: Duration = millis(4500);
+/// A slow store stretches that up to so many times, which is inside the 30 s of Prometheus.
+pub const MOST_STRETCH: f32 = 5.0;
 /// Long enough to outlast the crash of an owner that was also the coordinator.
 pub const READ_DEADLINE: Duration = millis(12_000);
 /// For requests between nodes that only look something up.

@@ -56,6 +56,7 @@ mod scale;
 mod seeds;
 mod settings;
 mod slow_nodes;
+mod slow_store;
 mod staging;
 mod standby_memory;
 mod store;

@@ -52,7 +52,13 @@ impl Log {
                 self.queue.read(|queue| (queue.stored_below, queue.last_footer.clone()));
             let is_idle = is_idle && self.queue.read(|queue| queue.in_flight.is_empty());
             let body = layout::encode(MAGIC, &(is_idle, footer));
+            let sent_at = self.cx.now();
             if self.cx.data.try_put(&self.id.end(), body.into()).await {
+                self.queue.update_quietly_unless(|queue| {
+                    queue.note_times.rotate_right(1);
+                    queue.note_times[0] = self.cx.now() - sent_at;
+                    false
+                });
                 noted_below = stored_below;
                 was_idle = is_idle;
             }

@@ -126,6 +126,11 @@ impl Wal {
         self.logs.lock().0.last().map(of).unwrap_or_default()
     }
 
+    /// How many times longer than usual writes should be waited for, since the store is slow.
+    pub fn stretch(&self) -> f32 {
+        self.logs.lock().0.last().map_or(1.0, |log| log.queue.read(|queue| queue.stretch()))
+    }
+
     fn all(&self) -> Vec<Arc<Log>> {
         self.logs.lock().0.clone()
     }

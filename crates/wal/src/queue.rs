@@ -10,13 +10,16 @@ use std::{
 use bytes::Bytes;
 use tokio::sync::{mpsc::UnboundedSender, oneshot};
 use treering_core::{Error, Result, Signal, TimeRange};
-use treering_map::{Token, message::Target};
+use treering_map::{Token, message::Target, timers::MOST_STRETCH};
 
 use super::{Packed, Record, recent::Recent};
 
 /// A slot this large leaves before its tick, because a PUT's time grows with its size. It also
 /// takes no more, so that the backlog of an outage does not become one huge object.
 pub(super) const FULL_SLOT_BYTES: usize = 8 << 20;
+
+/// The usual deadlines leave time for a store whose PUTs take this long.
+const TOLERATED_PUT: Duration = Duration::from_millis(750);
 
 /// A record on its way to the bucket.
 pub struct Queued {
@@ -97,6 +100,9 @@ pub(super) struct Queue {
     pub in_flight: VecDeque<(Duration, usize)>,
     /// When the last stored slot left, and when it was handed to its databases.
     pub last_flight: Range<Duration>,
+    /// How long the last few notes of the log's end took to store. They are so small that a full link
+    /// hardly delays them, so they tell a slow store from too many bytes.
+    pub note_times: [Duration; 3],
     pub stored_below: u64,
     /// As the last slot to leave said, and as the last to be stored did.
     pub needed_from: u64,
@@ -126,6 +132,12 @@ impl Queue {
             seals: Default::default(),
         };
         self.databases.insert(target, attached);
+    }
+
+    /// How many times longer than usual writes should be waited for.
+    pub fn stretch(&self) -> f32 {
+        let slowest = self.note_times.into_iter().max().unwrap_or_default();
+        slowest.div_duration_f32(TOLERATED_PUT).clamp(1.0, MOST_STRETCH)
     }
 
     pub fn has_open_database(&self) -> bool {

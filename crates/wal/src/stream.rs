@@ -55,8 +55,10 @@ impl Stream {
             }
             let bytes =
                 || queue.in_flight.iter().map(|flight| flight.1).sum::<usize>() + queue.bytes;
-            let is_slow =
-                queue.in_flight.front().is_some_and(|flight| now > flight.0 + BEHIND_AFTER);
+            let is_slow = queue
+                .in_flight
+                .front()
+                .is_some_and(|&(left_at, _)| now > left_at + BEHIND_AFTER.mul_f32(queue.stretch()));
             if is_slow && bytes() > BEHIND_BYTES {
                 let cause =
                     "a writer's log is behind: the object store, or the link to it, is slow";

@@ -16,7 +16,8 @@ use treering_core::{Error, Result, Signal};
 const FIRST_CREDIT: u64 = 8 << 20;
 /// What a part costs apart from its bytes, in the unit of `load_of`.
 pub(super) const PART_COST: u64 = 1 << 10;
-/// Credit covers this much waiting, beside the tick and the store. So it lasts through a failover.
+/// Credit covers this much waiting, beside as much again for the tick and the store. So it lasts
+/// through a failover. A slow store stretches both.
 const MAX_QUEUE: Duration = Duration::from_millis(1500);
 const FORGET_AFTER: Duration = Duration::from_secs(10);
 
@@ -49,6 +50,7 @@ pub(super) struct Claim {
     cost: u64,
     began_at: Instant,
     finished_before: u64,
+    max_queue: Duration,
     /// If it was stored, how long it spent with the tick and the store.
     outcome: Option<Result<Duration>>,
 }
@@ -68,7 +70,7 @@ impl Credits {
         }
     }
 
-    pub fn claim(&self, flow: Flow, cost: u64) -> Claim {
+    pub fn claim(&self, flow: Flow, cost: u64, stretch: f32) -> Claim {
         let State { accounts, pruned_at } = &mut *self.0.lock();
         let now = Instant::now();
         if pruned_at.is_none_or(|at| now >= at + FORGET_AFTER) {
@@ -88,7 +90,8 @@ impl Credits {
         let cost = cost.max(1);
         let finished_before = account.finished;
         account.in_progress += cost;
-        Claim { credits, flow, cost, began_at: now, finished_before, outcome: None }
+        let max_queue = MAX_QUEUE.mul_f32(stretch);
+        Claim { credits, flow, cost, began_at: now, finished_before, max_queue, outcome: None }
     }
 }
 
@@ -110,7 +113,7 @@ impl Drop for Claim {
         account.in_progress -= self.cost;
         account.finished += stored_in.map_or(0, |_| self.cost);
         let took = (now - self.began_at).max(Duration::from_millis(1));
-        let allowed = stored_in.unwrap_or_default().min(MAX_QUEUE) + MAX_QUEUE;
+        let allowed = stored_in.unwrap_or_default().min(self.max_queue) + self.max_queue;
         let in_time = |amount: u64| (amount as f64 * allowed.div_duration_f64(took)) as u64;
         let earned = in_time(account.finished - self.finished_before);
         if took > allowed || matches!(failure, Some(Error::Overloaded(_))) {
@@ -135,7 +138,7 @@ mod tests {
 
     /// Starts all that the credit allows, and returns how many that was.
     async fn round(credits: &Credits, millis: u64, store_millis: Option<u64>) -> usize {
-        let start = || credits.check(FLOW).ok().map(|()| credits.claim(FLOW, COST));
+        let start = || credits.check(FLOW).ok().map(|()| credits.claim(FLOW, COST, 1.0));
         let claims = Vec::from_iter(std::iter::from_fn(start));
         sleep(Duration::from_millis(millis)).await;
         let outcome = store_millis.map(Duration::from_millis);
@@ -147,7 +150,7 @@ mod tests {
     async fn credit_ends_when_nothing_finishes_and_is_back_in_a_few_round_trips() {
         let credits = Credits::default();
         assert_eq!([round(&credits, 4500, None).await, round(&credits, 4500, None).await], [11, 1]);
-        let held = credits.claim(FLOW, COST);
+        let held = credits.claim(FLOW, COST, 1.0);
         assert_eq!(credits.check(FLOW), Err(Error::Overloaded("full".into())));
         assert_eq!(credits.check((1, Signal::Logs)), Ok(()));
         drop(held);
@@ -167,11 +170,11 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn one_database_that_is_stuck_does_not_bound_the_requests_that_do_not_touch_it() {
         let credits = Credits::default();
-        let stuck = credits.claim(FLOW, COST);
+        let stuck = credits.claim(FLOW, COST, 1.0);
         for _ in 0..15 {
             let others = [(); 8].map(|()| {
                 assert_eq!(credits.check(FLOW), Ok(()));
-                credits.claim(FLOW, COST)
+                credits.claim(FLOW, COST, 1.0)
             });
             sleep(Duration::from_millis(300)).await;
             others.into_iter().for_each(|claim| claim.end(Ok(Duration::from_millis(300))));

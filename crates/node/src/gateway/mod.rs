@@ -90,7 +90,8 @@ impl Gateway {
     }
 
     pub async fn write(&self, batch: &dyn Batch) -> Result<Refusals> {
-        let deadline = Instant::now() + WRITE_DEADLINE;
+        let stretch = self.outbox.stretch();
+        let deadline = Instant::now() + WRITE_DEADLINE.mul_f32(stretch);
         let began = self.cx.now();
         let awaited = "a map that can route these timestamps: is a coordinator running?";
         let (map, writable) = within(WRITE_DEADLINE, awaited, self.deciding_map(batch)).await??;
@@ -136,8 +137,10 @@ impl Gateway {
             };
             map.database(oldest.database).is_some_and(is_recent)
         };
-        let claim =
-            parts.first().filter(has_stayed_open).map(|_| self.credits.claim(flow, cost.sum()));
+        let claim = parts
+            .first()
+            .filter(has_stayed_open)
+            .map(|_| self.credits.claim(flow, cost.sum(), stretch));
         let tally = Arc::new(Tally::new(sender, parts.len(), claim));
         let written = self.write_parts(&map, batch, &mut parts, &tally).await;
         tally.end(written.as_ref().err());
@@ -188,7 +191,7 @@ impl Gateway {
                         false => "an owner is changing, or the object store is slow",
                     };
                     return Err(Error::Unavailable(format!(
-                        "{} of the request's databases did not acknowledge in {WRITE_DEADLINE:?}: \
+                        "{} of the request's databases did not acknowledge in time: \
                          {cause}",
                         tally.awaited() + further.len()
                     )));
@@ -281,7 +284,7 @@ impl Gateway {
         while !deliveries.is_empty() {
             let Ok(Some(refused)) = timeout_at(deadline, deliveries.next()).await else {
                 return Err(Error::Unavailable(format!(
-                    "{} of the request's databases did not acknowledge in {WRITE_DEADLINE:?}: \
+                    "{} of the request's databases did not acknowledge in time: \
                      {WAKING}",
                     deliveries.len()
                 )));

@@ -13,7 +13,7 @@ use treering_engine::Outcome;
 use treering_map::{
     Map, MemberId, layout,
     message::{Request, Waybill, Written, load_of},
-    timers::WRITE_DEADLINE,
+    timers::{MOST_STRETCH, WRITE_DEADLINE},
 };
 
 use super::{
@@ -45,12 +45,16 @@ pub(super) struct Outbox {
 struct Queues {
     by_writer: BTreeMap<MemberId, Queue>,
     next_look: Option<Duration>,
+    /// The median of the writers' stretches, unless one has changed since it was worked out.
+    stretch: Option<f32>,
 }
 
 #[derive(Default)]
 struct Queue {
     address: Arc<str>,
     timetable: Timetable,
+    /// From its last receipt.
+    stretch: Option<f32>,
     parcels: Vec<Parcel>,
     bytes: usize,
     /// Earlier messages, whose tickets go with the next.
@@ -71,6 +75,7 @@ struct Flight {
     bundle: Bundle,
     began_at: Timestamp,
     sent_at: Duration,
+    expires_at: Duration,
     /// From its last reply.
     ticket: Option<u64>,
 }
@@ -100,6 +105,17 @@ impl Outbox {
             outbox.cx.spawn(Lane::Ingest, outbox.clone().keep_staging(least_bytes));
         }
         outbox
+    }
+
+    /// How many times longer than usual a write should be waited for. It is the median of what the
+    /// writers say, since one that alone finds the store slow loses its databases.
+    pub fn stretch(&self) -> f32 {
+        let Queues { by_writer, stretch, .. } = &mut *self.queues.lock();
+        *stretch.get_or_insert_with(|| {
+            let mut all = Vec::from_iter(by_writer.values().filter_map(|queue| queue.stretch));
+            all.sort_unstable_by(f32::total_cmp);
+            all.get(all.len().saturating_sub(1) / 2).map_or(1.0, |&median| median)
+        })
     }
 
     /// Sends parcels that have come back, without holding them again.
@@ -135,7 +151,7 @@ impl Outbox {
         let tick = self.cx.tick();
         let mut ready = Vec::new();
         let mut guard = self.queues.lock();
-        let Queues { by_writer, next_look } = &mut *guard;
+        let Queues { by_writer, next_look, .. } = &mut *guard;
         let now = self.now();
         for (writer, parcel) in parcels {
             let Some(address) = map.address(writer) else {
@@ -223,6 +239,7 @@ impl Outbox {
             }
             queue.due_at.is_some() || !queue.timetable.is_idle_since(long_ago)
         });
+        queues.stretch = None;
         queues.next_look = queues.by_writer.values().filter_map(|queue| queue.due_at).min();
         queues.next_look
     }
@@ -232,6 +249,7 @@ impl Outbox {
         let tickets =
             |flights: &[Flight]| flights.iter().filter_map(|flight| flight.ticket).collect();
         let waybill = Waybill { tickets: tickets(&flights), ..take(&mut bundle.waybill) };
+        let millis_left = waybill.heads.iter().map(|head| head.millis_left).max();
         let (request, parts) = match bundle.staged.take() {
             _ if waybill.heads.is_empty() => {
                 (Request::Await { tickets: waybill.tickets }, Vec::new())
@@ -241,10 +259,13 @@ impl Outbox {
         };
         if !matches!(request, Request::Await { .. }) {
             let sent_at = self.cx.now();
-            flights.insert(0, Flight { bundle, began_at: trip.began_at, sent_at, ticket: None });
+            let awaited_for = millis_left.map(u64::from).map(Duration::from_millis);
+            let expires_at = sent_at + WRITE_DEADLINE.max(awaited_for.unwrap_or_default());
+            let began_at = trip.began_at;
+            flights.insert(0, Flight { bundle, began_at, sent_at, expires_at, ticket: None });
         }
-        let last_sent_at = flights.iter().map(|flight| flight.sent_at).max().unwrap_or_default();
-        let time_left = (last_sent_at + WRITE_DEADLINE).saturating_sub(self.cx.now());
+        let expires_at = flights.iter().map(|flight| flight.expires_at).max().unwrap_or_default();
+        let time_left = expires_at.saturating_sub(self.cx.now());
         let exchanges = async {
             let mut replies = self.exchange(&trip, request, parts).await?;
             loop {
@@ -257,7 +278,7 @@ impl Outbox {
             }
         };
         let ended = timeout(time_left, exchanges).await;
-        let late = || Error::Unavailable(format!("waited {WRITE_DEADLINE:?} for a writer"));
+        let late = || Error::Unavailable(format!("waited {time_left:.1?} for a writer"));
         if let Err(error) = ended.unwrap_or_else(|_| Err(late())) {
             flights.into_iter().for_each(|flight| flight.bundle.fail_rest(|| error.clone()));
         }
@@ -293,24 +314,28 @@ impl Outbox {
                 flight.bundle.settle(piece, outcome, times);
             }
             receipts.extend(written.receipt.map(|receipt| (flight.began_at, receipt)));
-            flight.ticket =
-                written.ticket.filter(|_| answered_at < flight.sent_at + WRITE_DEADLINE);
+            flight.ticket = written.ticket.filter(|_| answered_at < flight.expires_at);
         }
         for over in flights.extract_if(.., |flight| flight.ticket.is_none()) {
             over.bundle.fail_rest(|| Error::Stale("a writer skipped a part".into()));
         }
-        if let Some(Queue { timetable, .. }) = self.queues.lock().by_writer.get_mut(&trip.writer) {
-            receipts
-                .into_iter()
-                .for_each(|(began_at, receipt)| timetable.note_receipt(began_at, receipt));
-            timetable.note_new_series(lacking_rows, answered_at);
+        let Queues { by_writer, stretch, .. } = &mut *self.queues.lock();
+        if let Some(queue) = by_writer.get_mut(&trip.writer) {
+            for (began_at, receipt) in receipts {
+                queue.timetable.note_receipt(began_at, receipt);
+                let said = Some(receipt.stretch.clamp(1.0, MOST_STRETCH));
+                if std::mem::replace(&mut queue.stretch, said) != said {
+                    *stretch = None;
+                }
+            }
+            queue.timetable.note_new_series(lacking_rows, answered_at);
         }
         lacking_rows > 0
     }
 
     /// Leaves flights to the writer's next message, unless it has no queue.
     fn hold(&self, writer: MemberId, flights: &mut Vec<Flight>) -> bool {
-        let Queues { by_writer, next_look } = &mut *self.queues.lock();
+        let Queues { by_writer, next_look, .. } = &mut *self.queues.lock();
         let Some(queue) = by_writer.get_mut(&writer) else { return false };
         queue.flights.append(flights);
         let latest = self.cx.now() + HOLD_TICKET_FOR;

@@ -88,7 +88,9 @@ impl Timetable {
     pub fn note_receipt(&mut self, sent_at: Timestamp, receipt: Receipt) {
         self.lags_nanos.truncate(REMEMBERED_LAGS - 1);
         self.lags_nanos.push_front(receipt.queued_at.0.wrapping_sub(sent_at.0));
-        let mut sorted = Vec::from(self.lags_nanos.clone());
+        let mut lags = [0; REMEMBERED_LAGS];
+        let sorted = &mut lags[..self.lags_nanos.len()];
+        sorted.iter_mut().zip(&self.lags_nanos).for_each(|(place, &lag)| *place = lag);
         sorted.sort_unstable();
         self.median_lag_nanos = sorted[sorted.len() / 2];
     }
@@ -111,7 +113,7 @@ mod tests {
         timetable.note_sent(at(1000).monotonic);
         for lag in lags_millis {
             let queued_at = at(1000).wall.plus_nanos(lag * 1_000_000);
-            timetable.note_receipt(at(1000).wall, Receipt { queued_at });
+            timetable.note_receipt(at(1000).wall, Receipt { queued_at, stretch: 1.0 });
         }
         timetable
     }
@@ -150,7 +152,7 @@ mod tests {
     fn the_writers_clock_counts_however_wrong_and_one_slow_message_does_not() {
         assert_eq!(departure(&after_lags(&[90_075, 90_075, 93_000]), 1001, false), 1064);
         assert_eq!(departure(&after_lags(&[-90_025]), 1030, false), 1164);
-        let wild = Receipt { queued_at: Timestamp::MIN };
+        let wild = Receipt { queued_at: Timestamp::MIN, stretch: 1.0 };
         let mut timetable = after_lags(&[]);
         timetable.note_receipt(Timestamp::MAX, wild);
         assert!((1001..1201).contains(&departure(&timetable, 1001, false)));

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
-use treering_context::{Lane, watched::Watched, within};
+use treering_context::{Lane, watched::Watched};
 use treering_core::{Error, Result, Signal};
 use treering_engine::Outcome;
 use treering_map::{
@@ -21,6 +21,8 @@ use treering_wal::Packed;
 
 use super::{Writer, incoming::Incoming};
 
+/// A reply leaves after this even with no outcome, so that its gateway hears of a slow store in time.
+const REPLY_WITHIN: Duration = Duration::from_secs(3);
 /// A reply waits this long for the other parts of its slot, each of which its own database applies.
 const AWAIT_APPLY_FOR: Duration = Duration::from_millis(50);
 /// A reply waits this long for any part.
@@ -213,7 +215,7 @@ impl Writer {
     }
 
     fn receipt(&self) -> Receipt {
-        Receipt { queued_at: self.cx.env.clock.wall() }
+        Receipt { queued_at: self.cx.env.clock.wall(), stretch: self.shared.wal.stretch() }
     }
 
     pub async fn await_tickets(&self, tickets: &[u64]) -> Result<Vec<Written>> {
@@ -223,7 +225,7 @@ impl Writer {
     /// Waits for news of any of some messages, and gives what there is of each.
     async fn gather(&self, messages: Vec<Pending>) -> Result<Vec<Written>> {
         let news = messages.iter().map(|pending| pending.until(Progress::has_news));
-        within(WRITE_DEADLINE, "the log", FuturesUnordered::from_iter(news).next()).await?;
+        let _ = timeout(REPLY_WITHIN, FuturesUnordered::from_iter(news).next()).await;
         let until_each = async |holds: fn(&Progress) -> bool| {
             for pending in &messages {
                 pending.until(holds).await;
