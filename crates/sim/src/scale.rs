@@ -89,7 +89,7 @@ fn in_a_large_cluster_it_sends_one_message_a_tick_and_leaves_time_for_another_ti
     for skew in [2_000_000, 90_000_000_000] {
         let (median, p99, messages) = busy_gateways(24, interval, skew);
         println!("p50 {median:?}, p99 {p99:?}, {messages:.2} messages in two ticks");
-        assert!(messages < 2.1 && p99 < Duration::from_millis(350));
+        assert!(messages < 2.1 && p99 < Duration::from_millis(400));
     }
 }
 

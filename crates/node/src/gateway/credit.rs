@@ -39,6 +39,8 @@ struct Account {
     /// All that has been acknowledged.
     finished: u64,
     used_at: Instant,
+    /// The least stretch since its credit was last set afresh.
+    stretch: f32,
     /// Why its last request failed, if it did.
     failure: Option<Error>,
 }
@@ -50,7 +52,7 @@ pub(super) struct Claim {
     cost: u64,
     began_at: Instant,
     finished_before: u64,
-    max_queue: Duration,
+    stretch: f32,
     /// If it was stored, how long it spent with the tick and the store.
     outcome: Option<Result<Duration>>,
 }
@@ -84,14 +86,21 @@ impl Credits {
             in_progress: 0,
             finished: 0,
             used_at: now,
+            stretch,
             failure: None,
         });
+        account.stretch = account.stretch.min(stretch);
+        // Writes failed before the store was known to be this slow, and took all credit with them.
+        // Earning it back would take many round trips, of seconds each.
+        if stretch >= 2.0 * account.stretch {
+            account.credit = account.credit.max((FIRST_CREDIT as f32 * stretch) as u64);
+            account.stretch = stretch;
+        }
         let credits = self.clone();
         let cost = cost.max(1);
         let finished_before = account.finished;
         account.in_progress += cost;
-        let max_queue = MAX_QUEUE.mul_f32(stretch);
-        Claim { credits, flow, cost, began_at: now, finished_before, max_queue, outcome: None }
+        Claim { credits, flow, cost, began_at: now, finished_before, stretch, outcome: None }
     }
 }
 
@@ -113,7 +122,8 @@ impl Drop for Claim {
         account.in_progress -= self.cost;
         account.finished += stored_in.map_or(0, |_| self.cost);
         let took = (now - self.began_at).max(Duration::from_millis(1));
-        let allowed = stored_in.unwrap_or_default().min(self.max_queue) + self.max_queue;
+        let max_queue = MAX_QUEUE.mul_f32(self.stretch.max(account.stretch));
+        let allowed = stored_in.unwrap_or_default().min(max_queue) + max_queue;
         let in_time = |amount: u64| (amount as f64 * allowed.div_duration_f64(took)) as u64;
         let earned = in_time(account.finished - self.finished_before);
         if took > allowed || matches!(failure, Some(Error::Overloaded(_))) {
