@@ -12,9 +12,13 @@ const MEASURE_EVERY: Duration = Duration::from_millis(250);
 /// Where `/proc` does not tell, none is.
 pub async fn keep_measuring(budget: Budget, cores: usize) {
     let read = |path| std::fs::read_to_string(path).unwrap_or_default();
-    let status = read("/proc/self/status");
-    let measure =
-        || (Instant::now(), cpu_seconds(&read("/proc/stat"), &status), SystemClock.cpu_time());
+    let measure = || {
+        (
+            Instant::now(),
+            cpu_seconds(&read("/proc/stat"), &read("/proc/self/status")),
+            SystemClock.cpu_time(),
+        )
+    };
     let mut last = measure();
     loop {
         tokio::time::sleep(MEASURE_EVERY).await;

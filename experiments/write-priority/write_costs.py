@@ -1,16 +1,19 @@
 """What writes cost and wait for in a local cluster, by thread, call and stage.
 
-    measure.py BINARY PORT NODES GATEWAYS RANGES [bench flags]
+    write_costs.py BINARY PORT NODES GATEWAYS RANGES [bench flags]
 
 Only the first GATEWAYS nodes are sent requests. With one of them and `--scale 0.0625`, it has a
-gateway's true share of the incident's peak. If NODE_CPUS is set, the nodes run on those CPUs.
+gateway's true share of the incident's peak. NODE_CPUS gives each node its CPUs, as in `0-3;4-7`,
+and its entries are used in turn.
 """
 
+import json
 import os
 import subprocess
 import sys
 import time
 from collections import Counter
+from itertools import cycle
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).parent.parent / "overload"))
@@ -69,14 +72,19 @@ def report(threads: Counter[str], used: dict[str, float]) -> None:
 
 def main() -> None:
     binary, port, nodes, gateways, ranges, *flags = sys.argv[1:]
-    cpus = os.environ.get("NODE_CPUS", "")
-    with cluster(binary, int(port), int(nodes), cpus, history(int(ranges))) as running:
+    quiet = subprocess.DEVNULL
+    with cluster(binary, int(port), int(nodes), dev_flags=history(int(ranges))) as running:
+        for node, cpus in zip(running.nodes, cycle(os.environ.get("NODE_CPUS", "").split(";"))):
+            if cpus:
+                subprocess.run(["taskset", "-apc", cpus, str(node.pid)], stdout=quiet, check=True)
         time.sleep(3)
-        duration = WARM_SECONDS + MEASURED_SECONDS + 5
+        duration = WARM_SECONDS + MEASURED_SECONDS + 2
+        figures_path = running.folder / "figures.json"
         command = [binary, "bench", "--steps", "send", "--duration", f"{duration}s", *flags]
         command += [f"--url={node.url}" for node in running.nodes[: int(gateways)]]
-        quiet = subprocess.DEVNULL
-        with subprocess.Popen(command, stdout=quiet, stderr=quiet) as bench:
+        command += ["--settle", "0s", "--give-up", "20s", "--json", str(figures_path)]
+        command += ["--phase", f"measured={WARM_SECONDS}s..{WARM_SECONDS + MEASURED_SECONDS}s"]
+        with subprocess.Popen(command, stdout=quiet, stderr=quiet):
             time.sleep(WARM_SECONDS)
             before = running.totals()
             threads_before = thread_totals(running)
@@ -84,7 +92,10 @@ def main() -> None:
             time.sleep(MEASURED_SECONDS)
             threads = thread_totals(running) - threads_before
             after = running.totals()
-            bench.terminate()
+        figures = json.loads(figures_path.read_text())
+    print("acks", figures["measured: all writes"]["ack_ms"], end=". ")
+    if dashboards := figures.get("measured: dashboards"):
+        print("queries", dashboards["ms"], dashboards["failed"], "failed", end=". ")
     report(threads, {name: value - before.get(name, 0) for name, value in after.items()})
 
 
