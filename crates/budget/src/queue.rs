@@ -99,6 +99,9 @@ impl Queue {
         if let Some(entry) = self.queries.remove(&id) {
             self.heavy.remove(&(entry.usage.born, id));
             entry.occupant.inspect(|&occupant| self.room.leave(occupant));
+            if entry.usage.refusal().is_none() {
+                self.room.finish(entry.usage.kind(), Instant::now());
+            }
         }
     }
 

@@ -3,10 +3,11 @@
 //! Room is counted in queries that want a core or the link. One that only waits for another node or
 //! for the store takes none, and room that is granted but not used is soon taken back.
 //!
-//! A query is let in while its *crowd* is smaller than the room. The crowd counts each query here once,
-//! again if it is of the same tenant, again if it has the same shape, and again if it has the same text.
-//! So a flood of one kind stops early, and leaves room for every other kind. No cost is estimated:
-//! cheap queries are soon gone, and only dear ones make a crowd.
+//! A query is let in at once while fewer of its shape are here than have lately finished, since the node
+//! is then through them all within [`PACE`]. Only the others are *behind*, and make a *crowd*: each counts
+//! once, again if it is of the same tenant, again if it has the same shape, and again if it has the same text.
+//! A query whose shape is behind is let in while its crowd is smaller than the room. So a flood of one kind
+//! stops early, and leaves room for every other kind. No cost is estimated.
 
 use std::{
     cmp::Reverse,
@@ -20,11 +21,13 @@ use tokio::sync::oneshot;
 
 use crate::Rank;
 
+/// The queue of each shape may be this long. It must outlast a burst of writes, in which no query runs.
+pub const PACE: Duration = Duration::from_millis(200);
 /// How many times a query counts in the crowd of another with the same text.
 const FULL_WEIGHT: usize = 4;
-/// Kinds of query are counted by their hash in this many cells. Two that share one only share their room.
+/// Tenants and texts are counted by their hash in this many cells. Two that share one only share their room.
 const CELLS: usize = 1 << 12;
-/// While every core has a query, granted room is kept this long for a task that does not come, as when its
+/// While every core has a query that could delay it, granted room is kept this long for a task that does not come, as when its
 /// query waits for another worker. Else one free place would be granted to the whole line.
 const KEPT_WHILE_BUSY: Duration = Duration::from_millis(300);
 /// While a core has none, it is kept only for a round trip. So one slow worker makes no other stand idle.
@@ -43,27 +46,73 @@ pub struct Topic {
 pub struct Credit {
     /// How many tasks the querier may send without asking.
     pub tasks: u32,
+    /// A bit for each hash of the shapes that must ask all the same.
+    pub crowded: u64,
     /// How many queries wait for room at the worker.
     pub waiting: u32,
+}
+
+impl Credit {
+    pub fn covers(&self, kind: Kind) -> bool {
+        self.tasks > 0 && self.crowded & kind.shape.bit() == 0
+    }
 }
 
 /// The groups in which a query is counted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Kind {
+    shape: Shape,
+    text_cell: usize,
+}
+
+/// One tenant's queries that differ only in their values.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+struct Shape {
     is_rule: bool,
-    /// The cells of its tenant, its shape and its text.
-    cells: [u16; 3],
+    tenant_cell: usize,
+    hash: u64,
+}
+
+impl Shape {
+    fn bit(self) -> u64 {
+        1 << (self.hash % u64::from(u64::BITS))
+    }
 }
 
 impl Kind {
     pub fn of(rank: &Rank) -> Self {
-        let Topic { shape, text } = rank.topic;
-        let mut hash = rank.tenant;
-        let cells = [u32::from(rank.is_rule), shape, text].map(|part| {
-            hash = BuildHasherDefault::<DefaultHasher>::new().hash_one((hash, part));
-            (hash % CELLS as u64) as u16
-        });
-        Self { is_rule: rank.is_rule, cells }
+        let mix = |hash, part| BuildHasherDefault::<DefaultHasher>::new().hash_one((hash, part));
+        let tenant = mix(rank.tenant, u32::from(rank.is_rule));
+        let hash = mix(tenant, rank.topic.shape);
+        Self {
+            shape: Shape { is_rule: rank.is_rule, tenant_cell: tenant as usize % CELLS, hash },
+            text_cell: mix(hash, rank.topic.text) as usize % CELLS,
+        }
+    }
+}
+
+/// The occupants of one shape or text.
+#[derive(Clone, Copy, Default, PartialEq)]
+struct Present {
+    cheap: usize,
+    heavy: usize,
+}
+
+#[derive(Clone, Copy, Default, PartialEq)]
+struct ShapeCounts {
+    present: Present,
+    /// Within the last [`PACE`].
+    finished: usize,
+    waiting: usize,
+}
+
+impl ShapeCounts {
+    fn keeps_pace(self) -> bool {
+        self.present.cheap + self.present.heavy < self.finished
+    }
+
+    fn behind(self) -> usize {
+        self.present.cheap.saturating_sub(self.finished)
     }
 }
 
@@ -111,13 +160,16 @@ impl Grants {
 pub struct Room {
     cores: usize,
     size: usize,
-    cells: Box<[usize; CELLS]>,
-    occupants: usize,
-    /// The occupants that are not heavy, by whether they are rules and by their tenants' and shapes' cells.
-    by_shape: BTreeMap<(bool, [u16; 2]), usize>,
-    /// How many of those crowd other shapes.
-    rules: usize,
+    shapes: BTreeMap<Shape, ShapeCounts>,
+    texts: Box<[Present]>,
+    /// The occupants that crowd other shapes: by tenant, those that are rules, and the others.
+    tenants_behind: Box<[usize]>,
+    rules_behind: usize,
+    others_behind: usize,
+    /// The occupants that are not heavy, with the room that is kept.
     cheap: usize,
+    /// The queries that have ended within the last [`PACE`], oldest first.
+    finished: VecDeque<(Instant, Shape)>,
     /// Rules first, and then by [`Place`] and number.
     line: BTreeMap<(bool, Place, u64), Waiter>,
     last_number: u64,
@@ -134,14 +186,15 @@ impl Room {
         Self {
             cores,
             size: FULL_WEIGHT * (2 * cores + 2),
-            cells: Box::new([0; CELLS]),
-            rules: 0,
+            shapes: BTreeMap::new(),
+            texts: vec![Present::default(); CELLS].into(),
+            tenants_behind: vec![0; CELLS].into(),
+            rules_behind: 0,
+            others_behind: 0,
             cheap: 0,
-            occupants: 0,
-            by_shape: BTreeMap::new(),
+            finished: VecDeque::new(),
             line: BTreeMap::new(),
             last_number: 0,
-
             kept: VecDeque::new(),
             has_eased: false,
             grants: Grants::default(),
@@ -161,38 +214,69 @@ impl Room {
         self.has_eased = true;
     }
 
+    /// Notes that a query has ended, and was not stopped.
+    pub fn finish(&mut self, kind: Kind, now: Instant) {
+        self.finished.push_back((now, kind.shape));
+        self.change(kind.shape, |counts| counts.finished += 1);
+        self.has_eased = true;
+    }
+
     fn count(&mut self, Occupant { kind, is_heavy }: Occupant, change: isize) {
-        let add = |count: &mut usize, change| *count = count.strict_add_signed(change);
-        let [tenant, shape, text] = kind.cells;
-        add(&mut self.occupants, change);
-        for cell in [shape, text] {
-            add(&mut self.cells[usize::from(cell)], if is_heavy { 2 * change } else { change });
-        }
-        if is_heavy {
-            return;
-        }
-        let key = (kind.is_rule, [tenant, shape]);
-        let before = self.by_shape.remove(&key).unwrap_or(0);
-        let after = before.strict_add_signed(change);
-        self.by_shape.extend((after > 0).then_some((key, after)));
+        let add = |present: &mut Present| {
+            let count = if is_heavy { &mut present.heavy } else { &mut present.cheap };
+            *count = count.strict_add_signed(change);
+        };
+        add(&mut self.texts[kind.text_cell]);
+        self.change(kind.shape, |counts| add(&mut counts.present));
+        self.cheap = self.cheap.strict_add_signed(if is_heavy { 0 } else { change });
+    }
+
+    /// Changes a shape's counts, and with them the crowds of the other shapes.
+    fn change(&mut self, shape: Shape, change: impl FnOnce(&mut ShapeCounts)) {
         // Credit and lapsed room can let in more of one shape than its crowd would. Those crowd no others.
-        if before.max(after) <= self.size.div_ceil(FULL_WEIGHT - 1) {
-            add(&mut self.cells[usize::from(tenant)], change);
-            add(if kind.is_rule { &mut self.rules } else { &mut self.cheap }, change);
+        let most = self.size.div_ceil(FULL_WEIGHT - 1);
+        let counts = self.shapes.entry(shape).or_default();
+        let before = counts.behind().min(most);
+        change(counts);
+        let after = counts.behind().min(most);
+        if *counts == ShapeCounts::default() {
+            self.shapes.remove(&shape);
         }
+        let all = if shape.is_rule { &mut self.rules_behind } else { &mut self.others_behind };
+        for count in [all, &mut self.tenants_behind[shape.tenant_cell]] {
+            *count = *count + after - before;
+        }
+    }
+
+    fn fits(&self, kind: Kind) -> bool {
+        let counts = self.shapes.get(&kind.shape).copied().unwrap_or_default();
+        self.fits_beside(kind.shape, counts, self.texts[kind.text_cell])
     }
 
     /// Rules run first, so nothing else crowds them, and they crowd all else as its own tenant would.
-    fn crowd(&self, kind: Kind) -> usize {
-        let all = if kind.is_rule { self.rules } else { 2 * self.rules + self.cheap };
-        all + kind.cells.iter().map(|&cell| self.cells[usize::from(cell)]).sum::<usize>()
+    fn fits_beside(&self, shape: Shape, counts: ShapeCounts, text: Present) -> bool {
+        let all = match shape.is_rule {
+            true => self.rules_behind,
+            false => 2 * self.rules_behind + self.others_behind,
+        };
+        // Against its own shape, a query counts in full even if it is not behind.
+        let in_pace = counts.present.cheap - counts.behind();
+        let alike = 2 * in_pace + counts.present.cheap + text.cheap;
+        let heavy = 2 * (counts.present.heavy + text.heavy);
+        let crowd = all + self.tenants_behind[shape.tenant_cell] + alike + heavy;
+        counts.keeps_pace() || crowd < self.size
     }
 
-    /// What a query of any kind would find.
+    /// What a query would find that has the tenant of all that are here, and the text of all of its shape.
     pub fn credit(&self) -> Credit {
-        let free = self.size.saturating_sub(FULL_WEIGHT * self.occupants);
-        let tasks = if self.line.is_empty() { free } else { 0 };
-        Credit { tasks: tasks as u32, waiting: self.line.len() as u32 }
+        let crowded = self.shapes.iter().filter(|&(&shape, &counts)| {
+            counts.waiting > 0 || !self.fits_beside(shape, counts, counts.present)
+        });
+        Credit {
+            tasks: self.size.saturating_sub(2 * (self.rules_behind + self.others_behind)) as u32,
+            crowded: crowded.fold(0, |bits, (shape, _)| bits | shape.bit()),
+            waiting: self.line.len() as u32,
+        }
     }
 
     /// Whether [`Self::review`] has anything to wait for.
@@ -209,7 +293,7 @@ impl Room {
     ) -> Option<oneshot::Receiver<()>> {
         let kind = Kind::of(rank);
         self.serve_line(now);
-        if self.crowd(kind) < self.size {
+        if self.fits(kind) {
             self.keep(kind, now);
             return None;
         }
@@ -221,14 +305,15 @@ impl Room {
             Order::NewestFirst => Place::NewestFirst(Reverse(born)),
         };
         self.line.insert((!rank.is_rule, place, self.last_number), Waiter { kind, grant });
+        self.change(kind.shape, |counts| counts.waiting += 1);
         Some(awaited)
     }
 
-    /// Grants room for another node's task, but only if no query waits here. The task costs more here than
-    /// beside its caches, so in a cluster that is evenly busy none may move.
+    /// Grants room for another node's task, but only if this node keeps up with its own. The task costs more
+    /// here than beside its caches, so in a cluster that is evenly busy none may move.
     pub fn spare(&mut self, rank: &Rank, now: Instant) -> bool {
         let kind = Kind::of(rank);
-        let has_room = self.line.is_empty() && self.crowd(kind) < self.size;
+        let has_room = self.rules_behind + self.others_behind < self.cores && self.fits(kind);
         if has_room {
             self.keep(kind, now);
         }
@@ -255,11 +340,15 @@ impl Room {
         }
         let mut line = std::mem::take(&mut self.line);
         let served = line.extract_if(.., |_, waiter| {
-            let fits = self.crowd(waiter.kind) < self.size;
-            if fits && !waiter.grant.is_closed() {
+            let has_left = waiter.grant.is_closed();
+            let fits = !has_left && self.fits(waiter.kind);
+            if fits {
                 self.keep(waiter.kind, now);
             }
-            fits
+            if fits || has_left {
+                self.change(waiter.kind.shape, |counts| counts.waiting -= 1);
+            }
+            fits || has_left
         });
         let served = Vec::from_iter(served.map(|(_, waiter)| waiter.grant));
         self.grants.0.extend(served);
@@ -268,13 +357,21 @@ impl Room {
 
     /// Takes back room that was not used, and forgets those that have left. Call it some hundred times a second.
     pub fn review(&mut self, now: Instant) {
-        let is_busy = self.occupants >= self.kept.len() + self.cores;
-        let kept_for = if is_busy { KEPT_WHILE_BUSY } else { KEPT_WHILE_IDLE };
-        while let Some((_, kind)) = self.kept.pop_front_if(|(since, _)| now >= *since + kept_for) {
-            self.leave(Occupant { kind, is_heavy: false });
+        while let Some((_, shape)) = self.finished.pop_front_if(|(at, _)| now >= *at + PACE) {
+            self.change(shape, |counts| counts.finished -= 1);
         }
-        let gone = self.line.extract_if(.., |_, waiter| waiter.grant.is_closed());
-        self.grants.0.extend(gone.map(|(_, waiter)| waiter.grant));
+        let is_busy = self.cheap >= self.kept.len() + self.cores;
+        let mut kept = std::mem::take(&mut self.kept);
+        kept.retain(|&(since, kind)| {
+            let is_busy = is_busy || self.shapes[&kind.shape].present.heavy >= self.cores;
+            let is_kept = now < since + if is_busy { KEPT_WHILE_BUSY } else { KEPT_WHILE_IDLE };
+            if !is_kept {
+                self.leave(Occupant { kind, is_heavy: false });
+            }
+            is_kept
+        });
+        self.kept = kept;
+        self.has_eased = true;
     }
 
     /// Call it after any change.
@@ -296,7 +393,7 @@ mod tests {
     fn fill(room: &mut Room, is_heavy: bool, rank_of: impl Fn(u32) -> Rank) -> usize {
         let enters = |&number: &u32| {
             let kind = Kind::of(&rank_of(number));
-            let fits = room.crowd(kind) < room.size;
+            let fits = room.fits(kind);
             if fits {
                 room.enter(Occupant { kind, is_heavy });
             }
@@ -330,7 +427,35 @@ mod tests {
         let room = &mut Room::new(4);
         assert_eq!(fill(room, true, |_| rank(1, 1, 1)), 10);
         assert_eq!(fill(room, true, |text| rank(1, 1, 2 + text)), 10);
-        assert_eq!(room.credit().tasks, 0);
+        let covers = |rank| room.credit().covers(Kind::of(&rank));
+        assert_eq!([covers(rank(1, 1, 99)), covers(rank(1, 2, 1))], [false, true]);
+        assert_eq!(fill(room, false, |_| rank(1, 2, 1)), 10);
+    }
+
+    #[test]
+    fn a_shape_may_queue_as_many_as_have_lately_finished_and_those_crowd_nobody() {
+        let now = Instant::now();
+        let room = &mut Room::new(4);
+        let quick = rank(1, 1, 1);
+        (0..100).for_each(|_| room.finish(Kind::of(&quick), now));
+        assert_eq!(fill(room, false, |shape| rank(1, 2 + shape, 0)), 20);
+        assert_eq!(fill(room, false, |_| quick), 100);
+
+        let room = &mut Room::new(4);
+        (0..100).for_each(|_| room.finish(Kind::of(&quick), now));
+        (0..99).for_each(|_| room.enter(Occupant { kind: Kind::of(&quick), is_heavy: false }));
+        assert_eq!(room.credit(), Room::new(4).credit());
+        room.review(now + PACE);
+        assert!(!room.credit().covers(Kind::of(&quick)));
+    }
+
+    #[test]
+    fn heavy_queries_make_no_other_shape_keep_room_that_is_not_used() {
+        let now = Instant::now();
+        let room = &mut Room::new(4);
+        fill(room, true, |_| rank(1, 1, 1));
+        while room.ask(&rank(1, 2, 1), Order::OldestFirst, now).is_none() {}
+        room.review(now + KEPT_WHILE_IDLE);
         assert_eq!(fill(room, false, |_| rank(1, 2, 1)), 10);
     }
 
@@ -343,7 +468,8 @@ mod tests {
         let [mut young, mut old] =
             [5, 50].map(|millis| room.ask(&aged(millis), Order::OldestFirst, now).unwrap());
         drop(room.ask(&aged(500), Order::OldestFirst, now));
-        assert_eq!(room.credit(), Credit { tasks: 0, waiting: 3 });
+        assert_eq!(room.credit().waiting, 3);
+        assert!(!room.credit().covers(Kind::of(&aged(0))));
         assert!(!room.spare(&rank(2, 2, 2), now));
 
         room.leave(Occupant { kind: Kind::of(&aged(0)), is_heavy: false });

@@ -227,7 +227,7 @@ async fn a_flood_waits_for_room_and_what_got_room_is_never_stopped() {
     flood[0].abort();
     next.await;
     flood.iter().for_each(|run| run.abort());
-    eventually(|| budget.credit() == Credit { tasks: 16, waiting: 0 }).await;
+    eventually(|| budget.credit() == Credit { tasks: 16, ..Credit::default() }).await;
 }
 
 #[tokio::test]
@@ -239,7 +239,7 @@ async fn a_query_takes_room_while_it_waits_for_the_link_and_none_while_it_waits_
     let fetch = |_| query(&budget, 0).spawn(download(MIB, pending::<()>()));
     let fetches = Vec::from_iter((0..3).map(fetch));
     sleep(Duration::from_millis(200)).await;
-    eventually(|| budget.credit().tasks == 8).await;
+    eventually(|| budget.credit().tasks == 12).await;
     drop((waits, fetches));
     eventually(|| budget.credit().tasks == 16).await;
 }
@@ -258,6 +258,23 @@ async fn tasks_that_begin_by_waiting_do_not_let_in_the_whole_line() {
     assert_eq!(tasks.len(), 4);
     drop(tasks);
     assert!(budget.room(alike(0), Order::OldestFirst).now_or_never().is_some());
+}
+
+#[tokio::test]
+async fn memory_is_short_once_queries_hold_half_of_theirs_or_less_than_that_is_left() {
+    let headroom = Headroom::default();
+    let config = Config { query_bytes: 320 * MIB, headroom: headroom.clone(), ..Config::default() };
+    let budget = budget(config);
+    let waiting = Vec::from_iter((0..20).map(|_| query(&budget, 0)));
+    waiting.iter().for_each(|account| account.hold(8 * MIB).unwrap());
+    assert!(!budget.is_short_of_memory());
+    waiting[0].hold(1).unwrap();
+    assert!(budget.is_short_of_memory());
+    waiting[0].release(1);
+    headroom.set(160 * MIB + 1);
+    assert!(!budget.is_short_of_memory());
+    headroom.set(160 * MIB);
+    assert!(budget.is_short_of_memory());
 }
 
 #[tokio::test]

@@ -25,6 +25,7 @@ use std::{
         Arc,
         atomic::{AtomicU64, Ordering},
     },
+    time::Duration,
 };
 
 use bytes::Bytes;
@@ -394,6 +395,11 @@ fn splice<T: Stepped>(shard: &Shard, task: &T, pieces: &[Piece]) -> Result<Optio
 /// Counts a task that was answered, at least in part, from kept results.
 pub fn count_hit() {
     metrics::counter!("treering_result_cache_hits_total").increment(1);
+}
+
+/// Counts the CPU time of building some `kind` of thing that is kept for later queries.
+pub fn count_build(kind: &'static str, used: Duration) {
+    metrics::histogram!("treering_query_build_seconds", "kind" => kind).record(used);
 }
 
 impl Shard {

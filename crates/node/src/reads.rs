@@ -4,12 +4,13 @@
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use async_trait::async_trait;
+use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use treering_context::within;
-use treering_core::{DatabaseId, KeySet, Query, Result, Selection, Survey};
+use treering_core::{DatabaseId, KeySet, Query, Result, Selection, Signal, Survey};
 use treering_engine::{Databases, Scope, Snapshot};
 use treering_files::Cache;
-use treering_map::{Lease, Map, MemberId, timers::READ_DEADLINE};
+use treering_map::{Lease, Map, MemberId, Placement, timers::READ_DEADLINE};
 
 use super::Node;
 
@@ -53,12 +54,23 @@ impl Node {
         self.0.reader.probes.until_silent(&self.0.cx, member).await;
     }
 
-    /// Whether this node follows a current database with some of these keys, and cannot answer for it yet.
-    pub fn is_catching_up(&self, keys: &KeySet) -> bool {
-        let cold = self.0.writer.followers.catching_up();
+    /// Whether this node could now answer for each current database with some of these keys that it follows.
+    /// A standby keeps lines and spans packed, and being asked makes it unpack them.
+    pub async fn is_warm_for(&self, keys: &KeySet, signal: Signal) -> bool {
+        let followers = &self.0.writer.followers;
         let map = self.map();
-        let mut cold = cold.into_iter().filter_map(|id| map.database(id));
-        cold.any(|database| database.is_current(&map) && keys.overlaps(database.bounds.keys))
+        let is_followed = |database: &Placement| {
+            database.is_current(&map)
+                && keys.overlaps(database.bounds.keys)
+                && map.followers(database.id).any(|member| member == self.id())
+        };
+        let followed = Vec::from_iter(map.awake().filter(is_followed).map(|database| database.id));
+        if followers.catching_up().iter().any(|id| followed.contains(id)) {
+            return false;
+        }
+        let packed = followed.into_iter().filter(|_| signal != Signal::Metrics);
+        let looks = packed.map(|id| followers.look((id, signal), |_| async { Ok(()) }));
+        join_all(looks).await.iter().all(Option::is_some)
     }
 
     /// Counts what a task has used against the current databases with its keys, of those that it has `read`.

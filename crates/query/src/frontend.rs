@@ -21,11 +21,11 @@ use treering_core::{
 };
 use treering_eval::{Confinement, http::Params};
 
-use crate::{Patience, Registry, topic::topic};
+use crate::{Patience, Registry, registry::cpu_seconds, topic::topic};
 
 /// The parameters that hold a query in any language.
 const TEXT_PARAMETERS: [&str; 5] = ["query", "q", "match[]", "match", "tags"];
-/// A request with this header gets it back, holding its [`treering_core::Stats`] as JSON.
+/// A request with this header gets it back, holding its [`treering_core::Stats`] and its `cpu_seconds` as JSON.
 pub const STATS_HEADER: &str = "x-treering-stats";
 /// Grafana sets this to `true` on its alert rules' queries.
 const RULE_HEADER: &str = "fromalert";
@@ -153,12 +153,16 @@ async fn govern(
         response.headers_mut().insert(header::RETRY_AFTER, HeaderValue::from_static("1"));
     }
     record(response.status().as_str());
-    if wants_stats
-        && let Ok(stats) = HeaderValue::try_from(serde_json::json!(query.stats()).to_string())
-    {
+    if wants_stats && let Ok(stats) = HeaderValue::try_from(stats_as_json(&query)) {
         response.headers_mut().insert(STATS_HEADER, stats);
     }
     response
+}
+
+fn stats_as_json(query: &Query) -> String {
+    let mut stats = serde_json::json!(query.stats());
+    stats["cpu_seconds"] = cpu_seconds(query).into();
+    stats.to_string()
 }
 
 fn refusal(api: &str, error: &Error) -> Response {

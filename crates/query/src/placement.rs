@@ -54,7 +54,6 @@ impl Share {
 /// The ranges of a scope's newest epoch, and the nodes that could read them.
 struct Layout<'a> {
     ranges: Vec<Placement>,
-    owners: BTreeSet<MemberId>,
     /// In order.
     workers: Vec<Worker<'a>>,
 }
@@ -86,7 +85,7 @@ impl<'a> Layout<'a> {
             .map(|(&id, member)| (member.address.as_str(), id))
             .collect();
         workers.sort_unstable();
-        Self { ranges, owners, workers }
+        Self { ranges, workers }
     }
 }
 
@@ -96,7 +95,7 @@ pub fn shares(node: &Node, scope: &Scope, tried: &Tried) -> Vec<Share> {
     if map.epochs.is_empty() {
         return Vec::new();
     }
-    let Layout { ranges, workers, .. } = Layout::new(node, &map, scope, tried);
+    let Layout { ranges, workers } = Layout::new(node, &map, scope, tried);
     let dormant = map.overlapping(&scope.keys, scope.time).filter(|d| d.holding.owner().is_none());
     let mut by_worker = BTreeMap::<_, Vec<KeyRange>>::new();
     for (range, usual) in place(&scope.keys, &ranges, &workers, dormant) {
@@ -120,15 +119,12 @@ pub struct Movable {
 /// Cuts a share by range. The `seed` spreads tasks over equal workers.
 pub fn movable(node: &Node, scope: &Scope, share: &Share, seed: u64) -> Vec<Movable> {
     let map = node.map();
-    let Layout { ranges, owners, workers } = Layout::new(node, &map, scope, &share.tried);
+    let Layout { ranges, workers } = Layout::new(node, &map, scope, &share.tried);
     let is_in_files = scope.time.end < map.time.plus_nanos(-UNFLUSHED_NANOS);
     let of_range = |range: &Placement| {
         let followers = Vec::from_iter(map.followers(range.id));
-        // A standby may first have to unpack lines and spans, for seconds in which its own queries would wait.
-        let packed = range.holding.standby().filter(|_| scope.signal != Signal::Metrics);
-        let is_cold = |id| packed.is_some_and(|lease| lease.member == id) && owners.contains(&id);
         // Copying unflushed records for another node costs their holder more than the task would.
-        let may_stand_in = |id| is_in_files || followers.contains(&id) && !is_cold(id);
+        let may_stand_in = |id| is_in_files || followers.contains(&id);
         let mut others = workers.clone();
         others.retain(|&(_, id)| id != share.worker && may_stand_in(id));
         others.sort_by_cached_key(|(address, _)| Reverse(score(address, range.bounds.keys)));

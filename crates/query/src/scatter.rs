@@ -14,7 +14,7 @@ use futures::{
 };
 use treering_core::{
     Charge, Error, KeySet, Query, Result,
-    budget::{Order, Refusal},
+    budget::{Order, Refusal, room::Kind},
 };
 use treering_engine::{Backend, Scope};
 use treering_map::MemberId;
@@ -24,7 +24,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::{
     placement::{self, Movable, Share, Tried},
     reuse::may_reuse_results,
-    task::{Assignment, Request},
+    task::{Assignment, Request, count_stand_in},
     worker::Worker,
 };
 
@@ -134,8 +134,9 @@ impl Job {
                 true => patience.first_order(self.query.rank().is_rule),
                 false => Order::OldestFirst,
             };
+            let kind = Kind::of(&self.query.rank());
             let ask = |share, order| self.ask(share, order);
-            shares.extend(credits.take_room(new, |share| share.worker, order, ask).await?);
+            shares.extend(credits.take_room(new, |share| share.worker, kind, order, ask).await?);
             workers.lock().extend(shares.iter().map(|share| share.worker.0));
             Ok(shares)
         }
@@ -148,25 +149,26 @@ impl Job {
         let worker = share.worker;
         let rank = self.query.rank();
         let request = Request::Room(order);
-        let is_granted = async {
+        let granted = async {
             if worker == node.id() {
                 budget.room(rank, order).await;
-                return true;
+                return Ok(());
             }
             tokio::select! {
                 biased;
-                answer = self.here.call(worker, &share.keys, &request, &self.query) => answer.is_ok(),
-                () = node.until_silent(worker) => false,
+                answer = self.here.call(worker, &share.keys, &request, &self.query) => answer.map(drop),
+                () = node.until_silent(worker) => Err(Error::Unavailable("it is silent".into())),
             }
         };
-        let is_granted = tokio::select! {
+        let granted = tokio::select! {
             biased;
-            waited = patience.wait(rank.is_rule, || budget.is_short_of_memory(), is_granted) => waited,
+            waited = patience.wait(rank.is_rule, || budget.is_short_of_memory(), granted) => waited,
             moved = self.until_moved(&share) => return Ok(moved),
         };
-        match is_granted {
-            Some(true) => Ok(vec![share]),
-            Some(false) => self.admit(share.keys, after_failure(share.tried, worker)).await,
+        match granted {
+            Some(Ok(())) => Ok(vec![share]),
+            Some(Err(refusal @ Error::Overloaded(_))) => Err(refusal),
+            Some(Err(_)) => self.admit(share.keys, after_failure(share.tried, worker)).await,
             None => {
                 let map = node.map();
                 let address = map.address(worker).unwrap_or_default();
@@ -179,7 +181,7 @@ impl Job {
     async fn until_moved(&self, share: &Share) -> Vec<Share> {
         let stand_in = async |Movable { keys, stand_ins }| {
             for worker in stand_ins {
-                if self.here.stands_in(worker, &keys, &self.query).await {
+                if self.here.stands_in(worker, &keys, self.scope.signal, &self.query).await {
                     let moved = Share::new(keys, worker, &share.tried);
                     return Ok(Share { is_moved: true, ..moved });
                 }
@@ -190,8 +192,9 @@ impl Job {
             tokio::time::sleep(MOVE_AFTER).await;
             let seed = xxh3_64(&self.task);
             let parts = placement::movable(&self.here.node, &self.scope, share, seed);
-            if parts.iter().all(|part| !part.stand_ins.is_empty())
-                && let Ok(moved) = try_join_all(parts.into_iter().map(stand_in)).await
+            if parts.iter().any(|part| part.stand_ins.is_empty()) {
+                count_stand_in("no_follower");
+            } else if let Ok(moved) = try_join_all(parts.into_iter().map(stand_in)).await
                 && !moved.is_empty()
             {
                 metrics::counter!("treering_query_tasks_declined_total").increment(1);
@@ -212,6 +215,7 @@ impl Job {
             helpers: share.helpers.clone(),
             basis: self.basis,
             is_moved: share.is_moved,
+            workers: self.query.admission().workers.lock().len(),
         }
     }
 

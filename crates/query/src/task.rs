@@ -6,7 +6,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use treering_core::{
     Error, KeySet, Query, QueryLimits, Result, Signal, Stats, Tenant,
-    budget::{Credit, Order},
+    budget::{Credit, Order, room::Kind},
     wire,
 };
 use treering_map::{MemberId, Placement};
@@ -33,6 +33,8 @@ pub struct Assignment {
     pub basis: Basis,
     /// Whether its worker stands in for the usual one, which had no room.
     pub is_moved: bool,
+    /// How many workers its query has.
+    pub workers: usize,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -40,7 +42,7 @@ pub enum Request {
     /// Asks for room, and waits in the worker's line.
     Room(Order),
     /// Asks whether the worker could at once stand in for another on these keys.
-    SpareRoom(KeySet),
+    SpareRoom(KeySet, Signal),
     Task(Box<Assignment>),
 }
 
@@ -79,6 +81,11 @@ fn is_put_aside(node: &Node, worker: MemberId, keys: &KeySet) -> bool {
             .all(|range| node.owner(range.id).is_none_or(|lease| lease.member != worker))
 }
 
+/// Counts what became of a wish that a worker stand in for another.
+pub fn count_stand_in(outcome: &'static str) {
+    metrics::counter!("treering_query_stand_ins_total", "outcome" => outcome).increment(1);
+}
+
 impl Worker {
     /// Sends a request about some `keys` to another node's worker, and notes its credit.
     pub(super) async fn call(
@@ -101,7 +108,7 @@ impl Worker {
         };
         let kind = match request {
             Request::Room(_) => "Room",
-            Request::SpareRoom(_) => "SpareRoom",
+            Request::SpareRoom(..) => "SpareRoom",
             Request::Task(_) => "Task",
         };
         let request = wire::encode(&Addressed { addressee: worker, request });
@@ -119,14 +126,21 @@ impl Worker {
     }
 
     /// Whether a worker, which may be this one, has granted room for keys that are usually another's.
-    pub(super) async fn stands_in(&self, worker: MemberId, keys: &KeySet, query: &Query) -> bool {
+    pub(super) async fn stands_in(
+        &self,
+        worker: MemberId,
+        keys: &KeySet,
+        signal: Signal,
+        query: &Query,
+    ) -> bool {
         if worker == self.node.id() {
-            return self.has_spare_room(keys, query.rank());
+            return self.has_spare_room(keys, signal, query.rank()).await;
         }
-        if self.credits.is_known_full(worker) {
+        if self.credits.is_known_full(worker, Kind::of(&query.rank())) {
+            count_stand_in("known_busy");
             return false;
         }
-        let request = Request::SpareRoom(keys.clone());
+        let request = Request::SpareRoom(keys.clone(), signal);
         tokio::select! {
             biased;
             answer = self.call(worker, keys, &request, query) => answer.is_ok(),

@@ -22,9 +22,9 @@ use treering_node::{Node, Reading};
 use treering_rpc::Client;
 
 use super::{
-    admission::{Credits, Patience},
+    admission::{Credits, Patience, least_cost},
     registry::{count_cpu, cpu_seconds},
-    task::{Addressed, Assignment, Request, encode_reply},
+    task::{Addressed, Assignment, Request, count_stand_in, encode_reply},
 };
 
 /// How often a task starts over after meeting a deleted file or an outdated map.
@@ -56,31 +56,39 @@ struct Surroundings {
 
 impl Worker {
     /// Whether this node takes a task that is usually another's. A follower that is not warm takes none.
-    pub(super) fn has_spare_room(&self, keys: &KeySet, rank: Rank) -> bool {
-        !self.node.is_catching_up(keys) && self.budget.spare_room(rank)
+    pub(super) async fn has_spare_room(&self, keys: &KeySet, signal: Signal, rank: Rank) -> bool {
+        if !self.budget.spare_room(rank) {
+            count_stand_in("busy");
+            return false;
+        }
+        let is_warm = self.node.is_warm_for(keys, signal).await;
+        count_stand_in(if is_warm { "granted" } else { "cold" });
+        is_warm
     }
 
     /// Answers another node's querier. Only a task waits for a core.
     pub async fn handle(self, rank: Rank, request: Bytes) -> Result<Bytes> {
         let Addressed { addressee, request } = wire::decode(&request)?;
         self.node.check_addressee(Some(addressee))?;
-        let room = match request {
+        let has_room = match request {
             Request::Room(order) => {
                 let began = Instant::now();
                 defer!(
                     metrics::histogram!("treering_query_room_wait_seconds").record(began.elapsed())
                 );
-                self.budget.room(rank, order).await;
-                Ok(Bytes::new())
+                let room = self.budget.room(rank, self.patience.order_in_line(rank.is_rule, order));
+                self.patience.wait_in_line(rank.is_rule, room).await.is_some()
             }
-            Request::SpareRoom(keys) if self.has_spare_room(&keys, rank) => Ok(Bytes::new()),
-            Request::SpareRoom(_) => Err(Refusal::Cores.into()),
+            Request::SpareRoom(keys, signal) => self.has_spare_room(&keys, signal, rank).await,
             Request::Task(assignment) => {
                 let budget = self.budget.clone();
-                let reply = budget.query(rank).run(self.serve(*assignment)).await?;
+                let account = budget.query(rank);
+                account.expect(least_cost(assignment.workers));
+                let reply = account.run(self.serve(*assignment)).await?;
                 return Ok(budget.hold_until_sent(reply));
             }
         };
+        let room = has_room.then(Bytes::new).ok_or(Refusal::Cores.into());
         Ok(encode_reply(room, Stats::default(), self.budget.credit()))
     }
 
@@ -184,7 +192,7 @@ impl Helpers for Surroundings {
         let helper = assignment.helpers[helper];
         let keys = &assignment.keys;
         let unavailable = || Error::Unavailable("a helper is busy or silent".into());
-        if !worker.stands_in(helper, keys, query).await {
+        if !worker.stands_in(helper, keys, assignment.signal, query).await {
             return Err(unavailable());
         }
         metrics::counter!("treering_query_tasks_shared_total").increment(1);

@@ -39,6 +39,7 @@ struct Outcome {
     verdict: Verdict,
     is_unchecked: bool,
     was_retried: bool,
+    cpu_seconds: f64,
 }
 
 /// A dashboard is as slow as its slowest panel and as wrong as its worst. It is unchecked only if all are.
@@ -46,11 +47,13 @@ fn together(outcomes: Vec<Outcome>) -> Verdicts {
     let latency = outcomes.iter().map(|outcome| outcome.latency).max().unwrap_or_default();
     let unchecked = outcomes.iter().all(|outcome| outcome.is_unchecked);
     let retried = outcomes.iter().any(|outcome| outcome.was_retried);
+    let cpu_seconds = outcomes.iter().map(|outcome| outcome.cpu_seconds).sum();
     let worst =
         outcomes.into_iter().map(|outcome| outcome.verdict).max().expect("a visit has a panel");
     let mut verdicts = Verdicts::from((latency, worst));
     verdicts.unchecked = unchecked.into();
     verdicts.retried = retried.into();
+    verdicts.cpu_seconds = cpu_seconds;
     verdicts
 }
 
@@ -74,6 +77,7 @@ impl Checkers {
             reply = question.fetch(pool).await;
         }
         let latency = clock.since(due_ns);
+        let cpu_seconds = reply.cpu_seconds;
         let check = check.filter(|check| check.records <= MOST_CHECK_RECORDS);
         let is_large = check.as_ref().is_some_and(|check| check.records > SMALL_CHECK_RECORDS);
         let (threads, places) = if is_large { &self.large } else { &self.small };
@@ -89,7 +93,7 @@ impl Checkers {
                     Err(error) => (Verdict::Failed(question.describe(&error)), false),
                 },
             };
-        Outcome { latency, verdict, is_unchecked, was_retried }
+        Outcome { latency, verdict, is_unchecked, was_retried, cpu_seconds }
     }
 }
 

@@ -39,6 +39,9 @@ pub struct Verdicts {
     /// Queries that were asked twice.
     #[serde(default)]
     pub retried: u64,
+    /// As the store reports it, of each query's last try.
+    #[serde(default)]
+    pub cpu_seconds: f64,
     #[serde(default)]
     moved_on: u64,
     /// The longest, but for those.
@@ -80,6 +83,7 @@ impl Verdicts {
         self.wrong += other.wrong;
         self.unchecked += other.unchecked;
         self.retried += other.retried;
+        self.cpu_seconds += other.cpu_seconds;
         self.moved_on += other.moved_on;
         self.healthy_max_ms = self.healthy_max_ms.max(other.healthy_max_ms);
         self.first_failed = self.first_failed.take().or_else(|| other.first_failed.clone());
@@ -91,6 +95,7 @@ impl Verdicts {
     pub fn report(&self, name: &str, mut figures: Value, report: &mut Report) {
         let failed = self.failed.count();
         figures["ms"] = self.latencies.summary();
+        figures["cpu_s"] = (self.cpu_seconds > 0.0).then_some(self.cpu_seconds).into();
         figures["right"] =
             self.latencies.count().saturating_sub(failed + self.wrong + self.unchecked).into();
         for (name, count) in

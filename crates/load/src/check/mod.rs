@@ -20,6 +20,7 @@ use crate::send::{Part, Protocol};
 use crate::target::{Pool, Product, for_tenant};
 use answer::{Answer, Expected, Format};
 
+const STATS_HEADER: &str = "x-treering-stats";
 const QUERY_TIMEOUT: Duration = Duration::from_secs(300);
 const SMALL_COUNT: u64 = 100_000;
 const SPOT_CHECKS: usize = 50;
@@ -160,6 +161,8 @@ pub struct Reply {
     url: String,
     asked_at: jiff::Timestamp,
     pub moved_on: bool,
+    /// What the store says that the query used, on all its nodes.
+    pub cpu_seconds: f64,
     pub body: anyhow::Result<bytes::Bytes>,
 }
 
@@ -236,8 +239,9 @@ impl Question {
     pub async fn fetch(&self, pool: &Pool) -> Reply {
         let asked_at = jiff::Timestamp::now();
         let mut moved_on = false;
-        let (url, body) = self.fetch_anywhere(pool, &mut moved_on).await;
-        Reply { url: url.to_owned(), asked_at, moved_on, body }
+        let mut cpu_seconds = 0.0;
+        let (url, body) = self.fetch_anywhere(pool, &mut moved_on, &mut cpu_seconds).await;
+        Reply { url: url.to_owned(), asked_at, moved_on, cpu_seconds, body }
     }
 
     pub fn describe(&self, error: &anyhow::Error) -> String {
@@ -256,7 +260,7 @@ impl Question {
         expect: impl FnOnce(&mut Answer) -> E,
     ) -> Verdict {
         static WRONG_ANSWERS: AtomicUsize = AtomicUsize::new(0);
-        let Reply { url, asked_at, moved_on, body } = reply;
+        let Reply { url, asked_at, moved_on, body, .. } = reply;
         let body = match body {
             Ok(body) => body,
             Err(error) => return Verdict::Failed(self.describe(&error)),
@@ -283,13 +287,17 @@ impl Question {
         &self,
         pool: &'a Pool,
         moved_on: &mut bool,
+        cpu_seconds: &mut f64,
     ) -> (&'a str, anyhow::Result<bytes::Bytes>) {
         let mut tries_left = pool.urls().count();
         loop {
             let member = pool.next();
             tries_left -= 1;
             let (error, is_gone) = match member.unless_silent(self.get(pool, &member.url)).await {
-                Some(Ok((status, body))) => return (&member.url, self.accept(status, body)),
+                Some(Ok((status, used_seconds, body))) => {
+                    *cpu_seconds = used_seconds;
+                    return (&member.url, self.accept(status, body));
+                }
                 None => {
                     *moved_on = true;
                     (anyhow::anyhow!("{} stopped answering", member.url), true)
@@ -306,15 +314,23 @@ impl Question {
         }
     }
 
-    async fn get(&self, pool: &Pool, url: &str) -> reqwest::Result<(StatusCode, bytes::Bytes)> {
+    async fn get(
+        &self,
+        pool: &Pool,
+        url: &str,
+    ) -> reqwest::Result<(StatusCode, f64, bytes::Bytes)> {
         let request = pool.client.get(format!("{url}{}", self.path)).query(&self.parameters);
         let request = for_tenant(request, self.tenant.as_deref());
         let mut request = request.header("accept", self.format.media_type());
         if !self.allows_result_cache {
             request = request.header("cache-control", "no-store");
         }
-        let reply = request.timeout(self.timeout).send().await?;
-        Ok((reply.status(), reply.bytes().await?))
+        let reply = request.header(STATS_HEADER, "1").timeout(self.timeout).send().await?;
+        let cpu_seconds = reply.headers().get(STATS_HEADER).and_then(|stats| {
+            serde_json::from_slice::<serde_json::Value>(stats.as_bytes()).ok()?["cpu_seconds"]
+                .as_f64()
+        });
+        Ok((reply.status(), cpu_seconds.unwrap_or_default(), reply.bytes().await?))
     }
 
     fn accept(&self, status: StatusCode, body: bytes::Bytes) -> anyhow::Result<bytes::Bytes> {

@@ -15,7 +15,10 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 use treering_core::{
     Result,
-    budget::{Credit, Order},
+    budget::{
+        Credit, Order,
+        room::{Kind, PACE},
+    },
 };
 use treering_map::MemberId;
 
@@ -23,11 +26,17 @@ pub use self::patience::Patience;
 
 /// Credit lapses this long after its first use, unless a reply renews it. So a worker that has become
 /// too busy to reply, or has stopped, is sent little more.
-const LAPSES_AFTER: Duration = Duration::from_millis(100);
-/// A worker at which queries were waiting is not asked to stand in for another for this long.
+const LAPSES_AFTER: Duration = PACE;
+/// A worker that had no credit for a kind of query is not asked to stand in for another for this long.
 const FULL_FOR: Duration = Duration::from_millis(200);
 /// A worker that has not replied for this long has probably left.
 const FORGOTTEN_AFTER: Duration = Duration::from_secs(600);
+
+/// What a query costs that has so many workers, before it reads anything. Its tasks take their place by
+/// that, or in an overload the tiny tasks of broad queries would starve queries that cost far less in all.
+pub fn least_cost(workers: usize) -> Duration {
+    Duration::from_micros(100) * workers as u32
+}
 
 /// What each worker has granted this querier.
 #[derive(Default)]
@@ -40,8 +49,8 @@ struct Granted {
 }
 
 impl Granted {
-    fn is_usable(&self, now: Instant) -> bool {
-        self.credit.tasks > 0 && self.first_used_at.is_none_or(|at| now < at + LAPSES_AFTER)
+    fn is_usable(&self, kind: Kind, now: Instant) -> bool {
+        self.credit.covers(kind) && self.first_used_at.is_none_or(|at| now < at + LAPSES_AFTER)
     }
 }
 
@@ -54,9 +63,10 @@ impl Credits {
         }
     }
 
-    pub fn is_known_full(&self, worker: MemberId) -> bool {
-        let is_full =
-            |granted: &Granted| granted.credit.waiting > 0 && granted.heard_at.elapsed() < FULL_FOR;
+    pub fn is_known_full(&self, worker: MemberId, kind: Kind) -> bool {
+        let is_full = |granted: &Granted| {
+            !granted.credit.covers(kind) && granted.heard_at.elapsed() < FULL_FOR
+        };
         self.0.lock().get(&worker).is_some_and(is_full)
     }
 
@@ -69,14 +79,15 @@ impl Credits {
         &self,
         mut shares: Vec<S>,
         worker_of: impl Fn(&S) -> MemberId,
+        kind: Kind,
         first_order: Order,
         ask: impl Fn(S, Order) -> F,
     ) -> Result<Vec<S>> {
-        let mut admitted = match self.longest_line(shares.iter().map(&worker_of)) {
+        let mut admitted = match self.longest_line(shares.iter().map(&worker_of), kind) {
             Some(position) => ask(shares.swap_remove(position), first_order).await?,
             None => Vec::new(),
         };
-        let lacking = shares.extract_if(.., |share| !self.has_credit(worker_of(share)));
+        let lacking = shares.extract_if(.., |share| !self.has_credit(worker_of(share), kind));
         let asks = Vec::from_iter(lacking.map(|share| ask(share, Order::OldestFirst)));
         admitted.extend(try_join_all(asks).await?.into_iter().flatten());
         // Only now, or the credit of all the others would lapse while one worker is waited for.
@@ -85,18 +96,20 @@ impl Credits {
         Ok(admitted)
     }
 
-    /// The position of the worker that last told of the most waiting queries, if any did.
-    fn longest_line(&self, workers: impl Iterator<Item = MemberId>) -> Option<usize> {
+    /// The position of the worker that last told of the most waiting queries, of those that gave this kind no credit.
+    fn longest_line(&self, workers: impl Iterator<Item = MemberId>, kind: Kind) -> Option<usize> {
         let all = self.0.lock();
-        let lines =
-            workers.map(|worker| all.get(&worker).map_or(0, |granted| granted.credit.waiting));
+        let lines = workers.map(|worker| {
+            let credit = all.get(&worker).map(|granted| granted.credit);
+            credit.filter(|credit| !credit.covers(kind)).map_or(0, |credit| credit.waiting)
+        });
         let longest = lines.enumerate().max_by_key(|&(_, waiting)| waiting);
         longest.filter(|&(_, waiting)| waiting > 0).map(|(position, _)| position)
     }
 
     /// A worker that has never replied is sent one task without being asked.
-    fn has_credit(&self, worker: MemberId) -> bool {
-        self.0.lock().get(&worker).is_none_or(|granted| granted.is_usable(Instant::now()))
+    fn has_credit(&self, worker: MemberId, kind: Kind) -> bool {
+        self.0.lock().get(&worker).is_none_or(|granted| granted.is_usable(kind, Instant::now()))
     }
 
     fn spend(&self, worker: MemberId) {
@@ -118,8 +131,9 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn credit_lapses_without_a_reply_but_not_while_another_worker_is_waited_for() {
         let credits = Credits::default();
+        let kind = Kind::of(&Default::default());
         let [calm, full] = [1, 2].map(MemberId);
-        credits.note(calm, Credit { tasks: 9, waiting: 0 });
+        credits.note(calm, Credit { tasks: 9, ..Credit::default() });
         credits.note(full, Credit::default());
         let asked_of = async |workers: &[MemberId]| {
             let asked = RefCell::new(Vec::new());
@@ -130,8 +144,13 @@ mod tests {
                     Ok(vec![worker])
                 }
             };
-            let room =
-                credits.take_room(workers.to_vec(), |&worker| worker, Order::OldestFirst, ask);
+            let room = credits.take_room(
+                workers.to_vec(),
+                |&worker| worker,
+                kind,
+                Order::OldestFirst,
+                ask,
+            );
             assert_eq!(room.await.unwrap().len(), workers.len());
             asked.take()
         };

@@ -1,4 +1,4 @@
-//! How long a querier lets its queries wait for room. This is where they are refused for want of cores.
+//! How long a node lets queries wait for room, both its own and those in its line. This is where they are refused for want of cores.
 
 use std::time::Duration;
 
@@ -11,16 +11,21 @@ use treering_core::budget::Order;
 const BURST: Duration = Duration::from_secs(8);
 /// A query that has then waited this long for a worker is refused.
 const PATIENCE: Duration = Duration::from_millis(800);
+/// A worker is slower to refuse, or it would hide an overload from the queriers.
+const PATIENCE_OF_WORKER: Duration = PATIENCE.saturating_mul(2);
 /// A query is late from half of its patience on, and is then looked at this often.
 const CHECK_EVERY: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
-pub struct Patience(Mutex<Lateness>);
+pub struct Patience {
+    as_querier: Mutex<Lateness>,
+    as_worker: Mutex<Lateness>,
+}
 
 #[derive(Default)]
 struct Lateness {
     queries: usize,
-    /// Grows while any query is late and shrinks while none is, up to [`BURST`].
+    /// Grows while any query is late and shrinks twice as fast while none is, up to [`BURST`].
     standing: Duration,
     updated_at: Option<Instant>,
 }
@@ -30,21 +35,28 @@ impl Lateness {
         let now = Instant::now();
         let passed = self.updated_at.replace(now).map_or(Duration::ZERO, |at| now - at);
         self.standing = match self.queries {
-            0 => self.standing.saturating_sub(passed),
+            0 => self.standing.saturating_sub(2 * passed),
             _ => BURST.min(self.standing + passed),
         };
         self
+    }
+
+    fn is_standing(&mut self) -> bool {
+        self.up_to_now().standing == BURST
     }
 }
 
 impl Patience {
     /// The order for a query's first wait. Any later one is oldest first, since the query already has room elsewhere.
     pub fn first_order(&self, is_rule: bool) -> Order {
-        if !is_rule && self.is_standing() { Order::NewestFirst } else { Order::OldestFirst }
+        let is_standing = !is_rule && self.as_querier.lock().is_standing();
+        if is_standing { Order::NewestFirst } else { Order::OldestFirst }
     }
 
-    fn is_standing(&self) -> bool {
-        self.0.lock().up_to_now().standing == BURST
+    /// The order in this node's line for another node's query, which has `asked` for one.
+    pub fn order_in_line(&self, is_rule: bool, asked: Order) -> Order {
+        let is_standing = !is_rule && self.as_worker.lock().is_standing();
+        if is_standing { Order::NewestFirst } else { asked }
     }
 
     /// Gives `None` if `room` takes too long. A rule waits as in a burst. Waiting queries hold memory,
@@ -55,24 +67,40 @@ impl Patience {
         is_short_of_memory: impl Fn() -> bool,
         room: impl Future<Output = T>,
     ) -> Option<T> {
-        let spent = async {
-            let began = Instant::now();
-            sleep(PATIENCE / 2).await;
-            self.0.lock().up_to_now().queries += 1;
-            defer!(self.0.lock().up_to_now().queries -= 1);
-            sleep(PATIENCE / 2).await;
-            while began.elapsed() < BURST
-                && !is_short_of_memory()
-                && (is_rule || !self.is_standing())
-            {
-                sleep(CHECK_EVERY).await;
-            }
-        };
-        tokio::select! {
-            biased;
-            room = room => Some(room),
-            () = spent => None,
+        wait(&self.as_querier, PATIENCE, is_rule, is_short_of_memory, room).await
+    }
+
+    /// Like [`Self::wait`], for another node's query in this node's line. Queries that are too few for any
+    /// one querier to see a standing overload can still overload one worker.
+    pub async fn wait_in_line<T>(&self, is_rule: bool, room: impl Future<Output = T>) -> Option<T> {
+        wait(&self.as_worker, PATIENCE_OF_WORKER, is_rule, || false, room).await
+    }
+}
+
+async fn wait<T>(
+    lateness: &Mutex<Lateness>,
+    patience: Duration,
+    is_rule: bool,
+    is_short_of_memory: impl Fn() -> bool,
+    room: impl Future<Output = T>,
+) -> Option<T> {
+    let spent = async {
+        let began = Instant::now();
+        sleep(patience / 2).await;
+        lateness.lock().up_to_now().queries += 1;
+        defer!(lateness.lock().up_to_now().queries -= 1);
+        sleep(patience / 2).await;
+        while began.elapsed() < BURST
+            && !is_short_of_memory()
+            && (is_rule || !lateness.lock().is_standing())
+        {
+            sleep(CHECK_EVERY).await;
         }
+    };
+    tokio::select! {
+        biased;
+        room = room => Some(room),
+        () = spent => None,
     }
 }
 
@@ -93,7 +121,8 @@ mod tests {
         assert_eq!(waited(false, true).await, PATIENCE);
         assert_eq!(waited(false, false).await, BURST);
         assert_eq!(waited(true, false).await, BURST);
-        assert_eq!(waited(false, false).await, PATIENCE);
+        // No query is late in the first half of this one's patience, and it must make up for that twice.
+        assert_eq!(waited(false, false).await, PATIENCE * 3 / 2);
         sleep(BURST).await;
         assert_eq!(waited(false, false).await, BURST);
     }

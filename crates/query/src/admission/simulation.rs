@@ -54,7 +54,9 @@ const INCIDENT: [Shape; 4] = [
 
 struct Task {
     occupant: Occupant,
+    is_rule: bool,
     used_millis: f64,
+    least_millis: f64,
     left_millis: f64,
     done: oneshot::Sender<Credit>,
 }
@@ -75,7 +77,8 @@ impl Node {
         let mut order = Vec::from_iter(0..self.tasks.len());
         order.sort_by_key(|&index| {
             let task = &self.tasks[index];
-            (number % 10 >= 3).then(|| ((task.used_millis / 4.0) as u32 + 1).ilog2())
+            let level = ((task.used_millis.max(task.least_millis) / 4.0) as u32 + 1).ilog2();
+            (!task.is_rule, (number % 10 >= 3).then_some(level))
         });
         for index in order {
             let task = &mut self.tasks[index];
@@ -88,6 +91,9 @@ impl Node {
         for task in Vec::from_iter(self.tasks.extract_if(.., has_ended)) {
             let credit = self.room.credit();
             self.room.leave(task.occupant);
+            if !task.done.is_closed() {
+                self.room.finish(task.occupant.kind, now);
+            }
             _ = task.done.send(credit);
         }
         if number.is_multiple_of(10) {
@@ -135,16 +141,27 @@ impl Cluster {
         sleep(TICK).await;
         let node = &self.nodes[worker];
         node.borrow_mut().owed_millis += ASK_MILLIS;
+        let order = self.patience[worker].order_in_line(rank.is_rule, order);
         let grant = node.borrow_mut().room.ask(&rank, order, Instant::now().into_std());
         if let Some(grant) = grant {
-            let wait = self.patience[querier].wait(rank.is_rule, || false, grant);
-            wait.await.ok_or(Error::Overloaded(String::new()))?.unwrap();
+            let in_line = self.patience[worker].wait_in_line(rank.is_rule, grant);
+            let wait = self.patience[querier].wait(rank.is_rule, || false, in_line);
+            wait.await.flatten().ok_or(Error::Overloaded(String::new()))?.unwrap();
         }
         self.credits[querier].note(MemberId(worker as u64), node.borrow().room.credit());
         Ok(vec![worker])
     }
 
-    async fn run_task(&self, querier: usize, worker: usize, kind: Kind, millis: f64) {
+    async fn run_task(
+        &self,
+        querier: usize,
+        worker: usize,
+        rank: Rank,
+        workers: usize,
+        millis: f64,
+    ) {
+        let least_millis = least_cost(workers).as_secs_f64() * 1000.0;
+        let kind = Kind::of(&rank);
         sleep(TICK).await;
         let (done, credit) = oneshot::channel();
         {
@@ -152,7 +169,14 @@ impl Cluster {
             let occupant = Occupant { kind, is_heavy: false };
             node.room.enter(occupant);
             node.room.redeem(kind);
-            node.tasks.push(Task { occupant, used_millis: 0.0, left_millis: millis, done });
+            node.tasks.push(Task {
+                occupant,
+                is_rule: rank.is_rule,
+                used_millis: 0.0,
+                least_millis,
+                left_millis: millis,
+                done,
+            });
         }
         self.credits[querier].note(MemberId(worker as u64), credit.await.unwrap());
     }
@@ -177,10 +201,11 @@ impl Cluster {
             };
             let id = |&worker: &usize| MemberId(worker as u64);
             let order = self.patience[querier].first_order(is_rule);
-            let workers = self.credits[querier].take_room(workers, id, order, ask).await?;
+            let workers =
+                self.credits[querier].take_room(workers, id, Kind::of(&rank), order, ask).await?;
             for _ in 0..shape.rounds {
                 tasks += workers.len();
-                let run = |&worker| self.run_task(querier, worker, Kind::of(&rank), millis);
+                let run = |&worker| self.run_task(querier, worker, rank, workers.len(), millis);
                 join_all(workers.iter().map(run)).await;
                 tokio::time::sleep_until(born + MAP_READ).await;
             }
@@ -321,7 +346,9 @@ fn offered_twice_its_capacity_a_cluster_keeps_its_rate_and_then_recovers_at_once
 
 #[test]
 fn so_does_one_that_gets_only_broad_queries_or_only_dear_ones() {
-    for (nodes, speed, shape) in [(48, 0.3, SEARCH), (16, 1.0, SEARCH), (16, 1.0, PARSER)] {
+    for (nodes, speed, shape) in
+        [(48, 0.3, SEARCH), (16, 1.0, SEARCH), (16, 1.0, PARSER), (48, 0.3, PARSER)]
+    {
         overload(nodes, speed, &[shape]);
     }
 }

@@ -49,6 +49,8 @@ const RECORDED_ELSEWHERE: &[(&str, &str)] = &[
     ("treering_store_overdue_requests", "Requests to the object store that still have no reply after 2 s, and 1 s for each MB sent, or whose reply has stalled for 2 s."),
     ("treering_query_task_retries_total", "Query tasks sent elsewhere because their worker failed or fell silent."),
     ("treering_query_tasks_declined_total", "Query tasks that this node gave to another worker, because their usual one had no room."),
+    ("treering_query_stand_ins_total", "Wishes that a worker stand in for a full one. The querier counts no_follower and known_busy, and the worker that is asked counts busy, cold and granted."),
+    ("treering_query_build_seconds", "CPU time of building what later queries reuse: the view of a selector that is asked often, or the sums of an aggregate."),
     ("treering_query_tasks_shared_total", "Pieces of heavy tasks that this node gave to others."),
     ("treering_result_cache_hits_total", "Query tasks answered, at least in part, from the result cache or a shared run."),
     ("treering_peer_file_reads_total", "Reads of new files from the nodes that wrote them, by outcome."),

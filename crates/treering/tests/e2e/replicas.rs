@@ -1,4 +1,4 @@
-//! A query-only node that joins a busy one becomes its replica, and answers exactly.
+//! Followers take the tasks of an owner that is full, and answer exactly.
 
 use std::{
     process::Command,
@@ -6,15 +6,20 @@ use std::{
     thread,
 };
 
+use serde_json::{Value, json};
+
 use crate::{
     harness::{
         Cluster, HTTP, Running, TREERING, await_ready, counter, eventually, free_ports, now_millis,
         only_value, promql,
     },
-    senders::{count_all_signals, deliver, remote_write, series, write_all_signals},
+    senders::{
+        count_all_signals, deliver, loki_push, nanos, remote_write, series, write_all_signals,
+    },
 };
 
 const FOLLOWER_READS: &str = "treering_follower_reads_total";
+const TASKS_MOVED: &str = "treering_query_tasks_declined_total";
 
 #[test]
 fn a_hot_range_gets_a_replica_that_has_each_acknowledged_record_through_flushes() {
@@ -53,6 +58,7 @@ fn a_hot_range_gets_a_replica_that_has_each_acknowledged_record_through_flushes(
             });
         }
         eventually("a replica", || (counter(&replica, FOLLOWER_READS) > 0).then_some(()));
+        eventually("a task that has moved", || (counter(owner, TASKS_MOVED) > 0).then_some(()));
         for round in 1..=12 {
             let now = now_millis();
             write_all_signals(owner, (round - 1) * 20..round * 20, now - 1000);
@@ -64,4 +70,41 @@ fn a_hot_range_gets_a_replica_that_has_each_acknowledged_record_through_flushes(
         }
     });
     assert!(counter(owner, "treering_flushes_total") >= 6);
+}
+
+#[test]
+fn a_standby_that_owns_other_ranges_reads_the_lines_of_a_full_owner() {
+    const LINES: i64 = 20_000;
+    let cluster = Cluster::start(2, &[("TREERING_CORES", "1")]);
+    let urls = [0, 1].map(|node| cluster.url(node));
+    let start = now_millis() - LINES;
+    // One stream has one owner, so the other node has next to nothing to do.
+    let line = |at| json!([nanos(start + at), format!("id={at} level=error")]);
+    let stream =
+        json!({"stream": {"app": "hot"}, "values": Value::from_iter((0..LINES).map(line))});
+    assert_eq!(deliver(loki_push(urls[0], json!([stream]))).0, 204);
+    let query = r#"sum(count_over_time({app="hot"} | logfmt | line_format "{{.id}}" != "x" [1h]))"#;
+    let time = nanos(start + LINES);
+    let is_done = AtomicBool::new(false);
+    thread::scope(|scope| {
+        let _ends_the_load = scopeguard::guard((), |()| is_done.store(true, Relaxed));
+        for client in 0..64 {
+            let request = HTTP.get(format!("{}/loki/api/v1/query", urls[client % 2]));
+            let request = request.query(&[("query", query), ("time", &time)]);
+            let request = request.header("Cache-Control", "no-store");
+            let is_done = &is_done;
+            scope.spawn(move || {
+                while !is_done.load(Relaxed) {
+                    let (status, text) = deliver(request.try_clone().unwrap());
+                    if status == 200 {
+                        let reply: Value = serde_json::from_str(&text).unwrap();
+                        assert_eq!(only_value(&reply["data"]["result"]), LINES as f64);
+                    }
+                }
+            });
+        }
+        let total = |name| urls.map(|url| counter(url, name)).into_iter().sum::<u64>();
+        eventually("tasks that have moved", || (total(TASKS_MOVED) >= 5).then_some(()));
+        assert!(total(FOLLOWER_READS) > 0);
+    });
 }

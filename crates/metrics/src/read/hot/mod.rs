@@ -25,7 +25,7 @@ use tokio::{
     time::timeout,
 };
 use treering_core::{Extent, Result, TimeRange, Timestamp, wire};
-use treering_engine::Snapshot;
+use treering_engine::{Snapshot, results::count_build};
 use treering_files::{Asks, Cache, Weigh};
 use xxhash_rust::xxh3::xxh3_128;
 
@@ -269,6 +269,7 @@ impl Ask<'_> {
             let from = past.as_ref().map_or(Timestamp::MIN, |past| past.time.end);
             let build = View::build(&selector, (&snapshots, from), labels.as_deref(), most_bytes);
             let view = selector.shard.query.until_deadline(build).await.ok().and_then(Result::ok);
+            count_build("view", selector.shard.query.used_by_now());
             let fits = view.is_some();
             *held = view.map(|view| (view, past));
             entry.weigh(&mut held, fits, (&cache, key));

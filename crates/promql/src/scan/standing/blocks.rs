@@ -17,7 +17,7 @@ use tokio::sync::{Mutex, OwnedMutexGuard};
 use treering_core::{Result, Signal, Survey};
 use treering_engine::{
     Scope, Shard,
-    results::{Known, Results, Stepped, count_hit},
+    results::{Known, Results, Stepped, count_build, count_hit},
 };
 use treering_eval::{Grid, Move};
 use treering_files::Weigh;
@@ -100,8 +100,12 @@ impl Reading<'_> {
             let is_filled = |held: &Held| held.seconds.filled_from <= self.first_second(held);
             let fills = !round.iter().all(is_filled);
             is_hit |= round.iter().any(is_filled);
+            let used_before = self.shard.query.used_by_now();
             if !self.complete(&mut round, fills || is_pass).await? {
                 return Ok(None);
+            }
+            if fills {
+                count_build("sums", self.shard.query.used_by_now() - used_before);
             }
             for Held { seconds, .. } in &round {
                 let moves = Move::between(grid_of(seconds.known.steps()), ends);
