@@ -11,7 +11,7 @@
 
 use std::{
     cmp::Reverse,
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, VecDeque, btree_map},
     hash::{BuildHasher, BuildHasherDefault, DefaultHasher},
     time::{Duration, Instant},
 };
@@ -103,7 +103,6 @@ struct ShapeCounts {
     present: Present,
     /// Within the last [`PACE`].
     finished: usize,
-    waiting: usize,
 }
 
 impl ShapeCounts {
@@ -134,10 +133,18 @@ pub enum Order {
 }
 
 /// By a query's arrival at its querier, so that all workers serve the same queries first.
-#[derive(PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Place {
     OldestFirst(Instant),
     NewestFirst(Reverse<Instant>),
+}
+
+/// Rules go first.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Turn {
+    is_no_rule: bool,
+    place: Place,
+    number: u64,
 }
 
 struct Waiter {
@@ -170,8 +177,8 @@ pub struct Room {
     cheap: usize,
     /// The queries that have ended within the last [`PACE`], oldest first.
     finished: VecDeque<(Instant, Shape)>,
-    /// Rules first, and then by [`Place`] and number.
-    line: BTreeMap<(bool, Place, u64), Waiter>,
+    /// Each shape's waiters, if it has any. They are apart so that a flood's need not be looked at.
+    lines: BTreeMap<Shape, BTreeMap<Turn, Waiter>>,
     last_number: u64,
     /// Room that is granted and not yet used, oldest first.
     kept: VecDeque<(Instant, Kind)>,
@@ -193,7 +200,7 @@ impl Room {
             others_behind: 0,
             cheap: 0,
             finished: VecDeque::new(),
-            line: BTreeMap::new(),
+            lines: BTreeMap::new(),
             last_number: 0,
             kept: VecDeque::new(),
             has_eased: false,
@@ -269,19 +276,20 @@ impl Room {
 
     /// What a query would find that has the tenant of all that are here, and the text of all of its shape.
     pub fn credit(&self) -> Credit {
-        let crowded = self.shapes.iter().filter(|&(&shape, &counts)| {
-            counts.waiting > 0 || !self.fits_beside(shape, counts, counts.present)
-        });
+        let is_full = |&(&shape, &counts): &(&Shape, &ShapeCounts)| {
+            !self.fits_beside(shape, counts, counts.present)
+        };
+        let full = self.shapes.iter().filter(is_full).map(|(shape, _)| shape);
         Credit {
             tasks: self.size.saturating_sub(2 * (self.rules_behind + self.others_behind)) as u32,
-            crowded: crowded.fold(0, |bits, (shape, _)| bits | shape.bit()),
-            waiting: self.line.len() as u32,
+            crowded: full.chain(self.lines.keys()).fold(0, |bits, shape| bits | shape.bit()),
+            waiting: self.lines.values().map(BTreeMap::len).sum::<usize>() as u32,
         }
     }
 
     /// Whether [`Self::review`] has anything to wait for.
     pub fn is_at_rest(&self) -> bool {
-        self.line.is_empty() && self.kept.is_empty()
+        self.lines.is_empty() && self.kept.is_empty()
     }
 
     /// Grants room at once, or else gives the grant to come. Dropping that leaves the line.
@@ -304,8 +312,8 @@ impl Room {
             Order::OldestFirst => Place::OldestFirst(born),
             Order::NewestFirst => Place::NewestFirst(Reverse(born)),
         };
-        self.line.insert((!rank.is_rule, place, self.last_number), Waiter { kind, grant });
-        self.change(kind.shape, |counts| counts.waiting += 1);
+        let turn = Turn { is_no_rule: !rank.is_rule, place, number: self.last_number };
+        self.lines.entry(kind.shape).or_default().insert(turn, Waiter { kind, grant });
         Some(awaited)
     }
 
@@ -335,24 +343,33 @@ impl Room {
 
     /// Lets in those that now fit. One that does not is passed only by queries with a smaller crowd.
     fn serve_line(&mut self, now: Instant) {
-        if !std::mem::take(&mut self.has_eased) || self.line.is_empty() {
+        if !std::mem::take(&mut self.has_eased) {
             return;
         }
-        let mut line = std::mem::take(&mut self.line);
-        let served = line.extract_if(.., |_, waiter| {
-            let has_left = waiter.grant.is_closed();
-            let fits = !has_left && self.fits(waiter.kind);
-            if fits {
-                self.keep(waiter.kind, now);
+        while let Some((turn, shape)) = self.next_to_fit()
+            && let btree_map::Entry::Occupied(mut line) = self.lines.entry(shape)
+            && let Some(Waiter { kind, grant }) = line.get_mut().remove(&turn)
+        {
+            if line.get().is_empty() {
+                line.remove();
             }
-            if fits || has_left {
-                self.change(waiter.kind.shape, |counts| counts.waiting -= 1);
+            if !grant.is_closed() {
+                self.keep(kind, now);
             }
-            fits || has_left
+            self.grants.0.push(grant);
+        }
+    }
+
+    fn next_to_fit(&self) -> Option<(Turn, Shape)> {
+        let firsts = self.lines.iter().filter_map(|(&shape, line)| {
+            let counts = self.shapes.get(&shape).copied().unwrap_or_default();
+            let fits = |text| self.fits_beside(shape, counts, text);
+            fits(Present::default()).then_some(())?;
+            let (&turn, _) =
+                line.iter().find(|(_, waiter)| fits(self.texts[waiter.kind.text_cell]))?;
+            Some((turn, shape))
         });
-        let served = Vec::from_iter(served.map(|(_, waiter)| waiter.grant));
-        self.grants.0.extend(served);
-        self.line = line;
+        firsts.min()
     }
 
     /// Takes back room that was not used, and forgets those that have left. Call it some hundred times a second.
@@ -371,7 +388,11 @@ impl Room {
             is_kept
         });
         self.kept = kept;
-        self.has_eased = true;
+        self.lines.retain(|_, line| {
+            let gone = line.extract_if(.., |_, waiter| waiter.grant.is_closed());
+            self.grants.0.extend(gone.map(|(_, waiter)| waiter.grant));
+            !line.is_empty()
+        });
     }
 
     /// Call it after any change.

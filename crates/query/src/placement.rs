@@ -89,7 +89,10 @@ impl<'a> Layout<'a> {
     }
 }
 
-/// One for each usual worker. They follow the scope's newest epoch.
+/// One for each usual worker, or for each range. They follow the scope's newest epoch.
+///
+/// What a worker keeps of a task is named by its keys. So a selector with a name has a share for each range,
+/// or every range that came or went would make the worker's other ranges cold too.
 pub fn shares(node: &Node, scope: &Scope, tried: &Tried) -> Vec<Share> {
     let map = node.map();
     if map.epochs.is_empty() {
@@ -97,12 +100,15 @@ pub fn shares(node: &Node, scope: &Scope, tried: &Tried) -> Vec<Share> {
     }
     let Layout { ranges, workers } = Layout::new(node, &map, scope, tried);
     let dormant = map.overlapping(&scope.keys, scope.time).filter(|d| d.holding.owner().is_none());
+    let is_named = scope.signal != Signal::Traces && scope.keys != KeySet::all();
+    let is_by_range = is_named && workers.len() > 1;
     let mut by_worker = BTreeMap::<_, Vec<KeyRange>>::new();
     for (range, usual) in place(&scope.keys, &ranges, &workers, dormant) {
         let keys = scope.keys.clip(range.bounds.keys);
-        by_worker.entry(usual.unwrap_or(node.id())).or_default().extend(keys.ranges());
+        let share = (usual.unwrap_or(node.id()), is_by_range.then_some(range.id));
+        by_worker.entry(share).or_default().extend(keys.ranges());
     }
-    let share = |(worker, keys)| Share::new(KeySet::from_iter(keys), worker, tried);
+    let share = |((worker, _), keys)| Share::new(KeySet::from_iter(keys), worker, tried);
     let mut shares: Vec<_> = by_worker.into_iter().map(share).collect();
     if scope.time.start < map.time.plus_nanos(-RECENT_NANOS) {
         deal_helpers(&mut shares, &workers);

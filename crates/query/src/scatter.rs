@@ -1,4 +1,4 @@
-//! Spreads a query's task over the queriers: one call to each that has some of its keys.
+//! Spreads a query's task over the queriers: one call for each share of its keys.
 //! None is sent until all of them have room, and from then on none is refused for want of a core.
 //!
 //! The map here only chooses boundaries and workers. Each worker takes its snapshots on a map of
@@ -13,7 +13,7 @@ use futures::{
     future::{BoxFuture, OptionFuture, poll_immediate, try_join, try_join_all},
 };
 use treering_core::{
-    Charge, Error, KeySet, Query, Result,
+    Charge, Error, Key, KeySet, Query, Result,
     budget::{Order, Refusal, room::Kind},
 };
 use treering_engine::{Backend, Scope};
@@ -38,7 +38,7 @@ const MOVE_AFTER: Duration = Duration::from_millis(200);
 pub struct Scatter(pub Worker);
 
 struct Reply {
-    worker: MemberId,
+    first_key: Option<Key>,
     output: Bytes,
     /// It counts against its query while it waits for the others.
     _charge: Charge,
@@ -222,7 +222,7 @@ impl Job {
     async fn run_here(&self, share: Share) -> Result<Reply> {
         let Self { here, query, .. } = self;
         self.held(
-            share.worker,
+            &share.keys,
             query.spawn(here.clone().run(query.clone(), self.assignment(&share))).await?,
         )
     }
@@ -247,14 +247,15 @@ impl Job {
         };
         match reply {
             Err(Error::Unavailable(_) | Error::Stale(_)) => retry().await,
-            reply => Ok(vec![self.held(worker, reply?)?]),
+            reply => Ok(vec![self.held(&keys, reply?)?]),
         }
     }
 
-    fn held(&self, worker: MemberId, output: Bytes) -> Result<Reply> {
+    fn held(&self, keys: &KeySet, output: Bytes) -> Result<Reply> {
         let mut charge = Charge::new(&self.query);
         charge.add(output.len())?;
-        Ok(Reply { worker, output, _charge: charge })
+        let first_key = keys.ranges().first().map(|range| range.first);
+        Ok(Reply { first_key, output, _charge: charge })
     }
 }
 
@@ -296,7 +297,7 @@ impl Backend for Scatter {
         };
         let mut replies = here.node.read(query, spread).await?;
         // So that every querier adds them up alike.
-        replies.sort_by_key(|reply| reply.worker);
+        replies.sort_by_key(|reply| reply.first_key);
         Ok(replies.into_iter().map(|reply| reply.output).collect())
     }
 }
