@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use treering_core::{Headroom, Workspace};
+use treering_core::{Headroom, KeyScheme, Workspace};
 use treering_map::{ALL_OWN_UP_TO, Roles, Settings};
 
 #[derive(Clone, Debug)]
@@ -19,6 +19,8 @@ pub struct Config {
     pub retention: Option<Duration>,
     pub max_future: Option<Duration>,
     pub ranges_per_writer: Option<u32>,
+    /// The scheme of the map that the node would create in an empty prefix.
+    pub key_scheme: Option<KeyScheme>,
     /// How many it may keep busy, which sets the wanted number of writers.
     pub cores: usize,
     /// A writer with data to write starts one log PUT each time this passes.
@@ -70,6 +72,7 @@ impl Config {
             retention: None,
             max_future: None,
             ranges_per_writer: None,
+            key_scheme: None,
             cores: 1,
             log_interval: Duration::from_millis(200),
             flush_bytes: 128 << 20,

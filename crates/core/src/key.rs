@@ -5,10 +5,10 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::{MatchOp, Matcher, Tenant};
 
-const SALT_BITS: u32 = 2;
-const SPREAD_BITS: u32 = 32;
-const SALT_MASK: u64 = !(u64::MAX >> SALT_BITS);
-const SPREAD_MASK: u64 = (1 << SPREAD_BITS) - 1;
+pub(crate) const SALT_BITS: u32 = 2;
+pub(crate) const SPREAD_BITS: u32 = 32;
+pub(crate) const SALT_MASK: u64 = !(u64::MAX >> SALT_BITS);
+pub(crate) const SPREAD_MASK: u64 = (1 << SPREAD_BITS) - 1;
 
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
@@ -16,7 +16,7 @@ const SPREAD_MASK: u64 = (1 << SPREAD_BITS) - 1;
 pub struct Key(pub u64);
 
 impl Key {
-    /// The key of a series or stream: 2 bits of `labels_hash`, 30 bits of the hash of tenant and
+    /// The key of a stream, or of a series [by name](crate::KeyScheme::ByName): 2 bits of `labels_hash`, 30 bits of the hash of tenant and
     /// name (the metric or service), and 32 more bits of `labels_hash`.
     #[inline]
     pub fn named(tenant_seed: u64, name: &str, labels_hash: u64) -> Self {
@@ -35,6 +35,14 @@ impl Key {
     pub fn trace(tenant_seed: u64, trace_id: &[u8; 16]) -> Self {
         Self(xxh3_64_with_seed(trace_id, tenant_seed))
     }
+}
+
+/// The only values that a selector allows a label, if it lists them.
+pub(crate) fn named_values<'a>(label: &str, matchers: &'a [Matcher]) -> Option<Vec<&'a str>> {
+    matchers
+        .iter()
+        .filter(|m| m.name() == label && matches!(m.op(), MatchOp::Equal | MatchOp::Regex))
+        .find_map(Matcher::literals)
 }
 
 /// The keys from `first` to `last`, both included.
@@ -82,11 +90,7 @@ impl KeySet {
 
     /// The keys that a selector can match, where `label` is the one that names the key.
     pub fn matching(tenant: &Tenant, label: &str, matchers: &[Matcher]) -> Self {
-        let names = matchers
-            .iter()
-            .filter(|m| m.name() == label && matches!(m.op(), MatchOp::Equal | MatchOp::Regex))
-            .find_map(Matcher::literals);
-        match names {
+        match named_values(label, matchers) {
             Some(names) => names.into_iter().flat_map(|name| Self::named(tenant, name).0).collect(),
             None => Self::all(),
         }

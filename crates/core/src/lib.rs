@@ -9,6 +9,7 @@ pub mod imports;
 pub mod internal;
 mod joint;
 mod key;
+mod key_scheme;
 mod labels;
 pub mod literal;
 mod matcher;
@@ -43,6 +44,7 @@ pub use file::{
 };
 pub use joint::{Joint, WeakJoint};
 pub use key::{Key, KeyRange, KeySet};
+pub use key_scheme::{JOB_LABEL, KeyLabels, KeyScheme};
 pub use labels::{CLASH_SUFFIX, Labels, LabelsRef, METRIC_NAME, MetadataNames, SERVICE_NAME};
 pub use matcher::{MatchOp, Matcher, parse_selectors};
 pub use overrides::{Overrides, TenantLimits};

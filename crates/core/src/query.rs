@@ -14,7 +14,9 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use treering_budget::{Account, Rank, Task, Topic};
 
-use crate::{DatabaseId, Error, Labels, Matcher, Result, TENANT_LABEL, Tenant, Timestamp};
+use crate::{
+    DatabaseId, Error, KeyScheme, Labels, Matcher, Result, TENANT_LABEL, Tenant, Timestamp,
+};
 
 const DISPLACED: &str = "original_";
 
@@ -101,6 +103,7 @@ pub struct Query {
     /// Whether this is one tenant's part of a query across several.
     is_member: bool,
     limits: QueryLimits,
+    key_scheme: KeyScheme,
     usage: Arc<Usage>,
 }
 
@@ -143,7 +146,18 @@ impl Drop for Usage {
 
 impl Query {
     pub fn new(tenant: Tenant, limits: QueryLimits) -> Self {
-        Self { tenant, is_member: false, limits, usage: Arc::default() }
+        let key_scheme = KeyScheme::default();
+        Self { tenant, is_member: false, limits, key_scheme, usage: Arc::default() }
+    }
+
+    /// The same query, of a cluster with this scheme.
+    #[must_use]
+    pub fn keyed(self, key_scheme: KeyScheme) -> Self {
+        Self { key_scheme, ..self }
+    }
+
+    pub fn key_scheme(&self) -> KeyScheme {
+        self.key_scheme
     }
 
     /// Stands for the query whose task is running, where only its account is known.

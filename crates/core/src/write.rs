@@ -96,6 +96,11 @@ pub trait Sink: Send + Sync + 'static {
         Ok(Refusals::default())
     }
 
+    /// The scheme by which its batches must be keyed. It never changes.
+    fn key_scheme(&self) -> crate::KeyScheme {
+        crate::KeyScheme::default()
+    }
+
     /// The policy by which to decode a request that has just arrived, if this has one.
     async fn policy_for_write(&self) -> Result<Option<WritePolicy>> {
         Ok(None)

@@ -46,7 +46,11 @@ impl Old {
 
     /// Starts a node a day after the bucket was left.
     async fn start(&self, seed: u64, roles: Roles) -> Result<Map> {
-        let node = Newcomer { roles, started_at: self.map.time.plus_nanos(nanos(DAY)) };
+        let node = Newcomer {
+            roles,
+            started_at: self.map.time.plus_nanos(nanos(DAY)),
+            key_scheme: Default::default(),
+        };
         Ok(load_map(&self.bucket, node, &mut StdRng::seed_from_u64(seed)).await?.1)
     }
 

@@ -24,8 +24,8 @@ use crate::{
 };
 use treering_core::{
     Batch, Changes, Cutoffs, DatabaseId, Erased, Erasure, FileList, FileMeta, Key, KeyRange,
-    KeySet, Query, Refusals, Result, Selection, Sink, Survey, Territory, TimeRange, Timestamp,
-    Workspace,
+    KeyScheme, KeySet, Query, Refusals, Result, Selection, Sink, Survey, Territory, TimeRange,
+    Timestamp, Workspace,
 };
 use treering_files::{Cache, FileWriter, Files};
 
@@ -43,6 +43,7 @@ pub struct Local {
     first_own_epoch: u32,
     is_helped: bool,
     workspace: Workspace,
+    key_scheme: KeyScheme,
     epochs: Arc<RwLock<Vec<Epoch>>>,
     hidden: Arc<Mutex<Erased>>,
 }
@@ -107,11 +108,18 @@ impl Local {
             first_own_epoch: 0,
             is_helped: false,
             workspace: Workspace::default(),
+            key_scheme: KeyScheme::default(),
             epochs: Arc::default(),
             hidden: Arc::default(),
         };
         local.scale(Timestamp::MIN, 1).await?;
         Ok(local)
+    }
+
+    /// Sets the scheme of keys, before any write.
+    #[must_use]
+    pub fn keyed(self, key_scheme: KeyScheme) -> Self {
+        Self { key_scheme, ..self }
     }
 
     /// Sets the worker that [`Backend::scatter`] runs.
@@ -323,7 +331,8 @@ impl Local {
 
     /// A shard of the whole key space.
     pub fn shard(&self, query: &Query) -> Shard {
-        Shard { query: query.clone(), keys: KeySet::all(), databases: Arc::new(self.clone()) }
+        let query = query.clone().keyed(self.key_scheme);
+        Shard { query, keys: KeySet::all(), databases: Arc::new(self.clone()) }
     }
 
     fn files(&self, id: DatabaseId) -> Files {
@@ -341,7 +350,11 @@ impl Local {
         let ends = epochs.iter().skip(1).map(|epoch| epoch.start).chain([Timestamp::MAX]);
         let bounded = epochs.iter().zip(ends).flat_map(|(epoch, end)| {
             let time = TimeRange::new(epoch.start, end);
-            epoch.databases.iter().map(move |db| (db.clone(), Bounds { keys: db.keys, time }))
+            let key_scheme = self.key_scheme;
+            epoch
+                .databases
+                .iter()
+                .map(move |db| (db.clone(), Bounds { keys: db.keys, time, key_scheme }))
         });
         bounded.collect()
     }
@@ -349,6 +362,10 @@ impl Local {
 
 #[async_trait]
 impl Sink for Local {
+    fn key_scheme(&self) -> KeyScheme {
+        self.key_scheme
+    }
+
     async fn write(&self, batch: Arc<dyn Batch>) -> Result<Refusals> {
         let databases = self.databases();
         let mut parts = BTreeMap::<usize, Vec<u32>>::new();
@@ -411,7 +428,7 @@ impl Databases for Local {
     async fn changes(&self, _: &Query, scope: &Scope) -> Result<Option<Survey>> {
         let mut databases = Vec::new();
         let mut territories = Vec::new();
-        for (database, Bounds { keys, time }) in self.databases() {
+        for (database, Bounds { keys, time, .. }) in self.databases() {
             if scope.keys.overlaps(keys) && scope.time.overlaps(time) {
                 databases.push((database.id, database.changes.lock().clone()));
                 territories.push(Territory { database: database.id, keys, time });

@@ -14,8 +14,8 @@ use futures::{
 use serde::{Deserialize, Serialize};
 
 use treering_core::{
-    Batch, Erased, Error, FileList, FileMeta, Key, KeyRange, Query, Refusals, Result, Selection,
-    Signal, Tenant, TimeRange, Timestamp, Workspace,
+    Batch, Erased, Error, FileList, FileMeta, Key, KeyRange, KeyScheme, Query, Refusals, Result,
+    Selection, Signal, Tenant, TimeRange, Timestamp, Workspace,
 };
 use treering_files::{FileWriter, Files};
 
@@ -24,10 +24,13 @@ use treering_files::{FileWriter, Files};
 pub struct Bounds {
     pub keys: KeyRange,
     pub time: TimeRange,
+    /// How a record's labels make its key.
+    pub key_scheme: KeyScheme,
 }
 
 impl Bounds {
-    pub const ALL: Self = Self { keys: KeyRange::ALL, time: TimeRange::ALL };
+    pub const ALL: Self =
+        Self { keys: KeyRange::ALL, time: TimeRange::ALL, key_scheme: KeyScheme::ByJob };
 
     #[inline]
     pub fn contains(&self, key: Key, time: Timestamp) -> bool {

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use treering_core::{
-    Batch, Error, Labels, Refusals, Result, Tenant, Timestamp, relabel::Relabelling,
+    Batch, Error, KeyScheme, Labels, Refusals, Result, Tenant, Timestamp, relabel::Relabelling,
 };
 use treering_logs::FineClocks;
 
@@ -29,6 +29,7 @@ impl SeenMetadata {
 
 pub(crate) struct Context<'a> {
     pub tenant: &'a Tenant,
+    pub key_scheme: KeyScheme,
     /// Dates metric metadata, which has no time of its own. No record is ever given it.
     pub now: Timestamp,
     /// See [`treering_core::Sink::identity_switch`].

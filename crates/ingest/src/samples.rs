@@ -5,12 +5,14 @@ use std::{hash::BuildHasher, sync::Arc};
 
 use foldhash::HashSet;
 use treering_core::{
-    Batch, Labels, LabelsRef, METRIC_NAME, Reason, Refusals, Result, TimeRange, Timestamp,
+    Batch, JOB_LABEL, KeyScheme, Labels, LabelsRef, METRIC_NAME, Reason, Refusals, Result,
+    TimeRange, Timestamp,
     internal::{self, Exemplar, Metadata},
 };
 use treering_logs::LogBatchBuilder;
 use treering_metrics::{
-    Histogram, RECORDED_BY, Recorder, SampleBatch, Source, Variant, list_replica_labels,
+    Histogram, RECORDED_BY, REPLICA_LIST_LABEL, Recorder, ReplicaLabels, SampleBatch, Source,
+    Variant, list_replica_labels,
 };
 
 use crate::{
@@ -96,7 +98,7 @@ impl<'a> Samples<'a> {
                 period,
                 context.last_removal,
             )),
-            batch: SampleBatch::new(context.tenant),
+            batch: SampleBatch::keyed(context.tenant, context.key_scheme),
             exemplars: None,
             metadata: None,
             described: HashSet::default(),
@@ -125,10 +127,19 @@ impl<'a> Samples<'a> {
         self.batch.reserve(series, label_bytes);
     }
 
+    /// The [`length_bit`] of each label that needs a closer look.
+    #[inline]
+    fn unusual_lengths(&self) -> u64 {
+        self.replica_lengths | length_bit(RECORDED_BY.len()) | length_bit(REPLICA_LIST_LABEL.len())
+    }
+
     /// Zero in place of some labels' `lengths`, if no search would find anything. Many series may share them.
     pub fn lengths_that_matter(&self, labels: &LabelsRef<'_>, lengths: u64) -> u64 {
-        let is_sought = |name| name == RECORDED_BY || self.context.replica_labels.contains(&name);
-        let may_be_sought = lengths & (self.replica_lengths | length_bit(RECORDED_BY.len())) != 0;
+        let is_sought = |name| {
+            matches!(name, RECORDED_BY | REPLICA_LIST_LABEL)
+                || self.context.replica_labels.contains(&name)
+        };
+        let may_be_sought = lengths & self.unusual_lengths() != 0;
         if may_be_sought && labels.clone().any(|(name, _)| is_sought(name)) { lengths } else { 0 }
     }
 
@@ -207,10 +218,9 @@ impl<'a> Samples<'a> {
     #[inline]
     fn start(&mut self, labels: &LabelsRef<'_>, count: usize, lengths: u64) -> Result<()> {
         let packed = labels.packed();
-        let unusual = self.replica_lengths | length_bit(RECORDED_BY.len());
         let leads = packed.starts_with("\x08__name__");
         if leads
-            && lengths & unusual == 0
+            && lengths & self.unusual_lengths() == 0
             && count <= MAX_LABELS
             && packed.len() <= MAX_LABELS_BYTES
         {
@@ -238,6 +248,14 @@ impl<'a> Samples<'a> {
                 );
                 self.refused = Some((Reason::Malformed, cause));
             }
+            Ok(()) if self.is_replica_by_job(labels) => {
+                let cause = format!(
+                    "{JOB_LABEL} cannot be a replica label under --keys {}, as it is in {}",
+                    self.context.key_scheme,
+                    describe(labels)
+                );
+                self.refused = Some((Reason::Malformed, cause));
+            }
             Ok(()) => {
                 self.refused = None;
                 let names = self.context.replica_labels;
@@ -251,6 +269,13 @@ impl<'a> Samples<'a> {
             }
             Err(refused) => self.refused = Some(refused),
         }
+    }
+
+    /// Replicas that differ in their job would lie in two shards, and so be counted twice.
+    fn is_replica_by_job(&self, labels: &LabelsRef<'_>) -> bool {
+        let lists_job = |list| ReplicaLabels::of(list).contains(JOB_LABEL);
+        self.context.key_scheme != KeyScheme::ByName
+            && labels.get(REPLICA_LIST_LABEL).is_some_and(lists_job)
     }
 
     /// Returns 64 bits of the current series' hash, unless it is refused.

@@ -305,7 +305,7 @@ impl Ingest {
                 let unclaimed = self.unclaimed(&decoded).await?;
                 let write = |claims| self.write(Some(claims));
                 shared.moves =
-                    otlp::settle(permit.tenant(), &decoded.deltas, &erased, &unclaimed, write)
+                    otlp::settle(permit.tenant(), self.sink.key_scheme(), &decoded.deltas, &erased, &unclaimed, write)
                         .await?;
                 if shared.moves.is_empty() {
                     return Ok(decoded);
@@ -410,6 +410,7 @@ impl Ingest {
             relabel: if is_as_stored { &no_rules } else { &policy.terms(&tenant).relabel },
             map_time: *map_time,
             is_import,
+            key_scheme: self.sink.key_scheme(),
             version_5_from: self.sink.version_5_from(),
             tenant: claims.as_ref().unwrap_or(&tenant),
             memory: Memory::new(&take_memory),

@@ -205,7 +205,7 @@ async fn verify(source: &Source, file: &FileMeta, bounds: Bounds) -> Result<u64>
             |bounds: Bounds| bounds.contains(key, run.first) && bounds.contains(key, run.last);
         if !within(bounds) {
             return fault("a line lies outside its database's keys or times");
-        } else if !within(Bounds { keys: file.keys, time: file.time }) {
+        } else if !within(Bounds { keys: file.keys, time: file.time, ..bounds }) {
             return fault("a line lies outside the keys or times that the manifest gives");
         }
     }

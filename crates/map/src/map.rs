@@ -9,7 +9,7 @@ use std::{
 };
 
 use serde::{Deserialize, Serialize};
-use treering_core::{DatabaseId, Key, KeyRange, KeySet, TimeRange, Timestamp, nanos};
+use treering_core::{DatabaseId, Key, KeyRange, KeyScheme, KeySet, TimeRange, Timestamp, nanos};
 use treering_engine::Bounds;
 
 use crate::{
@@ -217,6 +217,9 @@ pub struct Map {
     #[serde(default)]
     pub policy: crate::policy::PolicyState,
     pub max_future: Duration,
+    /// It is chosen when the map is created, and never changes.
+    #[serde(default = "KeyScheme::of_earlier_releases")]
+    pub key_scheme: KeyScheme,
     pub ranges_per_writer: u32,
     pub scaling: Scaling,
     /// The number of writers that the present load calls for.
@@ -280,6 +283,7 @@ impl Map {
             is_retention_commanded: false,
             policy: Default::default(),
             max_future: DEFAULT_MAX_FUTURE,
+            key_scheme: KeyScheme::default(),
             ranges_per_writer: DEFAULT_RANGES_PER_WRITER,
             scaling: Scaling::Automatic,
             wanted_writers: 1,
@@ -435,7 +439,11 @@ impl Map {
         let epoch = &self.epochs[index];
         Placement {
             id: DatabaseId { epoch: epoch.id, range: range as u32 },
-            bounds: Bounds { keys: epoch.keys(range), time: self.epoch_time(index) },
+            bounds: Bounds {
+                keys: epoch.keys(range),
+                time: self.epoch_time(index),
+                key_scheme: self.key_scheme,
+            },
             holding: epoch.holdings[range],
         }
     }

@@ -1,7 +1,7 @@
 //! What a node tells operators: the cluster's status and its own counters.
 
 use serde::{Deserialize, Serialize};
-use treering_core::{Key, Timestamp};
+use treering_core::{Key, KeyScheme, Timestamp};
 
 use crate::{Cordon, Roles, Scaling};
 
@@ -17,6 +17,8 @@ pub struct Status {
     pub floor: Timestamp,
     pub retention_seconds: u64,
     pub max_future_seconds: u64,
+    #[serde(default = "KeyScheme::of_earlier_releases")]
+    pub key_scheme: KeyScheme,
     pub ranges_per_writer: u32,
     pub scaling: Scaling,
     pub wanted_writers: u32,

@@ -4,7 +4,7 @@
 //! at its start, after which no node of an earlier release can serve.
 
 use serde::{Deserialize, Serialize};
-use treering_core::Timestamp;
+use treering_core::{KeyScheme, Timestamp};
 
 use crate::{Holding, Map, Secret, Token};
 
@@ -29,7 +29,11 @@ pub struct OpenAtUpgrade {
 
 impl Map {
     pub(crate) fn unversioned(nonce: u64, secret: Secret) -> Self {
-        Self { versions: [(UNVERSIONED, Timestamp::MIN)].into(), ..Self::empty(nonce, secret.0) }
+        Self {
+            versions: [(UNVERSIONED, Timestamp::MIN)].into(),
+            key_scheme: KeyScheme::of_earlier_releases(),
+            ..Self::empty(nonce, secret.0)
+        }
     }
 
     pub fn version(&self) -> u32 {

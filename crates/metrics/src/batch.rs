@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use treering_core::{Batch, Fence, Key, LabelsRef, Signal, Tenant, Timestamp};
+use treering_core::{Batch, Fence, Key, KeyScheme, LabelsRef, Signal, Tenant, Timestamp};
 
 use crate::{
     Histogram,
@@ -18,6 +18,7 @@ pub struct SampleBatch {
     pub deltas: Vec<Range<u32>>,
     tenant: Tenant,
     hasher: Hasher,
+    key_scheme: KeyScheme,
     labels: String,
     series: Vec<Series>,
     /// The key of the last series.
@@ -47,8 +48,14 @@ const LABELLED_ROWS_AHEAD: usize = 4;
 const FLOAT: u32 = u32::MAX;
 
 impl SampleBatch {
+    /// A batch for a table of its own. One for a cluster must be [`Self::keyed`] by that cluster's scheme.
     pub fn new(tenant: &Tenant) -> Self {
+        Self::keyed(tenant, KeyScheme::default())
+    }
+
+    pub fn keyed(tenant: &Tenant, key_scheme: KeyScheme) -> Self {
         Self {
+            key_scheme,
             fence: None,
             deltas: Vec::new(),
             tenant: tenant.clone(),
@@ -80,7 +87,7 @@ impl SampleBatch {
     /// Starts one variant of a series.
     #[inline]
     pub fn variant(&mut self, labels: LabelsRef<'_>, variant: Variant) {
-        let identity = self.hasher.identify(labels.packed());
+        let identity = self.hasher.identify(labels.packed(), self.key_scheme);
         // SAFETY: the text is not changed.
         let free = unsafe { self.labels.as_mut_vec() }.spare_capacity_mut();
         // Stores to memory that is not at hand would hold up the hashing of the next series.

@@ -403,7 +403,7 @@ impl<'a> ParsedPart<'a> {
             let number = self.labelled.len() as u32;
             let group = labeller.group(&self.symbols, number);
             self.symbols.spell(self.symbols.labels_of(number), &mut labeller.packed);
-            let found = labeller.hasher.identify(&labeller.packed);
+            let found = labeller.hasher.identify(&labeller.packed, bounds.key_scheme);
             Bounds { keys: bounds.keys, ..Bounds::ALL }.check(found.key, Timestamp(0))?;
             let hash = ShortHash::of(found.hash, variant);
             self.series[first_series + position].prefix = hash.prefix;

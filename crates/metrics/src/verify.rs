@@ -30,7 +30,7 @@ pub async fn verify(
     let mut lives = HashMap::<Id, (u128, Millis)>::new();
     verify_kind(files, list, |&Run::<Labels> { id, times, values }| {
         let (tenant, labels) = unpack_stored(values[0].packed());
-        let identity = Hasher::new(tenant).identify(labels);
+        let identity = Hasher::new(tenant).identify(labels, bounds.key_scheme);
         let last = times.get(1).or(marks.ended_ms.get(&id)).map_or(i64::MAX, |&ms| ms);
         let known = lives.get(&id).map_or(Millis::EMPTY, |entry| entry.1);
         let life = known.include(marks.first_ms(id, times[0])).include(last);

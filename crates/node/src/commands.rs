@@ -22,6 +22,10 @@ const FLOOR_SLACK: Duration = Duration::from_secs(300);
 
 /// Logs the flags of this node that are not in force, whenever those change.
 pub(crate) async fn keep_warning_of_ignored_flags(cx: Arc<Context>) {
+    let in_force = cx.view.map().key_scheme;
+    if let Some(wanted) = cx.config.key_scheme.filter(|&wanted| wanted != in_force) {
+        tracing::warn!("this node's --keys {wanted} is ignored: the bucket is {in_force} for good");
+    }
     let flags = cx.config.settings();
     let mut logged = Vec::new();
     loop {

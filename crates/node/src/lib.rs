@@ -34,8 +34,8 @@ use treering_context::{
 };
 use treering_coordinator::{Candidate, Coordinator, time_probe};
 use treering_core::{
-    Batch, Query, Refusals, Result, Signal, Sink, Tenant, Timestamp, WritePolicy, policy::Policy,
-    wire,
+    Batch, KeyScheme, Query, Refusals, Result, Signal, Sink, Tenant, Timestamp, WritePolicy,
+    policy::Policy, wire,
 };
 use treering_database::{
     Newcomer,
@@ -84,7 +84,8 @@ impl Node {
         let probed_at = env.clock.monotonic();
         let store_time = bootstrap::prove_conditions(&limited, &mut random).await?;
         let sent_at = env.clock.monotonic();
-        let newcomer = Newcomer { roles: config.roles, started_at: store_time };
+        let key_scheme = config.key_scheme.unwrap_or_default();
+        let newcomer = Newcomer { roles: config.roles, started_at: store_time, key_scheme };
         let map = bootstrap::load_map(&limited, newcomer, &mut random).await?;
         let store_clock = StoreClock::new(store_time, probed_at, sent_at);
         let view = View::new(env.clock.clone(), store_clock, map, sent_at);
@@ -432,6 +433,10 @@ impl Sink for Node {
 
     async fn erased(&self, batch: &Arc<dyn Batch>) -> Result<Refusals> {
         self.refuse_erased(batch).await
+    }
+
+    fn key_scheme(&self) -> KeyScheme {
+        self.map().key_scheme
     }
 
     async fn policy_for_write(&self) -> Result<Option<WritePolicy>> {

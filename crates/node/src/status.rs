@@ -61,6 +61,7 @@ pub(crate) async fn gather(cx: &Context, reader: &Reader, map: &Map) -> Status {
         floor: map.floor,
         retention_seconds: map.retention.as_secs(),
         max_future_seconds: map.max_future.as_secs(),
+        key_scheme: map.key_scheme,
         ranges_per_writer: map.ranges_per_writer,
         scaling: map.scaling,
         wanted_writers: map.wanted_writers,

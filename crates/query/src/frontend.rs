@@ -16,7 +16,7 @@ use axum::{
 use metrics::histogram;
 use scopeguard::{ScopeGuard, guard};
 use treering_core::{
-    Charge, Error, Overrides, Query, QueryLimits, Result, Tenant,
+    Charge, Error, KeyScheme, Overrides, Query, QueryLimits, Result, Tenant,
     budget::{Budget, Rank, Refusal, Topic},
 };
 use treering_eval::{Confinement, http::Params};
@@ -39,6 +39,7 @@ pub(crate) const CLIENT_LEFT: u16 = 499;
 #[derive(Clone)]
 pub struct Frontend {
     pub limits: QueryLimits,
+    pub key_scheme: KeyScheme,
     pub overrides: Overrides,
     pub budget: Budget,
     pub registry: Registry,
@@ -57,7 +58,7 @@ impl Frontend {
         let limits = tenant
             .members()
             .fold(self.limits, |limits, member| self.overrides.query_limits(&member, limits));
-        Query::new(tenant, limits).on(Some(account))
+        Query::new(tenant, limits).keyed(self.key_scheme).on(Some(account))
     }
 
     /// Runs a query where operators can see and stop it.
@@ -195,6 +196,7 @@ mod tests {
         const SHARE: u64 = 320 << 20;
         let config = Config { query_bytes: SHARE, ..Config::default() };
         let frontend = Frontend {
+            key_scheme: KeyScheme::default(),
             budget: Budget::start(config, Handle::current()).unwrap(),
             limits: QueryLimits { memory_bytes: SHARE, ..QueryLimits::default() },
             overrides: Overrides::default(),

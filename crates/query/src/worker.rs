@@ -97,6 +97,7 @@ impl Worker {
         let budget = self.budget.clone();
         let tenant = assignment.tenant.clone();
         let query = Query::new(tenant.clone(), assignment.limits)
+            .keyed(self.node.map().key_scheme)
             .reading(tenant, assignment.is_member)
             .on(Account::current());
         let used_before = query.rank().used;

@@ -11,8 +11,8 @@ pub struct Output {
 }
 
 impl Output {
-    pub fn new(tenant: &Tenant) -> Self {
-        Self { batch: SampleBatch::new(tenant), is_too_large: false }
+    pub fn new(tenant: &Tenant, sink: &dyn Sink) -> Self {
+        Self { batch: SampleBatch::keyed(tenant, sink.key_scheme()), is_too_large: false }
     }
 
     pub fn add(&mut self, series: &Labels, millis: i64, value: f64) {

@@ -1,6 +1,6 @@
 //! The number under which a database stores a series, which decides its neighbours in files.
 
-use treering_core::{Key, KeyRange, LabelsRef};
+use treering_core::{Key, KeyRange, KeyScheme, LabelsRef};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::replica::{REPLICA_LIST_LABEL, ReplicaLabels};
@@ -8,7 +8,7 @@ use crate::replica::{REPLICA_LIST_LABEL, ReplicaLabels};
 /// Files keep series in this order.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Id {
-    /// The high half of its key, which a metric name fixes but for two bits.
+    /// The high half of its key, which its [`KeyScheme`] makes of its name, job and target.
     pub family: u32,
     /// [`group_of`] its labels, or 0 for a series that was made in format 1.
     pub group: u32,
@@ -61,12 +61,15 @@ impl Id {
     #[inline]
     pub fn names(self) -> [Option<u32>; 2] {
         let service = self.group >> (BITS[CLUSTER] + BITS[TARGET]);
-        [Some(self.family & UNSALTED), (service != 0).then_some(service | !UNSALTED)]
+        [
+            Some(self.family & KeyScheme::NAME_BITS_OF_FAMILY),
+            (service != 0).then_some(service | !LAST_METRIC),
+        ]
     }
 
     /// Whether one of those names stands for a metric.
     pub fn names_metric(name: u32) -> bool {
-        name <= UNSALTED
+        name <= LAST_METRIC
     }
 
     /// Equal for one service's series of one family.
@@ -76,8 +79,8 @@ impl Id {
     }
 }
 
-/// The bits of a family that its metric name fixes.
-const UNSALTED: u32 = u32::MAX >> 2;
+/// The hashes of metrics are at most this, and those of services above it.
+const LAST_METRIC: u32 = u32::MAX >> 2;
 
 const NAMESPACE: usize = 0;
 const SERVICE: usize = 1;

@@ -1,6 +1,8 @@
 //! The numbers that stand for a series: its hash between nodes, and its key in the map.
 
-use treering_core::{Key, KeyRange, KeySet, Labels, LabelsRef, METRIC_NAME, Tenant};
+use treering_core::{
+    JOB_LABEL, Key, KeyLabels, KeyRange, KeyScheme, KeySet, Labels, LabelsRef, METRIC_NAME, Tenant,
+};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed, xxh3_128};
 
 use crate::{
@@ -11,9 +13,9 @@ use crate::{
 
 const ORDINAL_MASK: u64 = u32::MAX as u64;
 
-/// A series' id is its family (the high half of its key, which a metric name fixes but for two
-/// bits), then its ordinal: a number above that of every earlier series of that family.
-/// So ids sort a name's series together, and a new series never renumbers another.
+/// A series' id is its family (the high half of its key: see [`KeyScheme`]),
+/// then its ordinal: a number above that of every earlier series of that family.
+/// So ids sort a family's series together, and a new series never renumbers another.
 #[inline]
 pub fn series_id(family: u32, ordinal: u32) -> u64 {
     u64::from(family) << 32 | u64::from(ordinal)
@@ -144,49 +146,45 @@ impl Hasher {
     }
 
     #[inline]
-    pub fn identify(&mut self, packed: &str) -> Identity {
+    pub fn identify(&mut self, packed: &str, scheme: KeyScheme) -> Identity {
         let hash = self.hash(packed);
-        // A next name that sorts after `_` rules out the replica label.
-        if let Some((name, rest)) = leading_name(packed)
-            && matches!(rest.as_bytes(), [] | [1..0x40, b'`'..=0xff, ..])
-        {
-            return Identity { hash, key: self.key(name, hash) };
-        }
-        let mut name = "";
-        let mut replica_labels = None;
-        for label in LabelsRef::from_packed(packed) {
-            match label {
-                (METRIC_NAME, value) => name = value,
-                (RECORDED_BY | REPLICA_LABEL, _) => replica_labels = Some(ReplicaLabels::default()),
-                (REPLICA_LIST_LABEL, list) => replica_labels = Some(ReplicaLabels::of(list)),
-                // Names are sorted, and all of those begin with an underscore.
-                (other, _) if other.as_bytes().first() <= Some(&b'_') => {}
-                _ => break,
+        let mut labels = KeyLabels::default();
+        let mut hidden = None;
+        for (name, value) in LabelsRef::from_packed(packed) {
+            match name {
+                RECORDED_BY | REPLICA_LABEL => hidden = Some(ReplicaLabels::default()),
+                REPLICA_LIST_LABEL => hidden = Some(ReplicaLabels::of(value)),
+                _ => labels.note(name, value),
             }
         }
-        let Some(replica_labels) = replica_labels else {
-            return Identity { hash, key: self.key(name, hash) };
+        let key = match hidden {
+            None => scheme.series_key(self.seed, &labels, hash as u64),
+            Some(hidden) => self.shown_key(packed, hidden, scheme),
         };
-        self.scratch.clear();
-        LabelsRef::from_packed(packed)
-            .filter(|(name, _)| *name != RECORDED_BY && !replica_labels.contains(name))
-            .for_each(|(name, value)| Labels::pack(&mut self.scratch, name, value));
-        let merged_hash = xxh3_128(self.scratch.as_bytes()) ^ self.tenant_hash;
-        Identity { hash, key: self.key(name, merged_hash) }
+        Identity { hash, key }
     }
 
+    /// The key of a stored series. Its family holds all that the scheme decides.
     #[inline]
-    fn key(&self, name: &str, hash: u128) -> Key {
-        Key::named(self.seed, name, hash as u64)
+    pub fn key_in(&mut self, family: u32, packed: &str) -> Key {
+        Key(series_id(family, self.identify(packed, KeyScheme::ByName).key.0 as u32))
     }
-}
 
-/// The metric name and the labels after it, where it comes first and is short, as nearly all do.
-#[inline]
-fn leading_name(packed: &str) -> Option<(&str, &str)> {
-    let rest = packed.strip_prefix("\x08__name__")?;
-    let length = *rest.as_bytes().first().filter(|&&length| length < 0x40)?;
-    rest.get(1..)?.split_at_checked(length.into())
+    fn shown_key(&mut self, packed: &str, hidden: ReplicaLabels<'_>, scheme: KeyScheme) -> Key {
+        self.scratch.clear();
+        let mut labels = KeyLabels::default();
+        for (name, value) in LabelsRef::from_packed(packed) {
+            let is_shown = name != RECORDED_BY && !hidden.contains(name);
+            if is_shown {
+                Labels::pack(&mut self.scratch, name, value);
+            }
+            // Selectors find series by these two, so they count even if they are listed.
+            if is_shown || matches!(name, METRIC_NAME | JOB_LABEL) {
+                labels.note(name, value);
+            }
+        }
+        scheme.series_key(self.seed, &labels, self.hash(&self.scratch) as u64)
+    }
 }
 
 /// Appends the stored form of a series: its tenant as a first label, then its labels. The first

@@ -27,7 +27,9 @@ async fn with_history(days: u32, ranges: u32, listed_dormant_databases: usize) -
     let epoch =
         |age| (days_ago(&world, f64::from(age) / 2.0), [ranges, 4 * ranges][age as usize % 2]);
     let history = Vec::from_iter((0..=2 * days).rev().map(epoch));
-    bootstrap::init(Client::new(&world, None, true), &history, [0; 32]).await.unwrap();
+    bootstrap::init(Client::new(&world, None, true), &history, Default::default(), [0; 32])
+        .await
+        .unwrap();
     world.add_machines(3);
     sleep(seconds(40)).await;
     assert!(world.store.map().unwrap().epochs[1].is_archived());

@@ -201,11 +201,14 @@ fn a_history_takes_a_backfill_in_its_own_epochs() {
         let history = [(days_ago(20), 2), (days_ago(10), 5), (days_ago(2), 3)];
         let store = || Client::new(&world, None, true);
         assert!(matches!(
-            init(store(), &[history[1], history[0]], [0; 32]).await,
+            init(store(), &[history[1], history[0]], Default::default(), [0; 32]).await,
             Err(Error::Invalid(_))
         ));
-        assert_eq!(init(store(), &history, [1; 32]).await, Ok(true));
-        assert_eq!(init(store(), &[(Timestamp(0), 1)], [2; 32]).await, Ok(false));
+        assert_eq!(init(store(), &history, Default::default(), [1; 32]).await, Ok(true));
+        assert_eq!(
+            init(store(), &[(Timestamp(0), 1)], Default::default(), [2; 32]).await,
+            Ok(false)
+        );
         world.add_machines(3);
         let cluster = Cluster { clients: Clients::new(&world), world: world.clone() };
         for days in [25, 15, 5, 0] {
@@ -227,7 +230,9 @@ fn a_history_takes_a_backfill_in_its_own_epochs() {
 fn nodes_that_start_together_share_the_databases_and_are_ready_only_once_writes_are_quick() {
     let scenario = async |seed| {
         let world = World::new(seed, Config::new(""), 20..200);
-        init(Client::new(&world, None, true), &[(Timestamp(0), 3)], [0; 32]).await.unwrap();
+        init(Client::new(&world, None, true), &[(Timestamp(0), 3)], Default::default(), [0; 32])
+            .await
+            .unwrap();
         world.add_machines(3);
         let cluster = Cluster { clients: Clients::new(&world), world: world.clone() };
         while world.hosts().iter().any(|host| host.node().is_none_or(|n| n.ready().is_err())) {
@@ -271,10 +276,14 @@ fn a_store_that_ignores_conditions_or_is_down_is_refused_with_the_fix() {
     simulate(async {
         let world = World::new(8, Config::new(""), 20..200);
         world.store.faults.lock().ignores_conditions = true;
-        let error = init(Client::new(&world, None, true), &[], [0; 32]).await.unwrap_err();
+        let error = init(Client::new(&world, None, true), &[], Default::default(), [0; 32])
+            .await
+            .unwrap_err();
         assert!(error.to_string().contains("use a store with conditional writes"), "{error}");
         world.store.faults.lock().is_down = true;
-        let error = init(Client::new(&world, None, true), &[], [1; 32]).await.unwrap_err();
+        let error = init(Client::new(&world, None, true), &[], Default::default(), [1; 32])
+            .await
+            .unwrap_err();
         assert!(error.to_string().contains("check that it exists"), "{error}");
         assert!(world.store.objects.lock().is_empty());
     });

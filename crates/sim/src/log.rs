@@ -127,7 +127,9 @@ fn late_data_in_ten_epochs_of_48_ranges_takes_fewer_puts_than_the_log() {
         let world = World::new(2, Config::new(""), 20..200);
         let day = |ago: i64| world.now().plus_nanos(-ago * DAY.as_nanos() as i64);
         let history = Vec::from_iter((0..=10).rev().map(|ago| (day(ago), 48)));
-        init(Client::new(&world, None, false), &history, [0; 32]).await.unwrap();
+        init(Client::new(&world, None, false), &history, Default::default(), [0; 32])
+            .await
+            .unwrap();
         world.add_machines(3);
         sleep(seconds(15)).await;
         let cluster =

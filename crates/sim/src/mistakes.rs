@@ -131,7 +131,9 @@ fn a_store_whose_conditions_work_only_in_part_is_refused_with_the_cause() {
         simulate(async {
             let world = World::new(39, Config::new(""), 20..200);
             *world.store.faults.lock() = faults;
-            let error = init(Client::new(&world, None, true), &[], [0; 32]).await.unwrap_err();
+            let error = init(Client::new(&world, None, true), &[], Default::default(), [0; 32])
+                .await
+                .unwrap_err();
             assert!(!error.is_transient() && error.to_string().contains(cause), "{error}");
             assert!(world.store.objects.lock().is_empty());
         });

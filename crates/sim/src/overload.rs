@@ -106,7 +106,9 @@ fn parts_that_wait_for_cores_can_each_use_another() {
     simulate(async {
         let world = World::new(0, Config { cores: 3, ..Config::new("") }, 20..200);
         let history = [(world.now().plus_nanos(-nanos(DAY)), 4)];
-        init(Client::new(&world, None, false), &history, [0; 32]).await.unwrap();
+        init(Client::new(&world, None, false), &history, Default::default(), [0; 32])
+            .await
+            .unwrap();
         world.add_machines(1);
         sleep(seconds(15)).await;
         let cluster = Cluster { clients: Clients::new(&world), world };
@@ -169,7 +171,14 @@ fn a_backfill_whose_database_does_not_open_holds_up_no_live_write() {
     simulate(async {
         let world = World::new(0, Config::new(""), 20..200);
         let day = |ago: i64| world.now().plus_nanos(-ago * nanos(DAY));
-        init(Client::new(&world, None, false), &[(day(3), 4), (day(1), 4)], [0; 32]).await.unwrap();
+        init(
+            Client::new(&world, None, false),
+            &[(day(3), 4), (day(1), 4)],
+            Default::default(),
+            [0; 32],
+        )
+        .await
+        .unwrap();
         world.add_machines(1);
         sleep(seconds(15)).await;
         world.store.faults.lock().unwritable = Some("db/0-");

@@ -71,12 +71,15 @@ pub(crate) async fn verify_file(
                 let frame = &extract.frame;
                 let before = due.len();
                 let block_bounds =
-                    Bounds { keys: entry.keys.unwrap_or(file.keys), time: entry.time };
+                    Bounds { keys: entry.keys.unwrap_or(file.keys), time: entry.time, ..bounds };
                 for trace in &frame.traces {
                     for start in trace.rows.clone().map(|row| Timestamp(frame.starts[row as usize]))
                     {
-                        let within =
-                            [bounds, Bounds { keys: file.keys, time: file.time }, block_bounds];
+                        let within = [
+                            bounds,
+                            Bounds { keys: file.keys, time: file.time, ..bounds },
+                            block_bounds,
+                        ];
                         if !within.iter().all(|bounds| bounds.contains(trace.key, start)) {
                             return fault(
                                 "a span lies outside the keys and times of its block, file or database",

@@ -17,7 +17,7 @@ use tokio::{
     net::TcpSocket,
     process::{Child, Command},
 };
-use treering_core::Timestamp;
+use treering_core::{KeyScheme, Timestamp};
 use treering_map::{DEFAULT_RANGES_PER_WRITER, ranges_for};
 
 use crate::{
@@ -53,6 +53,9 @@ pub struct Args {
     /// Past epochs to lay out in a new bucket: each one's start in RFC 3339, and its ranges.
     #[arg(long, value_name = "TIME=RANGES,…", value_delimiter = ',', value_parser = parse_epoch)]
     history: Vec<(Timestamp, u32)>,
+    /// How labels make keys in a new bucket, as for `treering serve`.
+    #[arg(long, env = "TREERING_KEYS", value_name = "SCHEME", default_value_t)]
+    keys: KeyScheme,
     /// How many ranges a new bucket has for each node.
     #[arg(long, env = "TREERING_RANGES_PER_WRITER", default_value_t = DEFAULT_RANGES_PER_WRITER, value_parser = clap::value_parser!(u32).range(1..=64))]
     ranges_per_writer: u32,
@@ -170,8 +173,13 @@ impl Cluster {
         let bucket = BUCKET.parse::<Bucket>()?.with_variables(variables);
         let plain = [(Timestamp::MIN, ranges_for(args.nodes.into(), args.ranges_per_writer))];
         let history = if args.history.is_empty() { &plain[..] } else { &args.history };
-        if !treering_database::init(bucket.connect(Traffic::Command)?, history, rand::random())
-            .await?
+        if !treering_database::init(
+            bucket.connect(Traffic::Command)?,
+            history,
+            args.keys,
+            rand::random(),
+        )
+        .await?
             && !args.history.is_empty()
         {
             eprintln!("{} already holds a cluster, so --history has no effect.", dir.display());

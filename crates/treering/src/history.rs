@@ -1,7 +1,7 @@
 //! `treering init`: past epochs, laid out before a backfill.
 
 use anyhow::{Context, Result, ensure};
-use treering_core::Timestamp;
+use treering_core::{KeyScheme, Timestamp};
 use treering_map::MAX_RANGES;
 
 use crate::bucket::{Bucket, Traffic};
@@ -14,12 +14,15 @@ pub struct Args {
     /// Each epoch's start in RFC 3339, and its number of ranges. The first reaches back for ever.
     #[arg(long, required = true, value_name = "TIME=RANGES,…", value_delimiter = ',', value_parser = parse_epoch)]
     history: Vec<(Timestamp, u32)>,
+    /// How labels make keys in a new bucket, as for `treering serve`.
+    #[arg(long, env = "TREERING_KEYS", value_name = "SCHEME", default_value_t)]
+    keys: KeyScheme,
 }
 
 pub async fn run(args: Args) -> Result<()> {
     let store = args.store.connect(Traffic::Command)?;
     args.store.probe(&store).await?;
-    let created = treering_database::init(store, &args.history, rand::random()).await?;
+    let created = treering_database::init(store, &args.history, args.keys, rand::random()).await?;
     ensure!(created, "{} already holds a cluster: choose an empty prefix", args.store);
     println!("Laid out {} epochs in {}.", args.history.len(), args.store);
     Ok(())

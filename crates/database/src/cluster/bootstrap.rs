@@ -15,7 +15,7 @@ use treering_context::{
     archive::decode_map,
     backup::{self, Backups},
 };
-use treering_core::{DatabaseId, Error, Result, Timestamp, nanos};
+use treering_core::{DatabaseId, Error, KeyScheme, Result, Timestamp, nanos};
 use treering_map::{Epoch, Map, Token, check_ranges, layout, version};
 
 use crate::{Newcomer, cluster::upgrade, copy::is_unused_copy, manifest::Stored};
@@ -33,6 +33,7 @@ pub(crate) const MANIFESTS_AT_ONCE: usize = 64;
 pub async fn init(
     store: Arc<dyn ObjectStore>,
     history: &[(Timestamp, u32)],
+    key_scheme: KeyScheme,
     seed: [u8; 32],
 ) -> Result<bool> {
     if !history.is_sorted_by(|a, b| a.0 < b.0) {
@@ -47,7 +48,7 @@ pub async fn init(
     if history.iter().skip(1).any(|&(start, _)| start > limit) {
         return Err(Error::Invalid("the times of a history must lie in the past".into()));
     }
-    create_map(&bucket, history, &mut random).await
+    create_map(&bucket, history, key_scheme, &mut random).await
 }
 
 /// What the bucket shows of how new its map must be. It is read before the map, because an epoch
@@ -147,7 +148,7 @@ pub async fn load_map(
     let mut has_backup = evidence.backups.is_last_upgraded();
     loop {
         let Some(object) = bucket.get(&layout::map()).await? else {
-            create_map(bucket, &[], random).await?;
+            create_map(bucket, &[], node.key_scheme, random).await?;
             continue;
         };
         let map = decode_map(bucket, &object.bytes, None).await?;
@@ -168,6 +169,7 @@ pub async fn load_map(
 async fn create_map(
     bucket: &Bucket,
     history: &[(Timestamp, u32)],
+    key_scheme: KeyScheme,
     random: &mut StdRng,
 ) -> Result<bool> {
     // In this order, because a racing node writes the map before any database.
@@ -182,7 +184,11 @@ async fn create_map(
         let start = if id == 0 { Timestamp::MIN } else { start };
         Epoch::new(id, start, Epoch::even_firsts(ranges)).into()
     });
-    let map = Map { epochs: epochs.collect(), ..Map::empty(random.random(), random.random()) };
+    let map = Map {
+        epochs: epochs.collect(),
+        key_scheme,
+        ..Map::empty(random.random(), random.random())
+    };
     Ok(match bucket.swap(&layout::map(), None, map.encode().into()).await? {
         Swap::Done(_) => true,
         Swap::Lost(found) => decode_map(bucket, &found.bytes, None).await?.secret == map.secret,

@@ -10,7 +10,7 @@ use futures::{StreamExt, TryStreamExt, future::try_join, stream};
 use tokio::time::sleep;
 use treering_bucket::{Bucket, Object, Swap, is_same};
 use treering_context::backup::Backups;
-use treering_core::{DatabaseId, Error, Result, Timestamp, nanos};
+use treering_core::{DatabaseId, Error, KeyScheme, Result, Timestamp, nanos};
 use treering_map::{
     Holding, Map, Placement, Roles, Token, layout,
     message::Target,
@@ -32,12 +32,14 @@ const TIME_SLACK: Duration = Duration::from_secs(1);
 const MARKER: &str = "This bucket has been upgraded. This folder stops earlier releases of Treering \
                       from starting on it, even if an old map is put back. Do not delete it.\n";
 
-/// What the upgrade needs to know of the node that runs it.
+/// What creating or upgrading a map needs to know of the node that does it.
 #[derive(Clone, Copy)]
 pub struct Newcomer {
     pub roles: Roles,
     /// By the store's clock.
     pub started_at: Timestamp,
+    /// For a map that it creates. An upgraded one keeps its scheme.
+    pub key_scheme: KeyScheme,
 }
 
 /// Takes a map that is not upgraded one step on, unless another node has changed it meanwhile.

@@ -29,7 +29,7 @@ use std::{
 
 use foldhash::HashMap;
 use treering_core::{
-    Batch, Labels, METRIC_NAME, Reason, Refusals, Result, Tenant, Timestamp, internal,
+    Batch, KeyScheme, Labels, METRIC_NAME, Reason, Refusals, Result, Tenant, Timestamp, internal,
     proto::Fields,
 };
 use treering_metrics::SampleBatch;
@@ -408,6 +408,7 @@ fn example(refusals: &Refusals, reason: Reason) -> &str {
 /// refused first, since its claims would take room under the series limit.
 pub(crate) async fn settle<F: Future<Output = Result<Refusals>>>(
     tenant: &Tenant,
+    key_scheme: KeyScheme,
     Deltas { claims, .. }: &Deltas,
     erased: &Refusals,
     unclaimed: &Unclaimed,
@@ -432,7 +433,7 @@ pub(crate) async fn settle<F: Future<Output = Result<Refusals>>>(
         if pending.is_empty() {
             break;
         }
-        let mut batch = SampleBatch::new(&tenant);
+        let mut batch = SampleBatch::keyed(&tenant, key_scheme);
         let mut rows = Vec::new();
         let mut lost = BTreeSet::new();
         for (number, &delta) in pending.iter().enumerate() {
@@ -510,7 +511,7 @@ mod tests {
         };
         let deltas = Deltas { claims: [0, 1, 2, 3].map(claim).into(), ..Deltas::default() };
         let moves =
-            settle(&Tenant::default(), &deltas, &Refusals::default(), &Unclaimed::default(), write)
+            settle(&Tenant::default(), KeyScheme::default(), &deltas, &Refusals::default(), &Unclaimed::default(), write)
                 .await
                 .unwrap();
         let outcome = |point| match moves.refused.get(&point) {

@@ -101,7 +101,7 @@ async fn take_shown(
     for hit in shown.extract_if(.., |hit| is_recorded(hit) || has_holes(hit)) {
         let packed = hit.shown(plan, blocks, &mut buffers).to_owned();
         charge.add(packed.len() + ENTRY_BYTES + BYTES_PER_HIT)?;
-        let key = hasher.identify(unpack_stored(&buffers[0]).1).key;
+        let key = hasher.key_in(hit.id.family, unpack_stored(&buffers[0]).1);
         doubted.entry(packed).or_insert((key, Vec::new())).1.push(hit);
     }
     // Most have a value in their last minutes, which spares reading the rest.

@@ -22,7 +22,7 @@ use futures::{
     future::{BoxFuture, try_join_all},
     stream::{self, BoxStream},
 };
-use treering_core::{KeySet, LabelsRef, METRIC_NAME, Matcher, Result, Tenant, TimeRange, budget};
+use treering_core::{KeySet, LabelsRef, Matcher, Query, Result, TimeRange, budget};
 use treering_engine::Shard;
 
 pub use hot::{Ends, MAX_HOT_SPAN_MS, Rising};
@@ -57,8 +57,8 @@ pub struct Needs {
 }
 
 /// The keys that a selector can match.
-pub fn selector_keys(tenant: &Tenant, matchers: &[Matcher]) -> KeySet {
-    KeySet::matching(tenant, METRIC_NAME, matchers)
+pub fn selector_keys(query: &Query, matchers: &[Matcher]) -> KeySet {
+    query.key_scheme().series_keys(query.tenant(), matchers)
 }
 
 /// The matching series, in parts that can be read in parallel. Each series is whole in one part.

@@ -45,7 +45,7 @@ pub struct Selector {
 impl Selector {
     pub fn new(shard: &Shard, matchers: &[Matcher], time: TimeRange) -> Self {
         let matchers = shard.query.stored_matchers(matchers);
-        let keys = matchers.as_ref().map(|matchers| selector_keys(shard.query.tenant(), matchers));
+        let keys = matchers.as_ref().map(|matchers| selector_keys(&shard.query, matchers));
         let matchers = matchers.unwrap_or_default().to_vec();
         Self { shard: shard.within(&keys.unwrap_or_default()), matchers, time }
     }
@@ -345,7 +345,7 @@ impl Plan {
     pub fn is_own<'a>(&self, source: &Source, id: Id, stored: impl FnOnce() -> &'a str) -> bool {
         !source.shared_families.contains(Key(id.prefix())) || {
             let (tenant, labels) = unpack_stored(stored());
-            self.shard.keys.contains(Hasher::new(tenant).identify(labels).key)
+            self.shard.keys.contains(Hasher::new(tenant).key_in(id.family, labels))
         }
     }
 

@@ -121,7 +121,7 @@ impl Source {
             erased.erasures.retain(|erasure| erasure.subject.is_all());
         }
         erased.erasures.retain(|erasure| {
-            !selector_keys(query.tenant(), &erasure.subject.matchers).intersect(&keys).is_empty()
+            !selector_keys(query, &erasure.subject.matchers).intersect(&keys).is_empty()
         });
         files.check_kinds(&list, KINDS)?;
         let time = time.intersect(bounds.time);

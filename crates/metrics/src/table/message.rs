@@ -133,7 +133,7 @@ async fn keep_selected(new: &mut Vec<(Id, u32, u32)>, all: &[&Postings], selecti
             id.key(postings.row(place).hash())
         } else {
             postings.stored(postings.row(place), &mut stored);
-            hasher.identify(unpack_stored(&stored).1).key
+            hasher.key_in(id.family, unpack_stored(&stored).1)
         })
     })
     .await;

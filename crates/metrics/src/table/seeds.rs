@@ -236,7 +236,7 @@ impl SeedBatch {
             let variant = read(known, &mut stored);
             let start = labels.len();
             labels.push_str(unpack_stored(&stored).1);
-            places.push((hasher.identify(&labels[start..]).key, Timestamp::MIN));
+            places.push((hasher.key_in(known.family, &labels[start..]), Timestamp::MIN));
             series.push((known.seed, variant, start..labels.len()));
             if labels.len() >= most_bytes {
                 break;

@@ -4,22 +4,28 @@ use std::collections::BTreeSet;
 
 use futures::TryStreamExt;
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
-use treering_core::{Key, KeyRange, KeySet, MatchOp, Matcher, Tenant, TimeRange, Timestamp};
+use treering_core::{
+    Key, KeyRange, KeyScheme, KeySet, Labels, MatchOp, Matcher, Tenant, TimeRange, Timestamp,
+};
 use treering_engine::Phase;
 use treering_metrics::{Needs, Part, label_values, select, series};
 
-use crate::{Answer, float, labels, local, millis, read, shard, write};
+use crate::{Answer, family_of, float, labels, local, millis, read, scheme_of, shard, write};
 
-const NAMES: [&str; 3] = ["hot", "warm", "cool"];
+const NAMES: [&str; 3] = ["hot_bucket", "warm_total", "cool"];
+
+fn shown(pod: usize) -> Labels {
+    labels(&format!("{},job={},pod={pod}", NAMES[pod % 5 % 3], ["shop", "cart"][pod % 7 % 2]))
+}
 
 /// The first keys of some ranges. They are few enough for two cuts to agree now and then.
-fn cuts(random: &mut StdRng) -> Vec<Key> {
-    let names = NAMES.map(|name| KeySet::named(&Tenant::default(), name));
-    let families = Vec::from_iter(names.iter().flat_map(KeySet::ranges));
+fn cuts(key_scheme: KeyScheme, random: &mut StdRng) -> Vec<Key> {
+    let families = BTreeSet::from_iter((0..300).map(|pod| family_of(key_scheme, &shown(pod))));
+    let families = Vec::from_iter(families);
     let mut firsts = BTreeSet::from([Key(0)]);
     for _ in 0..random.random_range(0..20) {
         let eighths: u64 = random.random_range(0..=8);
-        firsts.insert(Key(families.choose(random).unwrap().first.0 + (eighths << 29)));
+        firsts.insert(Key(families.choose(random).unwrap().0 + (eighths << 29)));
     }
     Vec::from_iter(firsts)
 }
@@ -38,22 +44,24 @@ fn deal(firsts: &[Key], random: &mut StdRng) -> Vec<KeySet> {
 #[tokio::test]
 async fn each_series_is_whole_in_one_shard_however_epochs_and_workers_cut_the_keys() {
     let selectors = [
-        Matcher::equal("__name__", "hot"),
-        Matcher::new("__name__", MatchOp::Regex, "hot|cool").unwrap(),
-        Matcher::new("pod", MatchOp::Regex, ".*7").unwrap(),
-        Matcher::equal("job", "shop"),
+        vec![Matcher::equal("__name__", "hot_bucket")],
+        vec![Matcher::equal("__name__", "hot_bucket"), Matcher::equal("job", "cart")],
+        vec![Matcher::new("__name__", MatchOp::Regex, "hot_bucket|cool").unwrap()],
+        vec![Matcher::new("pod", MatchOp::Regex, ".*7").unwrap()],
+        vec![Matcher::equal("job", "shop")],
     ];
-    for seed in 0..40 {
-        let local = local().await;
+    for seed in 0..60 {
+        let scheme = scheme_of(seed);
+        let local = local().await.keyed(scheme);
         let mut random = StdRng::seed_from_u64(seed);
         let mut written = Answer::new();
         let mut firsts = Vec::new();
         for time_ms in [0, 60_000, 120_000, 180_000] {
-            firsts = cuts(&mut random);
+            firsts = cuts(scheme, &mut random);
             local.cut(Timestamp::from_millis(time_ms), &firsts).await.unwrap();
             let mut rows = Vec::new();
             for pod in (0..300).filter(|_| random.random_ratio(9, 10)) {
-                let shown = labels(&format!("{},job=shop,pod={pod}", NAMES[pod % 5 % 3]));
+                let shown = shown(pod);
                 written.entry(shown.clone()).or_default().insert(time_ms, float(pod as f64));
                 let sent = if pod % 50 == 0 { shown.with("__replica__", "a") } else { shown };
                 rows.push((sent, time_ms, float(pod as f64)));
@@ -64,10 +72,9 @@ async fn each_series_is_whole_in_one_shard_however_epochs_and_workers_cut_the_ke
                 local.compact(Phase::Closed).await.unwrap();
             }
         }
-        for matcher in selectors.iter().cycle().take(12) {
-            let firsts = if random.random() { firsts.clone() } else { cuts(&mut random) };
+        for matchers in selectors.iter().cycle().take(15) {
+            let firsts = if random.random() { firsts.clone() } else { cuts(scheme, &mut random) };
             let local = if random.random() { local.cold() } else { local.clone() };
-            let matchers = std::slice::from_ref(matcher);
             let time = TimeRange::ALL;
             let mut found = Answer::new();
             for keys in deal(&firsts, &mut random) {
@@ -81,8 +88,10 @@ async fn each_series_is_whole_in_one_shard_however_epochs_and_workers_cut_the_ke
                     assert!(found.insert(labels, samples).is_none(), "seed {seed}: a series twice");
                 }
             }
-            let expected = written.iter().filter(|series| matcher.matches_labels(&series.0.iter()));
-            assert!(found.iter().eq(expected), "seed {seed}: {matcher:?}");
+            let passes =
+                |series: &Labels| matchers.iter().all(|m| m.matches_labels(&series.iter()));
+            let expected = written.iter().filter(|series| passes(series.0));
+            assert!(found.iter().eq(expected), "seed {seed}: {matchers:?}");
         }
     }
 }
@@ -105,5 +114,18 @@ async fn a_selector_is_hot_while_another_node_holds_its_ended_epoch_and_sees_lat
         let mut parts = select(&reader, &matchers, time, Needs::default()).await.unwrap();
         let is_hot = matches!(parts.try_next().await.unwrap(), Some(Part::Hot(_)));
         assert!(is_hot, "{time_ms}");
+    }
+}
+
+#[test]
+fn replicas_share_a_family_even_if_their_target_tells_them_apart() {
+    for pod in 0..50 {
+        let plain = format!("hot_bucket,job=shop,node={pod}");
+        let replicas = ["a", "b"].map(|replica| {
+            labels(&format!("{plain},instance={replica},pod={replica}"))
+                .with("__replica_labels__", "instance,pod")
+        });
+        let families = replicas.map(|replica| family_of(KeyScheme::ByJob, &replica));
+        assert_eq!(families, [family_of(KeyScheme::ByJob, &labels(&plain)); 2]);
     }
 }

@@ -117,7 +117,8 @@ async fn a_name_that_is_far_larger_than_the_memory_is_read_whole_and_once() {
     let shard = || local.shard(&Query::new(Tenant::default(), limits));
     let hot = [Matcher::equal("__name__", "hot")];
     // The shards meet inside a family.
-    let middle = KeySet::named(&Tenant::default(), "hot").ranges()[1].first.0 + (1 << 31);
+    let middle =
+        crate::family_of(Default::default(), expected.keys().next().unwrap()).0 + (1 << 31);
     let mut answer = Answer::new();
     for (first, last) in [(0, middle), (middle + 1, u64::MAX)] {
         let keys = KeySet::all().clip(KeyRange::new(Key(first), Key(last)));

@@ -182,9 +182,11 @@ async fn a_selector_is_hot_before_a_new_epoch_has_its_first_sample() {
 async fn an_owner_copies_only_the_series_with_a_readers_keys() {
     let local = local().await;
     let tenant = Tenant::default();
-    let whole = KeySet::named(&tenant, "hot");
-    let eighth = |range: &KeyRange| KeyRange::new(range.first, Key(range.first.0 + (1 << 29)));
-    let eighth = KeySet::from_iter(whole.ranges().iter().map(eighth));
+    let whole = crate::keys_of(Default::default(), "hot");
+    let families =
+        scrape(0..4000, 0).into_iter().map(|row| crate::family_of(Default::default(), &row.0));
+    let eighth =
+        KeySet::from_iter(families.map(|first| KeyRange::new(first, Key(first.0 + (1 << 29)))));
     let copied_bytes = async |keys| {
         let every_sample = wire::encode(&(Vec::<Matcher>::new(), 2u8));
         let shard = shard(&local.cold(), &tenant).within(keys);

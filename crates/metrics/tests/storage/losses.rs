@@ -320,7 +320,7 @@ async fn logged_samples_show_again_even_if_their_series_earlier_samples_were_los
         assert_eq!(count(&database, 3000).await.unwrap(), (PODS, PODS));
         assert_eq!(conflicts(&database, &scrape(0..PODS, 3000, 0.5)).await, Some(PODS as u64));
         for name in ["m0", "m1", "m2"] {
-            let keys = KeySet::named(&Tenant::default(), name);
+            let keys = crate::keys_of(Default::default(), name);
             let shard = Shard { query: Query::default(), keys, databases: database.clone() };
             let found = read(&shard, &[], millis(3000, 3000)).await.unwrap();
             assert!(found.len() as i64 >= PODS / 3);

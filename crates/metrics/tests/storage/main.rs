@@ -29,7 +29,8 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use futures::TryStreamExt;
 use treering_core::{
-    Labels, Matcher, Query, QueryLimits, Refusals, Result, Sink, Tenant, TimeRange, Timestamp, wire,
+    Batch, Key, KeyScheme, KeySet, Labels, Matcher, Query, QueryLimits, Refusals, Result, Sink,
+    Tenant, TimeRange, Timestamp, wire,
 };
 use treering_engine::{Shard, local::Local};
 use treering_metrics::{Histogram, MetricsEngine, SampleBatch, Span, select};
@@ -70,7 +71,11 @@ fn millis(first: i64, last: i64) -> TimeRange {
 }
 
 fn batch(tenant: &Tenant, rows: &[Row]) -> SampleBatch {
-    let mut batch = SampleBatch::new(tenant);
+    keyed_batch(tenant, KeyScheme::default(), rows)
+}
+
+fn keyed_batch(tenant: &Tenant, key_scheme: KeyScheme, rows: &[Row]) -> SampleBatch {
+    let mut batch = SampleBatch::keyed(tenant, key_scheme);
     for series in rows.chunk_by(|a, b| a.0 == b.0) {
         batch.series(series[0].0.iter());
         for (_, time_ms, value) in series {
@@ -88,7 +93,23 @@ async fn local() -> Local {
 }
 
 async fn write(local: &Local, rows: &[Row]) -> Refusals {
-    local.write(Arc::new(batch(&Tenant::default(), rows))).await.unwrap()
+    local.write(Arc::new(keyed_batch(&Tenant::default(), local.key_scheme(), rows))).await.unwrap()
+}
+
+/// A third of the seeds have the scheme of older buckets.
+fn scheme_of(seed: u64) -> KeyScheme {
+    if seed.is_multiple_of(3) { KeyScheme::ByName } else { KeyScheme::ByJob }
+}
+
+/// Where the default tenant's series of a metric lie.
+fn keys_of(key_scheme: KeyScheme, name: &str) -> KeySet {
+    key_scheme.series_keys(&Tenant::default(), &[Matcher::equal("__name__", name)])
+}
+
+/// The first key of a series' family.
+fn family_of(key_scheme: KeyScheme, series: &Labels) -> Key {
+    let batch = keyed_batch(&Tenant::default(), key_scheme, &[(series.clone(), 0, float(0.0))]);
+    batch.places()[0].0.of_same_name().first
 }
 
 fn shard(local: &Local, tenant: &Tenant) -> Shard {

@@ -15,7 +15,10 @@ use treering_metrics::{
     Histogram, Needs, Part, STALE_NAN, label_names, label_values, select, selector_keys, series,
 };
 
-use crate::{Answer, Row, Value, batch, float, histogram, labels, local, millis, read, shard};
+use crate::{
+    Answer, Row, Value, float, histogram, keyed_batch, labels, local, millis, read, scheme_of,
+    shard,
+};
 
 const STEP_MS: i64 = 15_000;
 /// From this on, hot selectors find every ended epoch on another node.
@@ -71,7 +74,9 @@ impl History {
         let name = self.random.random_range(0..4);
         let pod = self.random.random_range(0..self.pods);
         let extra = ["", ",zone=a", ",zone=b,Émile=é", ",=nameless"][pod % 4];
-        (labels(&format!("m{name},pod=p{pod}{extra}")), name + pod)
+        let metric = ["m0", "m1_bucket", "m2_total", "m3"][name];
+        let job = [",job=cart", ",job=shop", ""][pod % 3];
+        (labels(&format!("{metric},pod=p{pod}{job}{extra}")), name + pod)
     }
 
     async fn send(&mut self, tenant: usize, rows: Vec<Row>) {
@@ -81,7 +86,8 @@ impl History {
             let first = samples.entry(*time_ms).or_insert(value.clone());
             conflicts += u64::from(trimmed(first) != trimmed(value));
         }
-        let refusals = self.local.write(Arc::new(batch(&self.tenants[tenant], &rows))).await;
+        let batch = keyed_batch(&self.tenants[tenant], self.local.key_scheme(), &rows);
+        let refusals = self.local.write(Arc::new(batch)).await;
         let refusals = refusals.unwrap();
         assert_eq!(refusals.count(), conflicts);
         assert!(refusals.iter().all(|refusal| refusal.reason == Reason::Conflict));
@@ -117,7 +123,7 @@ impl History {
     async fn check_present(&self, reader: &Local) -> usize {
         let shard = shard(&reader.reusing_results(), &self.tenants[0]);
         let mut hot_reads = 0;
-        for (name, value) in [("pod", "p[0-4]"), ("__name__", "m1")] {
+        for (name, value) in [("pod", "p[0-4]"), ("__name__", "m1_bucket")] {
             let matchers = [Matcher::new(name, MatchOp::Regex, value).unwrap()];
             for (age, width) in [(0, 30), (3, 28), (-1, 4)] {
                 let first = (self.tick - age - width) * STEP_MS;
@@ -152,8 +158,12 @@ impl History {
 
     async fn check(&mut self) {
         let choices = [
-            ("__name__", MatchOp::Equal, "m1"),
-            ("__name__", MatchOp::Regex, "m0|m1|absent"),
+            ("__name__", MatchOp::Equal, "m1_bucket"),
+            ("__name__", MatchOp::Regex, "m0|m1_bucket|m2_total|absent"),
+            ("job", MatchOp::Equal, "cart"),
+            ("job", MatchOp::Regex, "cart|shop|absent"),
+            ("job", MatchOp::Regex, "shop|"),
+            ("job", MatchOp::NotEqual, "shop"),
             ("pod", MatchOp::Regex, "p1.*"),
             ("pod", MatchOp::Regex, "p1|p2|p5"),
             ("pod", MatchOp::NotEqual, "p2"),
@@ -179,7 +189,8 @@ impl History {
         let whole = shard(&local, &self.tenants[tenant]);
 
         // Two shards that part in the middle of a family have each series once between them.
-        let name = selector_keys(&self.tenants[tenant], &[Matcher::equal("__name__", "m1")]);
+        let of_job = [Matcher::equal("__name__", "m1_bucket"), Matcher::equal("job", "cart")];
+        let name = selector_keys(&whole.query, &of_job);
         let edge =
             name.ranges().choose(random).unwrap().first.0 + u64::from(random.random::<u32>());
         let mut found = BTreeMap::new();
@@ -205,7 +216,7 @@ async fn run(seed: u64, steps: usize, pods: usize, series: usize, ticks: i64, pa
     println!("seed {seed}");
     let mut history = History {
         random: StdRng::seed_from_u64(seed),
-        local: local().await,
+        local: local().await.keyed(scheme_of(seed)),
         tenants: [Tenant::default(), Tenant::new("other").unwrap()],
         models: Default::default(),
         sent: Vec::new(),

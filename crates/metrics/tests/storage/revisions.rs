@@ -6,8 +6,7 @@ use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 use treering_core::{Key, KeyRange, Labels, MatchOp, Matcher, Tenant, TimeRange, Timestamp};
 use treering_engine::Phase;
 use treering_metrics::{
-    ENDED_NAN, RECORDED_BY, Recorder, STALE_NAN, WITHDRAWN_NAN, label_names, label_values,
-    selector_keys, series,
+    ENDED_NAN, RECORDED_BY, Recorder, STALE_NAN, WITHDRAWN_NAN, label_names, label_values, series,
 };
 
 use crate::{Answer, Value, float, histogram, labels, local, millis, read, shard, write};
@@ -47,13 +46,16 @@ impl Model {
 async fn the_newest_revision_shows_through_flushes_compactions_takeovers_and_cutovers() {
     for seed in 0..12 {
         let mut random = StdRng::seed_from_u64(seed);
-        let local = local().await;
+        let local = local().await.keyed(crate::scheme_of(seed));
         let mut model = Model::default();
         let tenant = Tenant::default();
         let names = [Matcher::equal("__name__", "m")];
         // Each cutover parts a time from its revisions, and each range cuts through a family.
-        let keys = selector_keys(&tenant, &names);
-        let cuts = keys.ranges().iter().map(|range| Key(range.first.0 + (1 << 31)));
+        let keys = crate::scheme_of(seed).series_keys(&tenant, &names);
+        let of_pod = |pod: usize| labels(&format!("m,pod={pod}{}", ["", ",Zone=a"][pod % 2]));
+        let families = (0..4).map(|pod| crate::family_of(local.key_scheme(), &of_pod(pod)));
+        let cuts =
+            std::collections::BTreeSet::from_iter(families.map(|first| Key(first.0 + (1 << 31))));
         let cuts = Vec::from_iter([Key(0)].into_iter().chain(cuts));
         local.cut(Timestamp::from_millis(7000), &cuts).await.unwrap();
         local.scale(Timestamp::from_millis(13_001), 3).await.unwrap();
@@ -61,7 +63,7 @@ async fn the_newest_revision_shows_through_flushes_compactions_takeovers_and_cut
             let mut rows = Vec::new();
             for _ in 0..random.random_range(1..20) {
                 let pod = random.random_range(0..4);
-                let shown = labels(&format!("m,pod={pod}{}", ["", ",Zone=a"][pod % 2]));
+                let shown = of_pod(pod);
                 // The first pod has one recorder's floats alone.
                 let recorder =
                     if pod == 0 { RECORDERS[2] } else { *RECORDERS.choose(&mut random).unwrap() };

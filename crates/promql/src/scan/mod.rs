@@ -123,7 +123,7 @@ impl Task {
 
     /// The keys and times that it concerns.
     fn scope(&self, query: &Query) -> Scope {
-        let keys = |matchers: &Vec<Matcher>| metrics::selector_keys(query.tenant(), matchers);
+        let keys = |matchers: &Vec<Matcher>| metrics::selector_keys(query, matchers);
         let (keys, time) = match self {
             Self::Columns(scan, _) => (keys(&scan.source.matchers), scan.source.time()),
             Self::Samples(matchers, extent) | Self::Raw(matchers, extent, _) => {

@@ -419,7 +419,7 @@ impl Evaluator {
         }
         let before = self.shared.state(id);
         let mut state = before.clone();
-        let mut output = Output::new(&self.shared.name.tenant);
+        let mut output = Output::new(&self.shared.name.tenant, &*self.ruler.config.sink);
         for (time, found) in times {
             let old = state.clone();
             match found {
@@ -530,7 +530,7 @@ impl Evaluator {
     /// As in Prometheus, a rule that is past its limit has no alerts, and sends nothing.
     async fn clear(&mut self, cause: String, time: i64) -> Result<()> {
         let before = self.shared.state(self.member.id);
-        let mut output = Output::new(&self.shared.name.tenant);
+        let mut output = Output::new(&self.shared.name.tenant, &*self.ruler.config.sink);
         self.report(&before, &cause);
         let done = Some(time);
         let state = RuleState {

@@ -162,7 +162,7 @@ async fn end_removed_rules(shared: &Shared) {
 
 async fn end_series(shared: &Shared) -> Result<()> {
     let (ended, millis) = shared.take_ended();
-    let mut output = Output::new(&shared.name.tenant);
+    let mut output = Output::new(&shared.name.tenant, &*shared.ruler.config.sink);
     let ungiven = ended.iter().filter(|(series, labels)| !shared.is_given(None, labels, series));
     ungiven.for_each(|(series, _)| output.end(series, millis));
     let stored = output.store(&*shared.ruler.config.sink).await;

@@ -342,7 +342,8 @@ impl Recording {
     }
 
     fn begin_writes(&self) -> Writes {
-        Writes::new(&self.stored.key.tenant, self.ruler.fence.load(Relaxed))
+        let key_scheme = self.ruler.config.sink.key_scheme();
+        Writes::new(&self.stored.key.tenant, key_scheme, self.ruler.fence.load(Relaxed))
     }
 
     async fn ask(&mut self, at: usize, times: Grid) -> Result<Revisions> {

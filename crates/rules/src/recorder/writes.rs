@@ -4,7 +4,7 @@ use std::{ops::Range, sync::Arc};
 
 use foldhash::HashSet;
 use metrics::counter;
-use treering_core::{Fence, Labels, Reason, Sink, Tenant};
+use treering_core::{Fence, KeyScheme, Labels, Reason, Sink, Tenant};
 use treering_eval::Grid;
 use treering_metrics::{RECORDED_BY, SampleBatch};
 
@@ -28,6 +28,7 @@ struct Share {
 
 pub struct Writes {
     tenant: Tenant,
+    key_scheme: KeyScheme,
     fence: u64,
     batch: SampleBatch,
     shares: Vec<Share>,
@@ -39,11 +40,12 @@ pub struct Writes {
 
 impl Writes {
     /// The `fence` must be from before any of its rules was evaluated.
-    pub fn new(tenant: &Tenant, fence: u64) -> Self {
-        let mut batch = SampleBatch::new(tenant);
+    pub fn new(tenant: &Tenant, key_scheme: KeyScheme, fence: u64) -> Self {
+        let mut batch = SampleBatch::keyed(tenant, key_scheme);
         batch.fence = Some(Fence { queriers: Some(fence), ..Fence::default() });
         Self {
             tenant: tenant.clone(),
+            key_scheme,
             fence,
             batch,
             shares: Default::default(),
@@ -94,14 +96,15 @@ impl Writes {
 
     /// Drops what was added, as if its write had failed.
     pub fn abandon(&mut self, tracks: &mut [Track]) {
-        let Self { shares, .. } = std::mem::replace(self, Self::new(&self.tenant, self.fence));
+        let Self { shares, .. } =
+            std::mem::replace(self, Self::new(&self.tenant, self.key_scheme, self.fence));
         shares.iter().for_each(|share| tracks[share.track].finish(share.times, false, false));
     }
 
     /// Stores what was added, and tells each track what became of its times.
     pub async fn store(&mut self, sink: &dyn Sink, tracks: &mut [Track]) {
         let Self { batch, shares, is_chained, .. } =
-            std::mem::replace(self, Self::new(&self.tenant, self.fence));
+            std::mem::replace(self, Self::new(&self.tenant, self.key_scheme, self.fence));
         let written = if batch.is_empty() {
             Ok(Default::default())
         } else {

@@ -141,7 +141,7 @@ impl Reader {
             let is_cut = |bounds: KeyRange| keys.clip(bounds).ranges() != [bounds];
             let cut = databases.extract_if(.., |database| is_cut(database.0.bounds.keys)).map(
                 |database| {
-                    let Bounds { keys, time: database_time } = database.0.bounds;
+                    let Bounds { keys, time: database_time, .. } = database.0.bounds;
                     let wanted = &wanted;
                     let shard = Shard { keys: KeySet::from_iter([keys]), ..self.shard.clone() };
                     async move { snapshots(&shard, time.intersect(database_time), wanted).await }

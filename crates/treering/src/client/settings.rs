@@ -58,8 +58,9 @@ pub(super) fn describe(status: &Status) -> String {
     let [retention, max_future] = [status.retention_seconds, status.max_future_seconds]
         .map(|seconds| show_duration(Duration::from_secs(seconds)));
     let ranges = status.ranges_per_writer;
+    let keys = status.key_scheme;
     let mut lines = vec![format!(
-        "retention {retention}, floor {floor}, max-future {max_future}, {ranges} ranges for each writer"
+        "retention {retention}, floor {floor}, max-future {max_future}, {ranges} ranges for each writer, keys {keys}"
     )];
     let mut ignored = BTreeMap::<_, Vec<_>>::new();
     for member in &status.members {

@@ -7,7 +7,7 @@ use bytesize::ByteSize;
 use clap::builder::NonEmptyStringValueParser;
 use clap::{ArgAction, ValueEnum};
 use humantime::parse_duration;
-use treering_core::{Headroom, QueryLimits, Workspace};
+use treering_core::{Headroom, JOB_LABEL, KeyScheme, QueryLimits, Workspace};
 use treering_map::Roles;
 
 use super::{caches::DiskArgs, default_memory_bytes};
@@ -100,6 +100,10 @@ pub struct Args {
     /// take over the extra ones within seconds. Later only `treering settings` changes it [default: 4].
     #[arg(long, env = "TREERING_RANGES_PER_WRITER", help_heading = "Storage")]
     pub ranges_per_writer: Option<u32>,
+    /// How labels make keys, in a new bucket, which keeps that for good. by-job spreads a large metric over
+    /// all writers. by-name sends a query that names no job to fewer [default: by-job].
+    #[arg(long, env = "TREERING_KEYS", value_name = "SCHEME", help_heading = "Storage")]
+    pub keys: Option<KeyScheme>,
     /// The time between a writer's log PUTs. Shorter acknowledges sooner and costs more.
     #[arg(long, env = "TREERING_LOG_INTERVAL", value_parser = parse_duration, default_value = "200ms", help_heading = "Storage")]
     pub log_interval: Duration,
@@ -258,6 +262,16 @@ impl Args {
         QueryLimits { memory_bytes, timeout: self.query_timeout, ..QueryLimits::default() }
     }
 
+    /// Replicas that differ in a label of the key would lie in two shards, and so be counted twice.
+    pub fn check_replica_labels(&self, key_scheme: KeyScheme) -> Result<()> {
+        let names_job = self.replica_labels.iter().any(|name| name == JOB_LABEL);
+        anyhow::ensure!(
+            !names_job || key_scheme == KeyScheme::ByName,
+            "--replica-labels may name {JOB_LABEL} only in a bucket that was founded with --keys by-name"
+        );
+        Ok(())
+    }
+
     pub fn cluster_config(
         &self,
         bound: SocketAddr,
@@ -274,6 +288,7 @@ impl Args {
             retention: self.retention,
             max_future: self.max_future,
             ranges_per_writer: self.ranges_per_writer,
+            key_scheme: self.keys,
             cores: self.cores(),
             log_interval: self.log_interval,
             flush_interval: self.flush_interval,

@@ -127,6 +127,7 @@ async fn run_node(args: &Args, shares: &Shares, threads: &Threads, port: Port) -
         Node::start(config.clone(), Env { seed: rand::random(), ..env.clone() })
     });
     let node = tokio::select! { node = join => node?, () = &mut stop => return Ok(()) };
+    args.check_replica_labels(node.map().key_scheme)?;
     peers.join(&node.secret(), &args.store.to_string());
     threads.control.spawn(unused_cores::keep_measuring(threads.budget.clone(), config.cores));
     threads.control.spawn(link::keep_timing_store(args.store.clone(), threads.budget.clone()));
@@ -198,6 +199,7 @@ async fn run_node(args: &Args, shares: &Shares, threads: &Threads, port: Port) -
     if args.roles().querier {
         let queries = Frontend {
             limits: args.query_limits(shares),
+            key_scheme: node.map().key_scheme,
             overrides,
             budget: threads.budget.clone(),
             registry,

@@ -7,7 +7,7 @@ use async_trait::async_trait;
 use object_store::ObjectStore;
 use sha2::{Digest, Sha256};
 use treering_core::{
-    Batch, Error, Query, Refusals, Sink, Survey, Tenant, Timestamp, policy::Policy,
+    Batch, Error, KeyScheme, Query, Refusals, Sink, Survey, Tenant, Timestamp, policy::Policy,
 };
 use treering_engine::{Backend, Databases, Scope};
 use treering_node::Node;
@@ -40,6 +40,10 @@ struct BesideSenders(Node);
 
 #[async_trait]
 impl Sink for BesideSenders {
+    fn key_scheme(&self) -> KeyScheme {
+        self.0.key_scheme()
+    }
+
     async fn write(&self, batch: Arc<dyn Batch>) -> treering_core::Result<Refusals> {
         if !self.0.map().members.values().any(|member| member.roles.gateway) {
             return Err(Error::Unavailable("no gateway is up, so senders cannot write".into()));

@@ -1,7 +1,7 @@
 //! What a query costs once a cutover has spread its metric over more nodes.
 
 use serde_json::Value;
-use treering_core::{Batch, KeySet, Labels, Stats, Tenant};
+use treering_core::{Batch, KeyScheme, Labels, Matcher, Stats, Tenant};
 use treering_metrics::SampleBatch;
 
 use crate::{
@@ -14,7 +14,9 @@ const SUM: &str = "sum(sum_over_time(large[5m]))";
 
 /// Pods whose series all lie in the first of the metric's four intervals of keys.
 fn pods_of_one_family() -> Vec<String> {
-    let family = KeySet::named(&Tenant::default(), "large").ranges()[0];
+    let family = KeyScheme::default()
+        .series_keys(&Tenant::default(), &[Matcher::equal("__name__", "large")])
+        .ranges()[0];
     let is_in_it = |pod: &String| {
         let mut batch = SampleBatch::new(&Tenant::default());
         batch.series(Labels::from_pairs([("__name__", "large"), ("pod", pod)]).iter());

@@ -19,6 +19,7 @@ mod harness;
 mod import_fences;
 mod imported_deltas;
 mod importing;
+mod key_schemes;
 mod lifecycle;
 mod lost_deltas;
 mod lost_objects;

@@ -1,0 +1,255 @@
+//! How a series' labels make its key. A cluster keeps the scheme that it was founded with, and each
+//! scheme is part of the storage format. `journal/job-in-the-key.md` compares the rivals.
+//!
+//! The high half of a key is the series' *family*, and the low half is always from the hash of its labels.
+//!
+//! | Scheme | Bits of the family, from the top |
+//! | --- | --- |
+//! | `ByName` | 2 of the labels' hash, 30 of the name's |
+//! | `ByJob` | 2 of the target's, 24 of the name's, 6 of the job's. The job also flips up to 4 of the name's first bits |
+
+use std::{fmt, str::FromStr};
+
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+use crate::{
+    Key, KeyRange, KeySet, METRIC_NAME, Matcher, Tenant,
+    key::{SALT_BITS, SALT_MASK, SPREAD_BITS, SPREAD_MASK, named_values},
+};
+
+pub const JOB_LABEL: &str = "job";
+
+const MOST_CLASS_BITS: u32 = 4;
+/// These keep a job's series together where a boundary falls inside a name.
+const JOB_MASK: u64 = 0x3f << SPREAD_BITS;
+/// A selector with more pairs of a name and a job goes by its names alone.
+const MOST_PAIRS: usize = 1024;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum KeyScheme {
+    /// A metric lies in four intervals. Every bucket from before cluster version 5 has this scheme.
+    ByName,
+    /// One job's series of a metric lie in four intervals, and all jobs' in 4, 16 or 64.
+    #[default]
+    ByJob,
+}
+
+/// The labels that place a series. Those that it lacks are empty.
+#[derive(Clone, Copy, Default)]
+pub struct KeyLabels<'a> {
+    name: &'a str,
+    job: &'a str,
+    instance: &'a str,
+    pod: &'a str,
+}
+
+impl<'a> KeyLabels<'a> {
+    #[inline(always)]
+    pub fn note(&mut self, label: &str, value: &'a str) {
+        match label {
+            METRIC_NAME => self.name = value,
+            JOB_LABEL => self.job = value,
+            "instance" => self.instance = value,
+            // One exporter may speak for all the pods of a cluster.
+            "pod" => self.pod = value,
+            _ => {}
+        }
+    }
+
+    #[inline]
+    fn target_hash(&self) -> Option<u64> {
+        let has_target = !(self.instance.is_empty() && self.pod.is_empty());
+        has_target
+            .then(|| xxh3_64_with_seed(self.pod.as_bytes(), xxh3_64(self.instance.as_bytes())))
+    }
+}
+
+impl KeyScheme {
+    /// The bits of a family that its tenant and name fix under every scheme.
+    pub const NAME_BITS_OF_FAMILY: u32 =
+        ((u64::MAX >> (SALT_BITS + MOST_CLASS_BITS) & !JOB_MASK) >> SPREAD_BITS) as u32;
+
+    const NAMES: [(Self, &str); 2] = [(Self::ByName, "by-name"), (Self::ByJob, "by-job")];
+
+    /// The scheme of a stored map that names none.
+    pub fn of_earlier_releases() -> Self {
+        Self::ByName
+    }
+
+    /// Neither `labels` nor their hash may include those of replicas and recorders.
+    #[inline]
+    pub fn series_key(self, tenant_seed: u64, labels: &KeyLabels<'_>, labels_hash: u64) -> Key {
+        if self == Self::ByName {
+            return Key::named(tenant_seed, labels.name, labels_hash);
+        }
+        let target_hash = labels.target_hash().unwrap_or(labels_hash);
+        // No selector can name a missing job, so such series spread as widely as their name allows.
+        let job_hash = match labels.job {
+            "" => target_hash,
+            job => job_hash(tenant_seed, job),
+        };
+        let family = Metric::new(tenant_seed, labels.name).family(job_hash);
+        Key(target_hash & SALT_MASK | family | labels_hash & SPREAD_MASK)
+    }
+
+    /// The keys of the series that a selector can match.
+    pub fn series_keys(self, tenant: &Tenant, matchers: &[Matcher]) -> KeySet {
+        let names = named_values(METRIC_NAME, matchers).filter(|_| self != Self::ByName);
+        let Some(names) = names else { return KeySet::matching(tenant, METRIC_NAME, matchers) };
+        let jobs = named_values(JOB_LABEL, matchers)
+            .filter(|jobs| !jobs.contains(&"") && jobs.len() * names.len() <= MOST_PAIRS);
+        let seed = tenant.seed();
+        let mut unsalted = Vec::new();
+        for metric in names.into_iter().map(|name| Metric::new(seed, name)) {
+            let of_job = |job: &&str| {
+                let first = metric.family(job_hash(seed, job));
+                (first, first | SPREAD_MASK)
+            };
+            match &jobs {
+                Some(jobs) => unsalted.extend(jobs.iter().map(of_job)),
+                None => unsalted.extend(metric.intervals()),
+            }
+        }
+        let salted = |salt: u64| {
+            let key = move |unsalted: u64| Key(salt << (64 - SALT_BITS) | unsalted);
+            unsalted.iter().map(move |&(first, last)| KeyRange::new(key(first), key(last)))
+        };
+        (0..1 << SALT_BITS).flat_map(salted).collect()
+    }
+}
+
+impl FromStr for KeyScheme {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        let found = Self::NAMES.into_iter().find(|&(_, name)| name == text);
+        let names = Self::NAMES.map(|(_, name)| name).join(", ");
+        found.map(|(scheme, _)| scheme).ok_or_else(|| format!("expected one of {names}"))
+    }
+}
+
+impl fmt::Display for KeyScheme {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let found = Self::NAMES.into_iter().find(|(scheme, _)| scheme == self);
+        f.write_str(found.map_or("", |(_, name)| name))
+    }
+}
+
+#[inline]
+fn job_hash(tenant_seed: u64, job: &str) -> u64 {
+    xxh3_64_with_seed(job.as_bytes(), tenant_seed)
+}
+
+/// Where one tenant's metric lies within each quarter of the keys.
+struct Metric {
+    name_bits: u64,
+    /// Jobs fall into two to the power of this many classes, which lie evenly over the quarter.
+    class_bits: u32,
+}
+
+impl Metric {
+    /// More classes spread a metric's load, and send a query that names no job to more nodes. So they
+    /// follow how many series a target usually has, as Prometheus's conventions for names tell it.
+    #[inline]
+    fn new(tenant_seed: u64, name: &str) -> Self {
+        let is_counter = ["_total", "_count", "_sum"].iter().any(|suffix| name.ends_with(suffix));
+        let class_bits = match name.ends_with("_bucket") {
+            true => MOST_CLASS_BITS,
+            false if is_counter => 2,
+            false => 0,
+        };
+        let name_hash = xxh3_64_with_seed(name.as_bytes(), tenant_seed);
+        Self { name_bits: name_hash & !(SALT_MASK | JOB_MASK | SPREAD_MASK), class_bits }
+    }
+
+    /// The first key of a job's family, without its salt.
+    #[inline]
+    fn family(&self, job_hash: u64) -> u64 {
+        let class_mask = !(u64::MAX >> self.class_bits) >> SALT_BITS;
+        self.name_bits ^ job_hash & (class_mask | JOB_MASK)
+    }
+
+    /// The first and last key of each class, without their salt.
+    fn intervals(&self) -> impl Iterator<Item = (u64, u64)> {
+        (0..1u64 << self.class_bits).map(|class| {
+            let first = self.family(class << (64 - SALT_BITS - self.class_bits));
+            (first, first | JOB_MASK | SPREAD_MASK)
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::MatchOp;
+
+    fn key(scheme: KeyScheme, series: &str) -> Key {
+        let mut labels = KeyLabels::default();
+        for (name, value) in series.split(' ').filter_map(|label| label.split_once('=')) {
+            labels.note(name, value);
+        }
+        scheme.series_key(Tenant::default().seed(), &labels, xxh3_64(series.as_bytes()))
+    }
+
+    fn keys(scheme: KeyScheme, name: &str, jobs: &str) -> KeySet {
+        let job = Matcher::new(JOB_LABEL, MatchOp::Regex, jobs).unwrap();
+        scheme.series_keys(&Tenant::default(), &[Matcher::equal(METRIC_NAME, name), job])
+    }
+
+    #[test]
+    fn a_selector_covers_the_keys_of_all_that_it_matches() {
+        for (scheme, _) in KeyScheme::NAMES {
+            for name in ["up", "calls_total", "wait_bucket"] {
+                for number in 0..500 {
+                    let job = ["", "a", "b", "c"][number % 4];
+                    let pod = if number % 3 == 0 { String::new() } else { number.to_string() };
+                    let key = key(scheme, &format!("__name__={name} job={job} pod={pod} {number}"));
+                    for jobs in [job, &format!("z|{job}"), ".*"] {
+                        assert!(keys(scheme, name, jobs).contains(key), "{scheme} {name} {jobs}");
+                    }
+                    assert!(!keys(scheme, "other", ".*").contains(key));
+                }
+            }
+        }
+    }
+
+    #[test]
+    fn one_job_lies_in_four_intervals_and_all_in_as_many_as_the_name_suggests() {
+        for (name, intervals) in [("up", 4), ("calls_total", 16), ("wait_bucket", 64)] {
+            assert_eq!(keys(KeyScheme::ByJob, name, "cart").ranges().len(), 4);
+            assert_eq!(keys(KeyScheme::ByJob, name, ".+").ranges().len(), intervals);
+            assert_eq!(keys(KeyScheme::ByName, name, ".+").ranges().len(), 4);
+        }
+    }
+
+    #[test]
+    fn series_with_no_job_or_no_target_spread_over_every_interval() {
+        let intervals = keys(KeyScheme::ByJob, "wait_bucket", ".*");
+        for label in ["pod", "instance", "job", "user"] {
+            let of =
+                |number| key(KeyScheme::ByJob, &format!("__name__=wait_bucket {label}={number}"));
+            let taken = KeySet::from_iter((0..2000).map(of).map(|key| KeyRange::new(key, key)));
+            assert!(intervals.ranges().iter().all(|&range| taken.overlaps(range)), "{label}");
+        }
+    }
+
+    #[test]
+    fn a_targets_buckets_share_a_family_and_a_name_keeps_its_bits() {
+        let family = |series: &str| (key(KeyScheme::ByJob, series).0 >> SPREAD_BITS) as u32;
+        let first = family("__name__=wait_bucket instance=i job=j le=0");
+        for number in 1..100 {
+            let sibling = family(&format!("__name__=wait_bucket instance=i job=j le={number}"));
+            let other = family(&format!("__name__=wait_bucket instance={number} job={number}"));
+            assert_eq!([sibling ^ first, (other ^ first) & KeyScheme::NAME_BITS_OF_FAMILY], [0; 2]);
+        }
+    }
+
+    #[test]
+    fn keys_never_change() {
+        let all =
+            ["__name__=up instance=i job=j", "__name__=a_bucket job=j pod=p", "__name__=a_sum"];
+        assert_eq!(all.map(|series| key(KeyScheme::ByJob, series).0), [0; 3]);
+    }
+}
