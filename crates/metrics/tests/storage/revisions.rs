@@ -53,7 +53,7 @@ async fn the_newest_revision_shows_through_flushes_compactions_takeovers_and_cut
         // Each cutover parts a time from its revisions, and each range cuts through a family.
         let keys = crate::scheme_of(seed).series_keys(&tenant, &names);
         let of_pod = |pod: usize| labels(&format!("m,pod={pod}{}", ["", ",Zone=a"][pod % 2]));
-        let families = (0..4).map(|pod| crate::family_of(local.key_scheme(), &of_pod(pod)));
+        let families = (0..4).map(|pod| crate::family_of(crate::scheme_of(seed), &of_pod(pod)));
         let cuts =
             std::collections::BTreeSet::from_iter(families.map(|first| Key(first.0 + (1 << 31))));
         let cuts = Vec::from_iter([Key(0)].into_iter().chain(cuts));
