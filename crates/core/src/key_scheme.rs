@@ -6,25 +6,24 @@
 //! | Scheme | Bits of the family, from the top |
 //! | --- | --- |
 //! | `ByName` | 2 of the labels' hash, 30 of the name's |
-//! | `ByJob` | 2 of the target's, 24 of the name's, 6 of the job's. The job also flips up to 4 of the name's first bits |
+//! | `ByJob` | 2 of the target's, 30 of the name's, of which the job's *class* flips up to the first 4 |
 
-use std::{fmt, str::FromStr};
+use std::{collections::BTreeSet, fmt, str::FromStr};
 
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::{
-    Key, KeyRange, KeySet, METRIC_NAME, Matcher, Tenant,
+    Key, KeySet, METRIC_NAME, Matcher, Tenant,
     key::{SALT_BITS, SALT_MASK, SPREAD_BITS, SPREAD_MASK, named_values},
 };
 
 pub const JOB_LABEL: &str = "job";
 
 const MOST_CLASS_BITS: u32 = 4;
-/// These keep a job's series together where a boundary falls inside a name.
-const JOB_MASK: u64 = 0x3f << SPREAD_BITS;
-/// A selector with more pairs of a name and a job goes by its names alone.
-const MOST_PAIRS: usize = 1024;
+const SALT_SHIFT: u32 = 64 - SALT_BITS;
+const CLASS_SHIFT: u32 = SALT_SHIFT - MOST_CLASS_BITS;
+const CLASS_MASK: u64 = ((1 << MOST_CLASS_BITS) - 1) << CLASS_SHIFT;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
@@ -68,8 +67,7 @@ impl<'a> KeyLabels<'a> {
 
 impl KeyScheme {
     /// The bits of a family that its tenant and name fix under every scheme.
-    pub const NAME_BITS_OF_FAMILY: u32 =
-        ((u64::MAX >> (SALT_BITS + MOST_CLASS_BITS) & !JOB_MASK) >> SPREAD_BITS) as u32;
+    pub const NAME_BITS_OF_FAMILY: u32 = (!(SALT_MASK | CLASS_MASK) >> SPREAD_BITS) as u32;
 
     const NAMES: [(Self, &str); 2] = [(Self::ByName, "by-name"), (Self::ByJob, "by-job")];
 
@@ -90,7 +88,7 @@ impl KeyScheme {
             "" => target_hash,
             job => job_hash(tenant_seed, job),
         };
-        let family = Metric::new(tenant_seed, labels.name).family(job_hash);
+        let family = unsalted_family(tenant_seed, labels.name, job_hash);
         Key(target_hash & SALT_MASK | family | labels_hash & SPREAD_MASK)
     }
 
@@ -98,25 +96,22 @@ impl KeyScheme {
     pub fn series_keys(self, tenant: &Tenant, matchers: &[Matcher]) -> KeySet {
         let names = named_values(METRIC_NAME, matchers).filter(|_| self != Self::ByName);
         let Some(names) = names else { return KeySet::matching(tenant, METRIC_NAME, matchers) };
-        let jobs = named_values(JOB_LABEL, matchers)
-            .filter(|jobs| !jobs.contains(&"") && jobs.len() * names.len() <= MOST_PAIRS);
+        let jobs = named_values(JOB_LABEL, matchers).filter(|jobs| !jobs.contains(&""));
         let seed = tenant.seed();
-        let mut unsalted = Vec::new();
-        for metric in names.into_iter().map(|name| Metric::new(seed, name)) {
-            let of_job = |job: &&str| {
-                let first = metric.family(job_hash(seed, job));
-                (first, first | SPREAD_MASK)
-            };
-            match &jobs {
-                Some(jobs) => unsalted.extend(jobs.iter().map(of_job)),
-                None => unsalted.extend(metric.intervals()),
+        let every_class = (0..1 << MOST_CLASS_BITS).map(|class| class << CLASS_SHIFT);
+        let job_hashes = match jobs {
+            Some(jobs) => Vec::from_iter(jobs.into_iter().map(|job| job_hash(seed, job))),
+            None => every_class.collect(),
+        };
+        let classes = BTreeSet::from_iter(job_hashes.into_iter().map(|hash| hash & CLASS_MASK));
+        let mut firsts = Vec::new();
+        for name in names {
+            let families = classes.iter().map(|&class| unsalted_family(seed, name, class));
+            for family in BTreeSet::from_iter(families) {
+                firsts.extend((0..1 << SALT_BITS).map(|salt| Key(salt << SALT_SHIFT | family)));
             }
         }
-        let salted = |salt: u64| {
-            let key = move |unsalted: u64| Key(salt << (64 - SALT_BITS) | unsalted);
-            unsalted.iter().map(move |&(first, last)| KeyRange::new(key(first), key(last)))
-        };
-        (0..1 << SALT_BITS).flat_map(salted).collect()
+        firsts.into_iter().map(Key::of_same_name).collect()
     }
 }
 
@@ -142,48 +137,26 @@ fn job_hash(tenant_seed: u64, job: &str) -> u64 {
     xxh3_64_with_seed(job.as_bytes(), tenant_seed)
 }
 
-/// Where one tenant's metric lies within each quarter of the keys.
-struct Metric {
-    name_bits: u64,
-    /// Jobs fall into two to the power of this many classes, which lie evenly over the quarter.
-    class_bits: u32,
-}
-
-impl Metric {
-    /// More classes spread a metric's load, and send a query that names no job to more nodes. So they
-    /// follow how many series a target usually has, as Prometheus's conventions for names tell it.
-    #[inline]
-    fn new(tenant_seed: u64, name: &str) -> Self {
-        let is_counter = ["_total", "_count", "_sum"].iter().any(|suffix| name.ends_with(suffix));
-        let class_bits = match name.ends_with("_bucket") {
-            true => MOST_CLASS_BITS,
-            false if is_counter => 2,
-            false => 0,
-        };
-        let name_hash = xxh3_64_with_seed(name.as_bytes(), tenant_seed);
-        Self { name_bits: name_hash & !(SALT_MASK | JOB_MASK | SPREAD_MASK), class_bits }
-    }
-
-    /// The first key of a job's family, without its salt.
-    #[inline]
-    fn family(&self, job_hash: u64) -> u64 {
-        let class_mask = !(u64::MAX >> self.class_bits) >> SALT_BITS;
-        self.name_bits ^ job_hash & (class_mask | JOB_MASK)
-    }
-
-    /// The first and last key of each class, without their salt.
-    fn intervals(&self) -> impl Iterator<Item = (u64, u64)> {
-        (0..1u64 << self.class_bits).map(|class| {
-            let first = self.family(class << (64 - SALT_BITS - self.class_bits));
-            (first, first | JOB_MASK | SPREAD_MASK)
-        })
-    }
+/// The first key of a job's series of a metric, without its salt.
+///
+/// More classes of jobs spread a metric's load, and send a query that names no job to more nodes. So
+/// they follow how many series a target usually has, as Prometheus's conventions for names tell it.
+#[inline]
+fn unsalted_family(tenant_seed: u64, name: &str, job_hash: u64) -> u64 {
+    let is_counter = ["_total", "_count", "_sum"].iter().any(|suffix| name.ends_with(suffix));
+    let class_bits = match name.ends_with("_bucket") {
+        true => MOST_CLASS_BITS,
+        false if is_counter => 2,
+        false => 0,
+    };
+    let class = job_hash & !(u64::MAX >> class_bits) >> SALT_BITS;
+    Key::named(tenant_seed, name, 0).0 ^ class
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::MatchOp;
+    use crate::{KeyRange, MatchOp};
 
     fn key(scheme: KeyScheme, series: &str) -> Key {
         let mut labels = KeyLabels::default();

@@ -10,6 +10,8 @@ use treering_map::message::Sample;
 
 /// A range is hot above this multiple of the mean weight, and cold below its inverse.
 const HOT: f64 = 1.25;
+/// A family, such as one interval of a metric or service, is kept whole below this share of the mean weight.
+const LIGHT_FAMILY: f64 = 0.5;
 /// Halvings by which the limit of a merged range's weight is found.
 const SEARCH_STEPS: usize = 40;
 
@@ -76,6 +78,7 @@ pub(super) fn boundaries(
         kept.weight = kept.weight.saturating_add(if is_same { next.weight } else { 0 });
         is_same
     });
+    let samples = join_light_families(&samples, least);
     let last = if last.is_empty() { &[Key(0)] } else { last };
     let old = weigh(last, (samples.len() >= 2 * least).then_some(&samples));
     let total = old.iter().map(|stretch| stretch.weight).sum::<f64>();
@@ -103,6 +106,22 @@ pub(super) fn boundaries(
         heaviest.expect("there are more keys than ranges").pieces += 1;
     }
     stretches.iter().flat_map(|stretch| stretch.firsts(&samples)).collect()
+}
+
+/// Gives each family that is light beside one of so many `ranges` a single sample, at its first key. No
+/// new boundary then falls inside it, which would cost each of its queries a further task.
+fn join_light_families(sorted: &[Sample], ranges: usize) -> Vec<Sample> {
+    let weight_of = |samples: &[Sample]| samples.iter().map(|one| one.weight as f64).sum::<f64>();
+    let limit = weight_of(sorted) / ranges as f64 * LIGHT_FAMILY;
+    let mut joined = Vec::with_capacity(sorted.len());
+    for family in sorted.chunk_by(|a, b| a.key.of_same_name() == b.key.of_same_name()) {
+        let key = family[0].key.of_same_name().first;
+        match weight_of(family) {
+            weight if weight < limit => joined.push(Sample { key, weight: weight as u64 }),
+            _ => joined.extend_from_slice(family),
+        }
+    }
+    joined
 }
 
 fn count(stretches: &[Stretch]) -> usize {
@@ -200,6 +219,18 @@ mod tests {
         let weight = |key| if key == 300 { 5000 } else { 1 };
         let samples = (0..900).map(|key| Sample { key: Key(key), weight: weight(key) });
         assert_eq!(boundaries(&[], samples.collect(), 4..=4), [0, 300, 301, 601].map(Key));
+    }
+
+    #[test]
+    fn only_a_heavy_family_is_cut_in_two() {
+        let heavy = 50;
+        let of_family = |family: u64| {
+            let weight = if family == heavy { 40 } else { 1 };
+            (1..8).map(move |series| Sample { key: Key(family << 32 | series << 20), weight })
+        };
+        let firsts = boundaries(&[], (0..100).flat_map(of_family).collect(), 9..=9);
+        let inside = Vec::from_iter(firsts.iter().filter(|key| key.of_same_name().first != **key));
+        assert!(inside.len() >= 2 && inside.iter().all(|key| key.0 >> 32 == heavy), "{firsts:x?}");
     }
 
     #[test]

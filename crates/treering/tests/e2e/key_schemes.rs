@@ -54,7 +54,8 @@ fn check_rules_and_deltas(url: &str, millis: i64) {
     let point = json!({"timeUnixNano": millis * 1_000_000, "asInt": 1});
     let deltas = json!({"aggregationTemporality": 1, "dataPoints": [point]});
     let metrics = (0..20).map(|number| json!({"name": format!("delta{number}"), "sum": deltas}));
-    let export = json!({"resourceMetrics": [resource(&[], metrics.collect())]});
+    let export =
+        json!({"resourceMetrics": [resource(&[("service.instance.id", "a")], metrics.collect())]});
     assert_eq!(post(url, "metrics", &export), json!({}));
     assert_eq!(only_value(&promql(url, "count({__name__=~'delta.+'})", millis + 1)), 20.0);
 }
