@@ -223,6 +223,9 @@ mod tests {
     fn keys_never_change() {
         let all =
             ["__name__=up instance=i job=j", "__name__=a_bucket job=j pod=p", "__name__=a_sum"];
-        assert_eq!(all.map(|series| key(KeyScheme::ByJob, series).0), [0; 3]);
+        assert_eq!(
+            all.map(|series| key(KeyScheme::ByJob, series).0),
+            [13928655208489849548, 17020101886187802097, 10614809633663848195]
+        );
     }
 }
