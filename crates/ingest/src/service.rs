@@ -304,9 +304,15 @@ impl Ingest {
                 let erased = erased.map_err(|error| Error::Unavailable(error.to_string()))?;
                 let unclaimed = self.unclaimed(&decoded).await?;
                 let write = |claims| self.write(Some(claims));
-                shared.moves =
-                    otlp::settle(permit.tenant(), self.sink.key_scheme(), &decoded.deltas, &erased, &unclaimed, write)
-                        .await?;
+                shared.moves = otlp::settle(
+                    permit.tenant(),
+                    self.sink.key_scheme(),
+                    &decoded.deltas,
+                    &erased,
+                    &unclaimed,
+                    write,
+                )
+                .await?;
                 if shared.moves.is_empty() {
                     return Ok(decoded);
                 }
@@ -320,8 +326,13 @@ impl Ingest {
             return Ok(otlp::Unclaimed::default());
         };
         let restored_below = self.sink.restored_below();
-        let found =
-            otlp::Unclaimed::find(databases, restored_below, &decoded.deltas, &*decoded.records);
+        let found = otlp::Unclaimed::find(
+            databases,
+            self.sink.key_scheme(),
+            restored_below,
+            &decoded.deltas,
+            &*decoded.records,
+        );
         Box::pin(found).await.map_err(|error| Error::Unavailable(error.to_string()))
     }
 

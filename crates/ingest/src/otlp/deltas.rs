@@ -510,10 +510,16 @@ mod tests {
             Ok(refusals)
         };
         let deltas = Deltas { claims: [0, 1, 2, 3].map(claim).into(), ..Deltas::default() };
-        let moves =
-            settle(&Tenant::default(), KeyScheme::default(), &deltas, &Refusals::default(), &Unclaimed::default(), write)
-                .await
-                .unwrap();
+        let moves = settle(
+            &Tenant::default(),
+            KeyScheme::default(),
+            &deltas,
+            &Refusals::default(),
+            &Unclaimed::default(),
+            write,
+        )
+        .await
+        .unwrap();
         let outcome = |point| match moves.refused.get(&point) {
             Some((reason, _)) => Err(*reason),
             None => Ok(moves.millis_of(&claim(point))),

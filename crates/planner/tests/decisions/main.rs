@@ -24,7 +24,8 @@ const HALF_OF_A_DOZEN: usize = 6;
 const LAYOUTS: [usize; 2] = [ALL_OWN_UP_TO, HALF_OF_A_DOZEN];
 const TICK: Duration = Duration::from_millis(50);
 /// Between the keys that gateways see.
-const KEY_STEP: u64 = u64::MAX / 1000;
+/// Each key begins a family, as new boundaries do.
+const KEY_STEP: u64 = (u64::MAX / 1000) >> 32 << 32;
 const DAY: Duration = Duration::from_secs(86_400);
 
 fn seconds(count: u64) -> Duration {

@@ -9,8 +9,8 @@ use std::{collections::BTreeMap, sync::Arc};
 use foldhash::HashMap;
 use futures::{StreamExt, TryStreamExt, stream};
 use treering_core::{
-    Batch, KeyRange, Labels, METRIC_NAME, MatchOp, Matcher, Query, QueryLimits, Result, TimeRange,
-    Timestamp, internal,
+    Batch, KeyRange, KeyScheme, Labels, METRIC_NAME, MatchOp, Matcher, Query, QueryLimits, Result,
+    TimeRange, Timestamp, internal,
 };
 use treering_engine::{Databases, Shard};
 use treering_metrics::{Needs, REPLICA_LIST_LABEL, SampleBatch, select};
@@ -39,6 +39,7 @@ impl Unclaimed {
     /// Reads nothing unless a delta could move to a time before `restored_below`.
     pub async fn find(
         databases: &Arc<dyn Databases>,
+        key_scheme: KeyScheme,
         restored_below: Timestamp,
         deltas: &Deltas,
         records: &dyn Batch,
@@ -57,14 +58,15 @@ impl Unclaimed {
         let times = doubtful.iter().flat_map(|claim| path(claim)).map(Timestamp::from_millis);
         let time = TimeRange::around(times);
         let rows = doubtful.iter().flat_map(|claim| claim.rows.0..claim.rows.1);
-        let samples = read(databases, records, rows, time).await?;
+        let samples = read(databases, key_scheme, records, rows, time).await?;
         if samples.is_empty() {
             return Ok(unclaimed);
         }
         // A claim is stored before its sample, so in this order no new sample seems to lack one.
-        let mut hidden = SampleBatch::new(&records.tenant().internal(internal::DELTAS));
+        let mut hidden =
+            SampleBatch::keyed(&records.tenant().internal(internal::DELTAS), key_scheme);
         doubtful.iter().for_each(|claim| claim.add_to(&mut hidden, claim.millis));
-        let claims = read(databases, &hidden, 0..hidden.len() as u32, time).await?;
+        let claims = read(databases, key_scheme, &hidden, 0..hidden.len() as u32, time).await?;
 
         for claim in doubtful {
             let claimed = claims.get(claim_labels((claim.name, claim.series)).packed());
@@ -106,6 +108,7 @@ fn path(claim: &Claim) -> impl Iterator<Item = i64> {
 /// What is stored in the series of some of a batch's rows.
 async fn read(
     databases: &Arc<dyn Databases>,
+    key_scheme: KeyScheme,
     batch: &dyn Batch,
     rows: impl Iterator<Item = u32>,
     time: TimeRange,
@@ -117,7 +120,7 @@ async fn read(
         let (key, _) = batch.places()[row as usize];
         keys_by_name.entry(name.into()).or_default().push(KeyRange { first: key, last: key });
     }
-    let query = Query::new(batch.tenant().clone(), QueryLimits::default());
+    let query = Query::new(batch.tenant().clone(), QueryLimits::default()).keyed(key_scheme);
     let reads = keys_by_name.into_iter().map(|(name, keys)| {
         let keys = keys.into_iter().collect();
         read_metric(Shard { query: query.clone(), keys, databases: databases.clone() }, name, time)
