@@ -76,6 +76,8 @@ That left none of the first 4,100 seeds wrong, which proved little, since the me
 Without the second change, 7 of those 8,000 are. So for subqueries the gain is small, and the rate is much as it was. The selector shows as many restarts as before, to 0.1%.
 
 In 7603 and 10199 a replica returns for two scrapes, and no replica falls twice within the evidence, so the skew's bound does not apply and the least growth decides alone.
+Applying the bound to the fixed series near a single restart mended those two, but not the other four, and 4 of the next 8,000 fresh seeds were wrong (12639, 18791, 18933 and 18939). That is no clear gain, so it was undone.
+Those eight were not traced. Six of them scrape every 30 s.
 
 ## Tests
 

@@ -255,7 +255,7 @@ A reader who wrote none of these compared every test, checker and model that cha
 | The tests of rolling upgrades: the planner's and the map's raising of a version, two of `sim::rolls`, an alias that an old owner lacks, an old node's subquery, and `rolled` | Right, since [their mechanism is gone](one-upgrade-path.md). `replaced_under_load` keeps the load, the paused node and the resends, and requires old nodes to be shut out. It runs for every release, but not in CI |
 | `a_repair_by_the_release_before_shows_…` | It went with its code |
 | `but_not_the_manifest_of_an_heir_…`, now three tests | **Looser in one case,** and rightly: a closed manifest whose log is lost too has the bytes of a copy that hides records. It is named, and the command keeps all 20 |
-| `restored`, in `tests/upgrades.py` | **Looser.** It resends deltas in their first order before the reversed one, which steps round [a real wrong answer](bugs/restored-delta-lacks-its-claim.md). That has an expected failure of its own, `restored_delta_counts_twice.py`, and the step must go when the bug does |
+| `restored`, in `tests/upgrades.py` | Since made strict again. **Looser.** It resends deltas in their first order before the reversed one, which steps round [a real wrong answer](bugs/restored-delta-lacks-its-claim.md). That has an expected failure of its own, `restored_delta_counts_twice.py`, and the step must go when the bug does |
 | `a_dropped_label_merges_deltas_but_not_gauges_…`, and the imported gauge of one pod | Right, for [a rule that was changed](bugs/dropped-label-merges-counters.md). The counts are exact |
 | Expected failures that now assert documented behaviour: twins and whole seconds of lines, equal deltas of one pod, a delta that format 1 stored, a histogram's end, a failed scrape, a search across tenants, and two of alerts | The same inputs, with exact counts. **None of these was fixed:** each test now pins what it used to object to. The two deleted ones of lines had the inputs of a test that stays |
 | Prometheus's scripts | They are those of 3.16, and 3.14's no longer run. The eight further exclusions for start timestamps are for new evaluations, and each exclusion must still differ |
