@@ -21,6 +21,9 @@ use crate::{
     row::Sample,
 };
 
+/// The line that a sample goes in is asked of memory so many series before its turn.
+pub const SERIES_AHEAD: usize = 16;
+
 /// A part's effect on the table.
 pub struct Admission<'a> {
     record: &'a mut RecordWriter,
@@ -168,6 +171,9 @@ impl State {
         let mut repeats = survey.repeats.into_iter().peekable();
         let mut late = Vec::new();
         for (row, &Row { series, time_ms, ref sample }) in (0..).zip(&part.rows) {
+            if let Some(&Some(ahead)) = out.slots.get(series as usize + SERIES_AHEAD) {
+                self.active.chunks.warm(self.series.tail(ahead));
+            }
             if let (&Sample::Float(value), Some(slot), true) =
                 (sample, out.slots[series as usize], is_usual)
                 && let hot = self.series.hot_mut(slot)

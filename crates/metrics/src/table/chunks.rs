@@ -15,6 +15,7 @@ use std::sync::{
 use treering_core::Result;
 
 use super::{
+    fresh::Fresh,
     index::{Entries, Index, IndexWriter, Probe},
     prefetch::prefetch,
 };
@@ -41,6 +42,20 @@ const FULL_BYTES: usize = 3 << 30;
 #[derive(Default)]
 #[repr(align(64))]
 struct Line([AtomicU32; 16]);
+
+thread_local! {
+    static SEGMENTS: Fresh<[Line; SEGMENT_LINES]> = const { Fresh::new(new_segment) };
+}
+
+fn new_segment() -> Box<[Line; SEGMENT_LINES]> {
+    let lines: Box<[Line]> = (0..SEGMENT_LINES).map(|_| Line::default()).collect();
+    lines.try_into().ok().expect("it has that length")
+}
+
+/// Gets this thread ready to give so many chains a new line.
+pub fn prepare_lines(chains: usize) {
+    SEGMENTS.with(|segments| segments.prepare(chains.div_ceil(SEGMENT_LINES)));
+}
 
 /// The writer's place in one series' chain.
 #[derive(Clone, Copy, Default)]
@@ -287,8 +302,7 @@ impl ChunkWriter {
     fn new_line(&mut self) -> u32 {
         if (self.lines as usize).is_multiple_of(SEGMENT_LINES) {
             assert!(self.lines < u32::MAX / LINE_BYTES - SEGMENT_LINES as u32, "no flush came");
-            let lines: Box<[Line]> = (0..SEGMENT_LINES).map(|_| Line::default()).collect();
-            self.chunks.segments.push(lines.try_into().ok().expect("it has that length"));
+            self.chunks.segments.push(SEGMENTS.with(Fresh::take));
         }
         self.lines += 1;
         self.lines - 1

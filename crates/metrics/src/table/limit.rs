@@ -574,6 +574,8 @@ pub struct Tenants {
     last: u32,
     /// What [`Self::count`] has yet to add to a tenant's `untold`.
     run: Option<Run>,
+    /// Some count has changed since the last part. Few parts change any, and so need not look their tenant up.
+    has_changed: bool,
 }
 
 /// Series that count alike, as a target's do.
@@ -600,6 +602,7 @@ impl Tenants {
             all: Vec::new(),
             last: 0,
             run: None,
+            has_changed: false,
         }
     }
 
@@ -648,6 +651,7 @@ impl Tenants {
         if self.database.is_none() {
             return;
         }
+        self.has_changed = true;
         let kind = Kind { tenant, standing, life };
         if self.run.as_ref().is_some_and(|run| run.kind != kind) {
             self.end_run();
@@ -677,6 +681,7 @@ impl Tenants {
 
     /// Moves the newest tick of a series that has had samples.
     pub fn prolong(&mut self, tenant: u32, from: Tick, to: Tick) {
+        self.has_changed = true;
         let census = &mut self.all[tenant as usize].untold[Standing::Sampled as usize];
         adjust(&mut census.by_newest, from, -1);
         adjust(&mut census.by_newest, to, 1);
@@ -851,7 +856,9 @@ impl Claims {
 
     /// Tells the limit what the part has added, and what it could not yet.
     pub fn finish(&self, tenants: &mut Tenants, tenant: &str) {
-        tenants.tell(tenant);
+        if std::mem::take(&mut tenants.has_changed) {
+            tenants.tell(tenant);
+        }
         if self.waiting > 0 {
             let quota = (tenants.epoch(), seed_of(tenant));
             tenants.limit.grants.lock().note_waiting(quota, self.waiting);

@@ -8,11 +8,13 @@ mod chunks;
 mod collisions;
 mod definitions;
 mod deltas;
+mod directory;
 mod ending;
 mod findings;
 mod flush;
 mod follow;
 mod forgotten;
+mod fresh;
 mod gap;
 mod generation;
 mod grants;
@@ -58,6 +60,7 @@ use treering_files::{FileWriter, Files};
 
 use crate::{samples::Millis, stored::FetchBudget};
 use chunks::Tail;
+use directory::Directory;
 use ending::Ending;
 pub use gap::GapTable;
 use generation::{GenerationWriter, Generations};
@@ -116,6 +119,8 @@ pub struct SampleTable {
     /// lock that `append` takes.
     appending: Lock<()>,
     state: Mutex<State>,
+    /// Of `state`'s series, for writes that have yet to take a lock.
+    directory: Arc<ArcSwap<Directory>>,
     /// In log order. Their samples are all in the active generation. Taken after `state`.
     staged: Lock<VecDeque<StagedRecord>>,
     /// Each write holds a clone from when it is staged until the log has answered it. A record leaves
@@ -142,6 +147,7 @@ impl SampleTable {
     ) -> Result<Self> {
         let state = recover::state(&files.passing(), &list, limit.clone()).await?;
         let generations = Generations { frozen: None, active: state.active.shared(), list };
+        let directory = state.series.shared_directory();
         let state = Mutex::new(state);
         let generations = ArcSwap::from_pointee(generations);
         let table = Self {
@@ -149,6 +155,7 @@ impl SampleTable {
             limit,
             appending: Default::default(),
             state,
+            directory,
             staged: Default::default(),
             unanswered: Arc::default(),
             unapplied: Lock::default(),

@@ -19,6 +19,7 @@ use treering_core::{
 
 use super::{
     definitions::{Definition, Definitions},
+    fresh::Fresh,
     index::{Entries, Index, IndexWriter, Probe},
     prefetch::prefetch,
 };
@@ -34,6 +35,7 @@ use crate::{
 const TAGS: u32 = 16;
 const NONE: u32 = u32::MAX;
 const SEGMENT_BITS: u32 = 12;
+const SEGMENT_WORDS: usize = 1 << SEGMENT_BITS;
 /// Rows are asked of memory this many ahead of their use.
 const ROWS_AHEAD: usize = 12;
 /// In an incident, rules ask for the same few large services many times a second.
@@ -42,6 +44,14 @@ const REMEMBERED_SELECTORS: usize = 32;
 const REMEMBERED_FROM_ROWS: usize = 512;
 /// What an entry of a list and an allocation take beyond their content.
 const OVERHEAD_BYTES: usize = 16;
+
+thread_local! {
+    static SEGMENTS: Fresh<[AtomicU32]> = const { Fresh::new(|| new_segment(SEGMENT_WORDS)) };
+}
+
+fn new_segment(words: usize) -> Box<[AtomicU32]> {
+    (0..words).map(|_| 0.into()).collect()
+}
 
 /// A name and value, which links series. Or a name alone, which links the pairs that have it.
 struct Pair {
@@ -183,8 +193,7 @@ impl Postings {
 
     #[inline]
     pub fn row(&self, place: u32) -> Row<'_> {
-        Row(&self.segments[(place >> SEGMENT_BITS) as usize]
-            [place as usize % (1 << SEGMENT_BITS)..])
+        Row(&self.segments[(place >> SEGMENT_BITS) as usize][place as usize % SEGMENT_WORDS..])
     }
 
     /// Asks for the row that will be wanted some steps after the first of these.
@@ -446,13 +455,18 @@ impl Postings {
         let mut pairs = self.look_up(symbols);
         let mut of_tenant = String::new();
         pack_stored(&mut of_tenant, tenant, "");
+        let words_of = |series: &Definition| {
+            Row::HEAD_WORDS + 2 * (1 + symbols.labels_of(series.labels).len())
+        };
+        let words: usize = series.iter().map(words_of).sum();
+        SEGMENTS.with(|segments| segments.prepare(words.div_ceil(SEGMENT_WORDS)));
 
         let mut appender = self.appender.lock();
         let tenant_pair = appender.intern(self, &of_tenant);
         let mut place = 0;
         for series in series {
             let labels = symbols.labels_of(series.labels);
-            place = appender.new_row(self, Row::HEAD_WORDS + 2 * (1 + labels.len()));
+            place = appender.new_row(self, words_of(series));
             let (head, label_words) = self.row(place).0.split_at(Row::HEAD_WORDS);
             put_head(series, 1 + labels.len(), head);
             // A reader that meets the row before `end` has passed it only follows the link that led there.
@@ -528,8 +542,10 @@ impl Appender {
     /// A row that is larger than a segment gets one of its own.
     fn new_row(&mut self, postings: &Postings, words: usize) -> u32 {
         if words > self.free_words {
-            let length = words.max(1 << SEGMENT_BITS);
-            let number = postings.segments.push((0..length).map(|_| 0.into()).collect());
+            let segment =
+                if words > SEGMENT_WORDS { new_segment(words) } else { SEGMENTS.with(Fresh::take) };
+            let length = segment.len();
+            let number = postings.segments.push(segment);
             postings.bytes.fetch_add(4 * length, Ordering::Relaxed);
             self.next_place = (number as u32) << SEGMENT_BITS;
             self.free_words = length;

@@ -3,7 +3,13 @@
 /// Starts loading a value's cache line. Unlike a load, this holds up no later instruction.
 #[inline(always)]
 pub fn prefetch<T>(value: &T) {
-    let address = std::ptr::from_ref(value);
+    prefetch_address(std::ptr::from_ref(value).addr());
+}
+
+/// The address need not be valid.
+#[inline(always)]
+pub fn prefetch_address(address: usize) {
+    let address = std::ptr::without_provenance::<u8>(address);
     // SAFETY: every x86-64 processor has the instruction, and it changes nothing.
     #[cfg(target_arch = "x86_64")]
     unsafe {

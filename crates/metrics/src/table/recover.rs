@@ -135,7 +135,7 @@ impl State {
             for few in some.chunks(WARM_AT_ONCE) {
                 let few = few.iter().map(|&(_, at)| &known[at as usize]);
                 few.clone().for_each(prefetch);
-                self.series.warm(few.clone().map(|series| series.hash.prefix));
+                self.series.directory().warm(few.clone().map(|series| series.hash.prefix));
                 for series in few {
                     self.restore(series, self.series.find(series.hash), &mut names);
                 }
@@ -208,6 +208,7 @@ impl State {
         definitions.series.reserve(all.len());
         for few in all.chunks(WARM_AT_ONCE) {
             self.series
+                .directory()
                 .warm(few.iter().map(|series| ShortHash::of(series.hash, series.variant).prefix));
             for series @ &Definition { id, first_ms, variant, hash, shown, .. } in few {
                 let hash = ShortHash::of(hash, variant);

@@ -2,21 +2,32 @@
 //! flushed. A series that goes idle is forgotten, and gets a new id if it comes back.
 //!
 //! A series' state lies at its *slot*. Slots are in order of arrival, which is roughly the order in
-//! which series are sent again, so a part's states share cache lines. Nothing here grows in one
-//! large step: states are in pages, and the map from hashes is in shards. A freeze reaches a page only
-//! when that is next changed.
+//! which series are sent again, so a part's states share cache lines. States are in pages, so
+//! nothing grows in one large step. A freeze reaches a page only when that is next changed.
+
+use std::sync::Arc;
+
+use arc_swap::ArcSwap;
 
 use super::{
     chunks::Tail,
+    directory::{Directory, DirectoryWriter},
+    fresh::Fresh,
     kin::Kin,
     limit::{Life, Standing, Tenants},
-    prefetch::prefetch,
 };
 use crate::{id::Id, identity::ShortHash, life::Tick, source::Source};
 
-const PAGE_SERIES: usize = 512;
-const SHARD_BITS: u32 = 6;
-const LEAST_SHARD_ENTRIES: usize = 8;
+pub const PAGE_SERIES: usize = 512;
+
+thread_local! {
+    static PAGES: Fresh<Page> = const { Fresh::new(Page::new) };
+}
+
+/// Gets this thread ready to add so many series.
+pub fn prepare_pages(series: usize) {
+    PAGES.with(|pages| pages.prepare(series.div_ceil(PAGE_SERIES)));
+}
 
 /// What a sample needs of its series.
 #[derive(Clone, Copy, Default)]
@@ -131,8 +142,6 @@ impl Cold {
 }
 
 struct Page {
-    /// The low byte of each series' prefix, so that a series which follows its usual neighbour needs no look-up.
-    prefixes: [u8; PAGE_SERIES],
     hot: [Hot; PAGE_SERIES],
     cold: [Cold; PAGE_SERIES],
     /// Only a page with a relabelled series has them.
@@ -140,6 +149,15 @@ struct Page {
 }
 
 impl Page {
+    fn new() -> Box<Self> {
+        let cold = Cold { family: 0, group: 0, first: Tick(0), since: Tick(0), tenant: 0 };
+        Box::new(Self {
+            hot: [Hot::default(); PAGE_SERIES],
+            cold: [cold; PAGE_SERIES],
+            sources: None,
+        })
+    }
+
     /// Ends every chain, as each of some freezes would have.
     #[cold]
     fn catch_up(&mut self, freezes: u64) {
@@ -151,62 +169,8 @@ impl Page {
     }
 }
 
-/// Open addressing with linear probing, at most four fifths full. An entry is a hash's prefix
-/// above 1 more than a slot, or 0.
-#[derive(Default)]
-struct Shard {
-    entries: Box<[u64]>,
-    count: usize,
-}
-
-impl Shard {
-    fn with_room(count: usize) -> Self {
-        Self { entries: vec![0; (count * 7 / 4).max(LEAST_SHARD_ENTRIES)].into(), count: 0 }
-    }
-
-    /// Rises with the prefix, so that growing walks both tables in order.
-    #[inline]
-    fn home(&self, prefix: u32) -> usize {
-        ((u64::from(prefix << SHARD_BITS) * self.entries.len() as u64) >> 32) as usize
-    }
-
-    fn used(&self) -> impl Iterator<Item = (u32, u32)> {
-        self.entries.iter().filter(|&&entry| entry != 0).map(|&e| ((e >> 32) as u32, e as u32 - 1))
-    }
-
-    #[inline]
-    fn next(&self, position: usize) -> usize {
-        if position + 1 == self.entries.len() { 0 } else { position + 1 }
-    }
-
-    /// Returns whether another slot has the prefix.
-    #[inline]
-    fn insert(&mut self, prefix: u32, slot: u32) -> bool {
-        if 5 * (self.count + 1) > 4 * self.entries.len() {
-            self.rebuild(self.count + 1, Some);
-        }
-        let mut position = self.home(prefix);
-        let mut is_shared = false;
-        while self.entries[position] != 0 {
-            is_shared |= (self.entries[position] >> 32) as u32 == prefix;
-            position = self.next(position);
-        }
-        self.entries[position] = u64::from(prefix) << 32 | u64::from(slot + 1);
-        self.count += 1;
-        is_shared
-    }
-
-    #[inline(never)]
-    fn rebuild(&mut self, count: usize, moved: impl Fn(u32) -> Option<u32>) {
-        let old = std::mem::replace(self, Self::with_room(count));
-        for (prefix, slot) in old.used() {
-            moved(slot).into_iter().for_each(|slot| _ = self.insert(prefix, slot));
-        }
-    }
-}
-
 pub struct SeriesSet {
-    shards: [Shard; 1 << SHARD_BITS],
+    directory: DirectoryWriter,
     /// Each with how many freezes it has had.
     pages: Vec<(Box<Page>, u64)>,
     pages_with_sources: usize,
@@ -218,12 +182,8 @@ pub struct SeriesSet {
 impl SeriesSet {
     /// An empty set that is about to be given this many series.
     pub fn with_room(count: usize) -> Self {
-        let shard = |_| match count >> SHARD_BITS {
-            0 => Shard::default(),
-            count => Shard::with_room(count),
-        };
         Self {
-            shards: std::array::from_fn(shard),
+            directory: DirectoryWriter::with_room(count),
             pages: Default::default(),
             pages_with_sources: 0,
             freezes: 0,
@@ -237,7 +197,7 @@ impl SeriesSet {
     }
 
     pub fn memory_bytes(&self) -> usize {
-        let map: usize = self.shards.iter().map(|shard| size_of_val(&*shard.entries)).sum();
+        let map = self.directory.memory_bytes();
         let sources = self.pages_with_sources * size_of::<[Source; PAGE_SERIES]>();
         map + self.pages.len() * size_of::<Page>() + sources + self.kin.memory_bytes()
     }
@@ -322,54 +282,19 @@ impl SeriesSet {
     }
 
     #[inline]
-    fn shard(&self, prefix: u32) -> &Shard {
-        &self.shards[(prefix >> (32 - SHARD_BITS)) as usize]
+    pub fn directory(&self) -> &Directory {
+        self.directory.current()
     }
 
-    #[inline]
-    fn prefix_mut(&mut self, slot: u32) -> &mut u8 {
-        &mut self.pages[slot as usize / PAGE_SERIES].0.prefixes[slot as usize % PAGE_SERIES]
-    }
-
-    /// Whether a slot seems to have this prefix. Wrong for one slot in 256, so a checksum must confirm it.
-    #[inline]
-    pub fn may_have_at(&self, slot: u32, prefix: u32) -> bool {
-        (slot as usize) < self.count
-            && self.pages[slot as usize / PAGE_SERIES].0.prefixes[slot as usize % PAGE_SERIES]
-                == prefix as u8
-    }
-
-    /// Asks for what [`Self::may_have_at`] needs for the slots from this one on.
-    #[inline]
-    pub fn warm_prefix(&self, slot: u32) {
-        prefetch(&self.pages[slot as usize / PAGE_SERIES].0.prefixes[slot as usize % PAGE_SERIES]);
-    }
-
-    /// Asks for the map's entries of these prefixes.
-    #[inline]
-    pub fn warm(&self, prefixes: impl Iterator<Item = u32>) {
-        for prefix in prefixes {
-            let shard = self.shard(prefix);
-            let home = shard.home(prefix);
-            // A search for a new series runs on to a free entry, which is often in the next line.
-            [home, home + 4].into_iter().filter_map(|at| shard.entries.get(at)).for_each(prefetch);
-        }
+    /// For threads that do not hold the set.
+    pub fn shared_directory(&self) -> Arc<ArcSwap<Directory>> {
+        self.directory.shared()
     }
 
     /// The slots of the series whose hashes have this prefix.
     #[inline]
     pub fn candidates(&self, prefix: u32) -> impl Iterator<Item = u32> {
-        let shard = self.shard(prefix);
-        let mut position = shard.home(prefix);
-        std::iter::from_fn(move || {
-            loop {
-                let entry = *shard.entries.get(position).filter(|&&entry| entry != 0)?;
-                position = shard.next(position);
-                if (entry >> 32) as u32 == prefix {
-                    return Some(entry as u32 - 1);
-                }
-            }
-        })
+        self.directory().candidates(prefix)
     }
 
     #[inline]
@@ -388,8 +313,7 @@ impl SeriesSet {
     #[inline]
     pub fn push(&mut self, hash: ShortHash, id: Id, first_ms: i64, tenant: u32) -> u32 {
         let slot = self.new_slot();
-        let shard = &mut self.shards[(hash.prefix >> (32 - SHARD_BITS)) as usize];
-        let shares_prefix = shard.insert(hash.prefix, slot);
+        let shares_prefix = self.directory.insert(hash.prefix, slot);
         self.fill(slot, hash, id, first_ms, tenant);
         if shares_prefix {
             self.note_variants(slot, hash);
@@ -408,16 +332,12 @@ impl SeriesSet {
     #[inline]
     fn new_slot(&mut self) -> u32 {
         if self.count.is_multiple_of(PAGE_SERIES) {
-            let cold = Cold { family: 0, group: 0, first: Tick(0), since: Tick(0), tenant: 0 };
-            let page = Page {
-                prefixes: [0; PAGE_SERIES],
-                hot: [Hot::default(); PAGE_SERIES],
-                cold: [cold; PAGE_SERIES],
-                sources: None,
-            };
-            self.pages.push((Box::new(page), self.freezes));
+            let page = PAGES.with(Fresh::take);
+            self.directory.add_page(&page.hot);
+            self.pages.push((page, self.freezes));
         }
         self.count += 1;
+        self.directory.set_slot_count(self.count);
         self.count as u32 - 1
     }
 
@@ -431,7 +351,6 @@ impl SeriesSet {
     fn fill(&mut self, slot: u32, hash: ShortHash, id: Id, first_ms: i64, tenant: u32) {
         let Id { family, group, ordinal } = id;
         let first = Tick::of(first_ms);
-        *self.prefix_mut(slot) = hash.prefix as u8;
         *self.cold_mut(slot) = Cold { family, group, first, since: first, tenant };
         *self.hot_mut(slot) = Hot { check: hash.check, ordinal, ..Hot::default() };
         self.hot_mut(slot).set_newest_ms(Hot::NO_TIME);
@@ -480,7 +399,6 @@ impl SeriesSet {
             if is_kept && kept < slot {
                 *self.hot_mut(kept) = *self.hot_mut(slot);
                 *self.cold_mut(kept) = *self.cold(slot);
-                *self.prefix_mut(kept) = *self.prefix_mut(slot);
                 self.set_source(kept, self.source(slot));
             }
             if !is_kept && kept == slot {
@@ -500,9 +418,8 @@ impl SeriesSet {
         self.pages.truncate(self.count.div_ceil(PAGE_SERIES));
         self.pages_with_sources =
             self.pages.iter().filter(|(page, _)| page.sources.is_some()).count();
-        for shard in &mut self.shards {
-            shard.rebuild(self.count >> SHARD_BITS, |slot| moved[slot as usize]);
-        }
+        let pages = self.pages.iter().map(|(page, _)| &page.hot);
+        self.directory.renumber(&moved, pages, self.count);
         Some(moved)
     }
 }

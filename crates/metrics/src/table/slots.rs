@@ -1,10 +1,10 @@
-//! Finds the likeliest slot of each series in some parts, and asks memory for all that their rows need.
+//! Finds the likeliest slot of each series in some parts, and asks memory for its state.
 //!
-//! Nearly all of a sample's time under the table's lock would go in waiting for memory. Senders repeat
+//! This is mostly waiting for memory, so it comes before the table's lock is taken. Senders repeat
 //! their order, so one look-up in the map usually leads to a run of neighbouring slots. But each run
 //! starts with three misses that depend on each other. So many groups take each step together.
 
-use super::{State, prefetch::prefetch, series::SeriesSet};
+use super::directory::Directory;
 use crate::part::{ParsedPart, PartSeries};
 
 /// Enough for their misses to overlap, and few enough that their series stay in the cache.
@@ -24,33 +24,26 @@ struct Group<'a> {
 
 impl Group<'_> {
     #[inline]
-    fn look_up(&mut self, set: &SeriesSet) -> Option<u32> {
+    fn look_up(&mut self, directory: &Directory) {
         let sent = self.series[self.found];
-        let slot = match sent.labelled {
-            Some(_) => None,
-            None => set.candidates(sent.prefix).next(),
-        };
-        self.push(set, slot);
-        slot
-    }
-
-    #[inline]
-    fn push(&mut self, set: &SeriesSet, slot: Option<u32>) {
-        slot.into_iter().for_each(|slot| prefetch(set.hot(slot)));
-        self.slots[self.found] = slot;
+        if sent.labelled.is_none() {
+            let slot = directory.candidates(sent.prefix).next();
+            self.slots[self.found] = slot.inspect(|&slot| directory.warm_slot(slot));
+        }
         self.found += 1;
     }
 
     /// Takes the series that seem to have the slots after the last one's.
     #[inline]
-    fn follow(&mut self, set: &SeriesSet) {
+    fn follow(&mut self, directory: &Directory) {
         let Some(last) = self.slots[self.found - 1] else { return };
-        for (slot, sent) in (last + 1..).zip(&self.series[self.found..]) {
-            if sent.labelled.is_some() || !set.may_have_at(slot, sent.prefix) {
-                return;
-            }
-            self.push(set, Some(slot));
+        let unlabelled =
+            self.series[self.found..].iter().take_while(|sent| sent.labelled.is_none());
+        let count = directory.follow(last, unlabelled.map(|sent| sent.prefix));
+        for (place, slot) in self.slots[self.found..][..count].iter_mut().zip(last + 1..) {
+            *place = Some(slot);
         }
+        self.found += count;
     }
 
     fn is_open(&self) -> bool {
@@ -62,7 +55,7 @@ impl Group<'_> {
     }
 }
 
-impl State {
+impl Directory {
     /// Fills in a slot, or none, for each series that came without labels. The groups' checksums must confirm
     /// them. For the other series it only asks for the map's entries.
     pub fn find_slots<'a, 'b: 'a>(
@@ -87,30 +80,26 @@ impl State {
     }
 
     fn find_together(&self, groups: &mut [Group<'_>]) {
-        let set = &self.series;
         let mut following = Vec::from_iter(groups.iter_mut());
         let mut look_ups = 0;
         while !following.is_empty() {
-            set.warm(following.iter().map(|group| group.series[group.found].prefix));
+            self.warm(following.iter().map(|group| group.series[group.found].prefix));
             for group in &mut following {
-                group.look_up(set).into_iter().for_each(|slot| set.warm_prefix(slot));
+                group.look_up(self);
             }
             look_ups += 1;
             following.retain_mut(|group| {
-                group.follow(set);
+                group.follow(self);
                 group.has_runs(look_ups)
             });
         }
-        set.warm(
+        self.warm(
             groups.iter().flat_map(|group| &group.series[group.found..]).map(|sent| sent.prefix),
         );
-        for group in &mut *groups {
-            while group.is_open() {
-                group.look_up(set);
-            }
-        }
         for group in groups {
-            group.slots.iter().flatten().for_each(|&slot| self.active.chunks.warm(set.tail(slot)));
+            while group.is_open() {
+                group.look_up(self);
+            }
         }
     }
 }

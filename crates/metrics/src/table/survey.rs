@@ -48,7 +48,7 @@ pub struct Survey {
 }
 
 impl State {
-    /// Takes what [`Self::find_slots`] gave. Changes nothing that a reader or another write can see.
+    /// Takes what [`super::Directory::find_slots`] gave. Changes nothing that a reader or another write can see.
     pub fn survey(
         &mut self,
         part: &ParsedPart<'_>,

@@ -1,7 +1,7 @@
 //! Takes parts to the log, on as many threads at once as have parts for the table.
 //!
 //! A write has three steps, and only the second takes the table's lock:
-//! 1. It decodes its parts, and hashes their new series.
+//! 1. It decodes its parts, hashes their new series, looks up the others, and gets fresh memory ready.
 //! 2. It judges the rows, gives out ids, stages the samples, and takes its place in the log.
 //! 3. It puts the new series' labels in the index: see [`super::definitions`].
 
@@ -15,12 +15,16 @@ use treering_engine::{Bounds, Fate, Log, Outcome, Together};
 
 use super::{
     SampleTable, Staged, StagedRecord, State,
+    admit::SERIES_AHEAD,
+    chunks,
     definitions::{Definition, Definitions, Indexing},
     deltas,
+    directory::Directory,
     findings::{Findings, Lookup},
     generation::Generations,
     past::{self, Pasts},
     record::RecordWriter,
+    series,
     survey::Survey,
 };
 use crate::{part::ParsedPart, symbols::CodedLabels};
@@ -46,6 +50,11 @@ impl<'a> Offer<'a> {
     fn may_add_series(&self) -> bool {
         self.part.labelled.len() > self.part.seeds.len()
     }
+}
+
+fn find_slots(directory: &Directory, offers: &mut [Offer<'_>]) {
+    offers.iter_mut().for_each(|offer| offer.slots = vec![None; offer.part.series.len()]);
+    directory.find_slots(offers.iter_mut().map(|offer| (&offer.part, &mut offer.slots[..])));
 }
 
 /// How far a part came under one hold of the lock.
@@ -174,7 +183,11 @@ impl SampleTable {
     ) -> Result<(Vec<Progress>, Option<Applied>)> {
         let mut draft = Draft::new(offers.iter().map(|offer| offer.part.rows.len()).sum());
         let mut progress = Vec::with_capacity(offers.len());
-        offers.iter_mut().for_each(|offer| offer.slots = vec![None; offer.part.series.len()]);
+        series::prepare_pages(offers.iter().map(|offer| offer.part.labelled.len()).sum());
+        chunks::prepare_lines(offers.iter().map(|offer| offer.part.series.len()).sum());
+        // A series that is added from now on is taken for unknown, as if this write had come first.
+        let directory = self.directory.load();
+        find_slots(&directory, offers);
 
         let appending = self.appending.lock();
         let mut state = self.state.lock();
@@ -188,8 +201,14 @@ impl SampleTable {
         for offer in offers.iter().filter(|offer| offer.may_add_series()) {
             state.make_room(&offer.part, generations.frozen.is_some(), &self.staged);
         }
-        // A series that one part adds and the next names too is found again when that is admitted.
-        state.find_slots(offers.iter_mut().map(|offer| (&offer.part, &mut offer.slots[..])));
+        if !directory.numbers_like(state.series.directory()) {
+            find_slots(state.series.directory(), offers);
+        }
+        // The rest are asked for while rows are admitted.
+        for &slot in offers.iter().flat_map(|offer| offer.slots.iter().take(SERIES_AHEAD)).flatten()
+        {
+            state.active.chunks.warm(state.series.tail(slot));
+        }
         for offer in &mut *offers {
             let mut none = Findings::default();
             let findings = findings.as_deref_mut().unwrap_or(&mut none);
