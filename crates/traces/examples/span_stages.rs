@@ -1,12 +1,12 @@
 //! Measures each stage of span storage on the load generator's traces, on one thread.
 //!
 //! `cargo run --release -p treering-traces --example span_stages [SCALE] [FLUSHES] [FLUSH_SECONDS]`.
-//! The scale sets the number of services and pods: 6,000 and 90,000 at the default of 1. Searches
-//! are left out if `NO_SEARCHES` is set.
+//! The scale sets the number of services and pods: 6,000 and 90,000 at the default of 1. The searches
+//! after each stage are left out if `NO_SEARCHES` is set.
 
 use std::{sync::Arc, time::Duration};
 
-use treering_core::{Batch as _, Matcher, Query, Result, Sink, Tenant, TimeRange};
+use treering_core::{Batch as _, Matcher, Query, Result, Sink, Tenant, TimeRange, Timestamp};
 use treering_engine::{Phase, local::Local};
 use treering_load::{
     data::{SECOND_NS, Spec, World},
@@ -40,7 +40,7 @@ async fn main() -> Result<()> {
     let flushes = argument(2, 10);
     let flush_seconds = argument(3, 66);
     let local = Local::new(Arc::new(SpanEngine::default())).await?;
-    let [mut decode, mut write, mut pack, mut flush, mut compact] = [Duration::ZERO; 5];
+    let [mut decode, mut write, mut search, mut pack, mut flush, mut compact] = [Duration::ZERO; 6];
     let mut spans = 0;
     let mut sent_bytes = 0;
     let mut part_bytes = 0;
@@ -56,9 +56,11 @@ async fn main() -> Result<()> {
             timed(&mut write, local.write(Arc::new(batch))).await?;
             timed(&mut pack, local.tidy()).await?;
         }
+        timed(&mut search, search_newest(&local, second)).await?;
         if (second + 1) % flush_seconds == 0 {
             if second + 1 == flush_seconds {
-                println!("{spans} spans unflushed");
+                let bytes = local.tables()[0].memory_bytes() / spans as usize;
+                println!("{spans} spans unflushed, in {bytes} bytes each");
                 read(&local).await?;
             }
             timed(&mut flush, local.flush()).await?;
@@ -78,6 +80,7 @@ async fn main() -> Result<()> {
     for (stage, time) in [
         ("decode", decode),
         ("write", write),
+        ("search", search),
         ("pack", pack),
         ("flush", flush),
         ("compact", compact),
@@ -85,6 +88,24 @@ async fn main() -> Result<()> {
         println!("{stage}: {:.0} ns a span", each(time.as_nanos() as f64));
     }
     read(&local).await
+}
+
+/// A search of one second, such as a dashboard makes. A table packs only the spans that have been read.
+async fn search_newest(local: &Local, second: i64) -> Result<()> {
+    let status = Field::new(Place::SpanAttribute, "http.response.status_code");
+    let filter = Filter::Or(vec![
+        Filter::Field(Field::service(), Test::Text(Matcher::equal("", "absent"))),
+        Filter::Field(Place::Name.into(), Test::Text(Matcher::equal("", "absent"))),
+        Filter::Field(status, Test::Number { min: 599.0, max: 599.0 }),
+    ]);
+    let time = TimeRange::new(Timestamp(START_NS + second * SECOND_NS), Timestamp::MAX);
+    let reader = Reader::new(local.shard(&Query::default()));
+    for unit in reader.search(Search { filter, time, ..Search::default() }).await? {
+        for unit in unit.split().await? {
+            unit.read().await?;
+        }
+    }
+    Ok(())
 }
 
 /// A test for the field's value in the first span that has one.
