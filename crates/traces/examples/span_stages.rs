@@ -59,7 +59,7 @@ async fn main() -> Result<()> {
         timed(&mut search, search_newest(&local, second)).await?;
         if (second + 1) % flush_seconds == 0 {
             if second + 1 == flush_seconds {
-                let bytes = local.tables()[0].memory_bytes() / spans as usize;
+                let bytes = local.tables()[0].memory_bytes() / spans;
                 println!("{spans} spans unflushed, in {bytes} bytes each");
                 read(&local).await?;
             }

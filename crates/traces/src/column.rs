@@ -1,5 +1,7 @@
 //! One field of some spans, with each value as a code. Searches test a value once, not once a span.
 
+mod build;
+
 use serde::{Deserialize, Serialize};
 use treering_files::Weigh;
 

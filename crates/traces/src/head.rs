@@ -5,6 +5,7 @@
 
 mod answer;
 mod chunk;
+mod dense;
 mod parsed;
 
 use std::{collections::BTreeMap, sync::Arc};

@@ -8,12 +8,9 @@ use treering_core::{Charge, Error, Key, Result, TimeRange, Timestamp};
 
 use crate::{
     Field, Filter, TraceId,
-    column::{Column, MAX_ORIGIN_VALUES, keep},
-    record::{Items, slots},
-    rows::{HEADER_BYTES, Header, PREFETCH_ROWS, Rows},
+    column::{Column, keep},
+    rows::{HEADER_BYTES, Header, PREFETCH_ROWS, Rows, Span},
     segment::trace_table::SpanIds,
-    value::{Type, take_sized},
-    values::Interner,
 };
 
 /// Stands in [`Frame::parents`] for a span without one.
@@ -77,6 +74,35 @@ impl Default for Frame {
 }
 
 impl Frame {
+    /// The frame of all rows. `visit` is shown each one's values while they are at hand.
+    pub fn of(all: &Rows, mut visit: impl FnMut(&[u8])) -> Self {
+        let mut frame = Self::default();
+        let count = all.rows.len();
+        let mut ids = vec![[0; 8]; 2 * count];
+        frame.reserve(count);
+        for (index, row) in all.rows.iter().enumerate() {
+            if index.is_multiple_of(PREFETCH_ROWS) {
+                all.prefetch(&all.rows[index..count.min(index + PREFETCH_ROWS)]);
+            }
+            let Span { header, values, .. } = all.span(row);
+            match frame.traces.last_mut() {
+                Some(trace) if trace.id == header.trace_id => trace.rows.end += 1,
+                _ => {
+                    let rows = index as u32..index as u32 + 1;
+                    frame.traces.push(Trace { id: header.trace_id, key: row.key, rows });
+                }
+            }
+            ids[index] = header.span_id.to_be_bytes();
+            ids[count + index] = header.parent_id.to_be_bytes();
+            frame.parents.push((count + index) as u32);
+            frame.starts.push(header.start.0);
+            frame.ends.push(header.end);
+            visit(values);
+        }
+        frame.find_time();
+        Self { ids: ids.into_flattened().into(), ..frame }
+    }
+
     pub fn len(&self) -> usize {
         self.starts.len()
     }
@@ -259,87 +285,13 @@ pub(crate) struct RowSource {
 
 impl RowSource {
     pub fn new(all: Rows) -> Self {
-        let mut frame = Frame::default();
-        let count = all.rows.len();
-        let mut ids = vec![[0; 8]; 2 * count];
-        frame.reserve(count);
-        for (index, row) in all.rows.iter().enumerate() {
-            if index.is_multiple_of(PREFETCH_ROWS) {
-                all.prefetch(&all.rows[index..count.min(index + PREFETCH_ROWS)]);
-            }
-            let header = Header::read(all.bytes(row));
-            match frame.traces.last_mut() {
-                Some(trace) if trace.id == header.trace_id => trace.rows.end += 1,
-                _ => {
-                    let rows = index as u32..index as u32 + 1;
-                    frame.traces.push(Trace { id: header.trace_id, key: row.key, rows });
-                }
-            }
-            ids[index] = header.span_id.to_be_bytes();
-            ids[count + index] = header.parent_id.to_be_bytes();
-            frame.parents.push((count + index) as u32);
-            frame.starts.push(header.start.0);
-            frame.ends.push(header.end);
-        }
-        frame.find_time();
-        Self {
-            all,
-            frame: Frame { ids: ids.into_flattened().into(), ..frame },
-            charge: Charge::default(),
-        }
+        Self { frame: Frame::of(&all, |_| ()), all, charge: Charge::default() }
     }
 
     pub fn new_column(&self, field: &Field) -> Column {
-        if let Some(stored) = field.of_any_span() {
-            return self.new_column(&stored);
-        }
-        let catalog = &self.all.catalog;
-        let place = field.place;
-        let mut cells = Column::default();
-        let mut interner = Interner::default();
-        // For each layout, the positions, types and items of the field.
-        let mut of_layout = vec![None; catalog.layouts.values.len()];
-        let find = |layout: u32| {
-            let mut items = Items::default();
-            let found = slots(catalog.layout(layout)).enumerate().filter_map(|(position, slot)| {
-                let item = items.ordinal_of(slot.place);
-                let is_wanted = slot.place == place && slot.key == field.key.as_bytes();
-                is_wanted.then_some((position, slot.kind, item))
-            });
-            let most = if place.in_origin() { MAX_ORIGIN_VALUES } else { usize::MAX };
-            found.take(most).collect::<Vec<(usize, Type, u32)>>()
-        };
-        // For each origin, where its codes first stood.
-        let mut of_origin =
-            vec![None; if place.in_origin() { catalog.origins.values.len() } else { 0 }];
-        cells.ends.reserve(self.all.rows.len());
-        for row in &self.all.rows {
-            let origin = if place.in_resource() { row.shared.resource } else { row.shared.scope };
-            let (layout, mut values) = match of_origin.get_mut(origin as usize) {
-                Some(&mut Some((start, end))) => {
-                    cells.codes.extend_from_within(start..end);
-                    cells.ends.push(cells.codes.len() as u32);
-                    continue;
-                }
-                Some(_) => catalog.origin_values(origin),
-                None => (row.shared.layout, &self.all.bytes(row)[HEADER_BYTES..]),
-            };
-            let mut values = std::iter::from_fn(|| take_sized(&mut values));
-            let mut next = 0;
-            let start = cells.codes.len();
-            for &(position, kind, item) in
-                &*of_layout[layout as usize].get_or_insert_with(|| find(layout))
-            {
-                cells.items.extend(place.item_opener().map(|_| item));
-                cells.codes.push(interner.intern(kind, values.nth(position - next).unwrap_or(&[])));
-                next = position + 1;
-            }
-            if let Some(known) = of_origin.get_mut(origin as usize) {
-                *known = Some((start, cells.codes.len()));
-            }
-            cells.ends.push(cells.codes.len() as u32);
-        }
-        Column { values: interner.values, ..cells }.simplified()
+        let all = &self.all;
+        let spans = all.rows.iter().map(|row| (row.shared, &all.bytes(row)[HEADER_BYTES..]));
+        Column::of(field, &all.catalog, spans)
     }
 }
 

@@ -94,7 +94,7 @@ impl Chunk {
         all
     }
 
-    /// The spans of chunks that are not packed, compressed, with the columns that readers will want.
+    /// The spans of chunks that are not packed, in their dense form, with the columns that readers will want.
     pub async fn pack(chunks: &[Arc<Self>], fields: &ReadFields) -> Result<Self> {
         let joined = Self::join(chunks);
         let mut tenants = BTreeMap::new();

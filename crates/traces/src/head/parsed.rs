@@ -6,54 +6,23 @@ use std::sync::{
     atomic::{AtomicUsize, Ordering::Relaxed},
 };
 
-use bytes::Bytes;
 use parking_lot::Mutex;
-use treering_columns::{Effort, Encoder};
 use treering_core::{KeyRange, Result, budget};
 use treering_files::Weigh;
 
-use super::chunk::posted;
+use super::{chunk::posted, dense::Dense};
 use crate::{
     Column, Field, Filter, Place, Test, Value,
     record::{Slot, slots},
     rows::Rows,
-    segment::row_block::{encode_values, expand},
     source::{Frame, RowSource, Source, duration_nanos, narrow},
     summary::key_hull,
     token::Tokens,
 };
 
 const MAX_KEPT_COLUMNS: usize = 32;
-/// A look-up by id decompresses this many spans.
-const BLOCK_SPANS: usize = 512;
-/// Spans stay as they came if a block would be larger.
-const MAX_BLOCK_BYTES: usize = 32 << 20;
 const MAX_KEPT_FIELDS: usize = 20_000;
 const FIELD_BYTES: usize = 80;
-
-/// What rows take beside their buffers.
-fn row_bytes(rows: &Rows) -> usize {
-    rows.catalog.memory_bytes() + size_of_val(&rows.rows[..])
-}
-
-/// Each block repeats its origins, so large ones can make the blocks larger than the rows.
-async fn pack(all: &Rows) -> Option<Vec<Box<[u8]>>> {
-    let mut encoder = Encoder::new(Effort::Fast);
-    let mut blocks = Vec::new();
-    let mut room_bytes = all.memory_bytes();
-    for rows in all.rows.chunks(BLOCK_SPANS) {
-        budget::give_way().await;
-        let row_bytes: usize = rows.iter().map(|row| row.length as usize).sum();
-        if row_bytes + all.catalog.memory_bytes() > MAX_BLOCK_BYTES {
-            return None;
-        }
-        all.prefetch(rows);
-        let block = encode_values(all, rows, &mut encoder);
-        room_bytes = room_bytes.checked_sub(block.len())?;
-        blocks.push(block.into());
-    }
-    Some(blocks)
-}
 
 struct Indexed {
     column: Arc<Column>,
@@ -63,8 +32,7 @@ struct Indexed {
 
 enum Body {
     Rows(Box<RowSource>),
-    /// In key order, with the compressed values of each [`BLOCK_SPANS`] spans.
-    Packed(Frame, Vec<Box<[u8]>>),
+    Packed(Box<Dense>),
 }
 
 pub(super) struct Parsed {
@@ -80,9 +48,19 @@ pub(super) struct Parsed {
 
 impl Parsed {
     pub fn new(rows: Rows, chunk_bytes: Arc<AtomicUsize>) -> Self {
+        Self::with_body(Body::Rows(RowSource::new(rows).into()), chunk_bytes)
+    }
+
+    fn with_body(body: Body, chunk_bytes: Arc<AtomicUsize>) -> Self {
+        let (catalog, frame, body_bytes) = match &body {
+            Body::Rows(source) => {
+                let Rows { catalog, rows, .. } = &source.all;
+                (catalog, &source.frame, catalog.memory_bytes() + size_of_val(&rows[..]))
+            }
+            Body::Packed(dense) => (&dense.catalog, &dense.frame, dense.memory_bytes()),
+        };
         let mut fields = foldhash::HashMap::default();
-        let layouts =
-            (0..rows.catalog.layouts.values.len() as u32).map(|id| rows.catalog.layout(id));
+        let layouts = (0..catalog.layouts.values.len() as u32).map(|id| catalog.layout(id));
         for Slot { place, key, .. } in layouts.flat_map(slots) {
             let field = || Field::new(place, String::from_utf8_lossy(key));
             fields.entry(Tokens::of(place, key)).or_insert_with(field);
@@ -91,51 +69,29 @@ impl Parsed {
             }
         }
         let fields = Some(fields).filter(|fields| fields.len() <= MAX_KEPT_FIELDS);
-        let source = RowSource::new(rows);
-        let Frame { starts, ends, traces, .. } = source.frame();
+        let Frame { starts, ends, traces, .. } = frame;
         let durations = starts.iter().zip(ends).map(|(&start, &end)| duration_nanos(start, end));
         let longest_nanos = durations.max().unwrap_or(0);
         let keys = traces.iter().map(|trace| KeyRange::new(trace.key, trace.key)).reduce(key_hull);
         let parsed_bytes =
             size_of::<Self>() + fields.as_ref().map_or(0, |fields| fields.len()) * FIELD_BYTES;
-        chunk_bytes.fetch_add(
-            parsed_bytes + source.frame().memory_bytes() + row_bytes(&source.all),
-            Relaxed,
-        );
-        Self {
-            body: Body::Rows(source.into()),
-            longest_nanos,
-            keys,
-            fields,
-            columns: Mutex::default(),
-            chunk_bytes,
-        }
+        chunk_bytes.fetch_add(parsed_bytes + frame.memory_bytes() + body_bytes, Relaxed);
+        Self { body, longest_nanos, keys, fields, columns: Mutex::default(), chunk_bytes }
     }
 
-    /// Keeps nothing of the rows' buffers, unless packing would take more memory than they do. The
-    /// columns of `fields` are read while that is cheap.
+    /// Keeps nothing of the rows' buffers. The columns of `fields` are read while the spans are in the
+    /// processor's cache.
     pub async fn packed(
-        mut rows: Rows,
+        rows: Rows,
         fields: &[Field],
         chunk_bytes: Arc<AtomicUsize>,
     ) -> Result<Self> {
-        rows.rows.sort_by_key(|row| row.key);
-        let parsed = Self::new(rows, chunk_bytes);
+        let parsed = Self::with_body(Body::Packed(Dense::new(rows).into()), chunk_bytes);
         for field in fields {
             budget::give_way().await;
             parsed.indexed(field)?;
         }
-        let Body::Rows(source) = &parsed.body else { unreachable!("it is new") };
-        let Some(blocks) = pack(&source.all).await else {
-            parsed.chunk_bytes.fetch_add(source.all.buffers.iter().map(Bytes::len).sum(), Relaxed);
-            return Ok(parsed);
-        };
-        let Body::Rows(source) = parsed.body else { unreachable!("it is new") };
-        let RowSource { all, mut frame, .. } = *source;
-        frame.traces.shrink_to_fit();
-        parsed.chunk_bytes.fetch_add(blocks.iter().map(|block| block.len()).sum(), Relaxed);
-        parsed.chunk_bytes.fetch_sub(row_bytes(&all), Relaxed);
-        Ok(Self { body: Body::Packed(frame, blocks), ..parsed })
+        Ok(parsed)
     }
 
     /// The fields whose columns readers have asked for.
@@ -144,12 +100,10 @@ impl Parsed {
     }
 
     fn new_column(&self, field: &Field) -> Result<Arc<Column>> {
-        if let Body::Rows(source) = &self.body {
-            return source.column(field);
+        match &self.body {
+            Body::Rows(source) => source.column(field),
+            Body::Packed(dense) => Ok(Arc::new(dense.column(field))),
         }
-        let mut all = Rows::default();
-        self.expand(&Vec::from_iter(0..self.frame().len() as u32), &mut all)?;
-        RowSource::new(all).column(field)
     }
 
     /// The rows that pass, which rise.
@@ -248,7 +202,7 @@ impl Source for Parsed {
     fn frame(&self) -> &Frame {
         match &self.body {
             Body::Rows(source) => source.frame(),
-            Body::Packed(frame, _) => frame,
+            Body::Packed(dense) => &dense.frame,
         }
     }
 
@@ -264,14 +218,10 @@ impl Source for Parsed {
     }
 
     fn expand(&self, rows: &[u32], out: &mut Rows) -> Result<()> {
-        let (frame, blocks) = match &self.body {
-            Body::Rows(source) => return source.expand(rows, out),
-            Body::Packed(frame, blocks) => (frame, blocks),
-        };
-        let block_of = |row: &u32| *row as usize / BLOCK_SPANS;
-        rows.chunk_by(|a, b| block_of(a) == block_of(b)).try_for_each(|rows| {
-            let block = block_of(&rows[0]);
-            expand(frame, (block * BLOCK_SPANS) as u32, &blocks[block], rows, out)
-        })
+        match &self.body {
+            Body::Rows(source) => source.all.copy(rows, out),
+            Body::Packed(dense) => dense.expand(rows, out),
+        }
+        Ok(())
     }
 }

@@ -70,7 +70,7 @@ pub(crate) fn encode(
 }
 
 /// The rows without their ids and times, compressed.
-pub(crate) fn encode_values(from: &Rows, rows: &[Row], encoder: &mut Encoder) -> Vec<u8> {
+fn encode_values(from: &Rows, rows: &[Row], encoder: &mut Encoder) -> Vec<u8> {
     let mut numbering = Numbering::of(&from.catalog, rows.iter());
     let mut plain = Vec::with_capacity(numbering.bytes());
     numbering.put_lists(&mut plain);
@@ -153,18 +153,12 @@ impl Front {
     }
 }
 
-/// Adds the spans at `rows` of a frame, which rise, given the values of its rows from `first` on.
-pub(crate) fn expand(
-    frame: &Frame,
-    first: u32,
-    mut values: &[u8],
-    rows: &[u32],
-    out: &mut Rows,
-) -> Result<()> {
+/// Adds the spans at `rows` of a frame, which rise, given the block's values.
+pub(crate) fn expand(frame: &Frame, mut values: &[u8], rows: &[u32], out: &mut Rows) -> Result<()> {
     let plain = decode_bytes(&mut values)?;
     let mut input = &plain[..];
     let mut lists = Lists::take(&mut input)?;
-    let mut unread = first;
+    let mut unread = 0;
     let mut buffer = Vec::with_capacity(
         rows.len() * HEADER_BYTES + input.len().min(rows.len() * USUAL_ROW_BYTES),
     );

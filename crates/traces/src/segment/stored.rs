@@ -265,7 +265,7 @@ impl Decoded {
     pub fn expand(&self, rows: &[u32], out: &mut Rows) -> Result<()> {
         match self {
             Self::Rows(front, values) => {
-                expand(&front.frame, 0, values.as_deref().unwrap_or_default(), rows, out)
+                expand(&front.frame, values.as_deref().unwrap_or_default(), rows, out)
             }
             Self::Trees(StoredBlock { source, .. }) => source.expand(rows, out),
         }
@@ -303,7 +303,7 @@ impl Source for ScannedRows<'_> {
         let parsed = parsed.get_or_init(|| {
             let mut all = Rows::default();
             let rows = Vec::from_iter(0..front.frame.len() as u32);
-            expand(&front.frame, 0, values, &rows, &mut all).map(|()| RowSource::new(all))
+            expand(&front.frame, values, &rows, &mut all).map(|()| RowSource::new(all))
         });
         let column = parsed.as_ref().map_err(Clone::clone)?.new_column(field);
         Ok(files.keep_derived(file, extent, id as u32, column))
