@@ -212,6 +212,11 @@ impl Strings {
         &self.bytes
     }
 
+    /// Where each row ends in [`Self::as_bytes`].
+    pub fn ends(&self) -> &[u32] {
+        &self.ends
+    }
+
     /// Undoes [`Self::into_parts`].
     pub fn from_parts(bytes: Vec<u8>, ends: Vec<u32>) -> Result<Self> {
         let fits = ends.is_sorted() && ends.last().map_or(0, |&end| end as usize) == bytes.len();

@@ -1,5 +1,7 @@
 //! A searchable column of text, such as log lines, that is decoded only as far as needed.
 
+use std::sync::Arc;
+
 use treering_core::Result;
 use treering_files::Weigh;
 
@@ -64,12 +66,18 @@ impl Encoder {
 pub struct Text(Form);
 
 enum Form {
-    Decoded(Strings),
+    Decoded(Arc<Strings>),
     Templates { templates: Box<Templates>, variables: Box<[u8]> },
 }
 
 impl From<Strings> for Text {
     fn from(rows: Strings) -> Self {
+        Arc::new(rows).into()
+    }
+}
+
+impl From<Arc<Strings>> for Text {
+    fn from(rows: Arc<Strings>) -> Self {
         Self(Form::Decoded(rows))
     }
 }

@@ -141,7 +141,7 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
     let share = arguments.next().map_or(Ok(1.0 / 48.0), |text| text.parse())?;
     let world = World::new(Spec::larkspur(1.0, START_NS));
     let slots = slots_of(&world, share);
-    let local = Local::new(Arc::new(LogEngine::default())).await?;
+    let local = Local::new(Arc::new(LogEngine::default().with_plain_bytes(256 << 20))).await?;
 
     let [mut build, mut write, mut pack, mut flush, mut compact, mut close] = [Duration::ZERO; 6];
     let mut lines = 0.0;

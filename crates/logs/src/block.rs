@@ -10,7 +10,7 @@ use crate::{
     entry::{Entry, line_of},
     index::{BlockEntry, RunEntry},
     levels::Levels,
-    page::Page,
+    page::{Page, Taken},
     part::Service,
     prefilter::escapes_in,
     rows::{Times, second_of},
@@ -179,13 +179,14 @@ impl Draft {
         steps
     }
 
-    pub fn into_page(self, compressed: bool) -> Finished<Page> {
+    /// The text stays plain if it has `room`.
+    pub fn into_page(self, room: Option<Taken>) -> Finished<Page> {
         let entry = BlockEntry {
             escapes: escapes_in(self.texts.as_bytes()),
             folds_case: true,
             ..Default::default()
         };
-        let content = Page::new(self.times, self.levels.finish(), self.texts, compressed);
+        let content = Page::new(self.times, self.levels.finish(), self.texts, room);
         Finished { entry, runs: self.runs, content }
     }
 }

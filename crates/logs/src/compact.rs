@@ -188,7 +188,7 @@ struct DecodedRun<'a> {
 }
 
 struct DecodedBlock {
-    texts: Strings,
+    texts: Arc<Strings>,
     times: Arc<Times>,
     repeats: Vec<u32>,
 }

@@ -20,6 +20,7 @@ use crate::{
     entry::line_of,
     erasure,
     levels::Levels,
+    page::PlainRoom,
     rows::Columns,
     source::Source,
     summary::{Directory, Summary},
@@ -38,6 +39,7 @@ const VERIFIED_AT_ONCE: usize = 32;
 pub struct LogEngine {
     active: Arc<ActiveStreams>,
     searches: Arc<SearchMemory>,
+    plain_room: PlainRoom,
 }
 
 impl LogEngine {
@@ -51,7 +53,14 @@ impl LogEngine {
         overrides: treering_core::Overrides,
     ) -> Self {
         let active = Arc::new(ActiveStreams::new(max_streams_per_tenant, overrides));
-        Self { active, searches: Arc::new(SearchMemory::new()) }
+        Self { active, searches: Arc::new(SearchMemory::new()), plain_room: PlainRoom::default() }
+    }
+
+    /// Lets all of the engine's tables together keep so many bytes of lines uncompressed, which takes
+    /// less CPU to write and to read. Without this they compress all that they pack.
+    #[must_use]
+    pub fn with_plain_bytes(self, bytes: usize) -> Self {
+        Self { plain_room: PlainRoom::new(bytes), ..self }
     }
 }
 
@@ -68,7 +77,14 @@ impl Engine for LogEngine {
     }
 
     async fn open(&self, files: Files, list: FileList) -> Result<Arc<dyn Table>> {
-        Ok(Arc::new(LogTable::new(self.active.clone(), self.searches.shares(), files, list)))
+        let searches = self.searches.shares();
+        Ok(Arc::new(LogTable::new(
+            self.active.clone(),
+            searches,
+            self.plain_room.clone(),
+            files,
+            list,
+        )))
     }
 
     fn join(&self, parts: &mut dyn Iterator<Item = &Bytes>) -> Option<Bytes> {

@@ -11,8 +11,9 @@ use treering_core::{Labels, Result, Tenant, budget::give_way};
 use crate::{
     block::{Draft, Finished, Room},
     edge::Edge,
-    entry::sort_and_deduplicate,
+    entry::{Entry, sort_and_deduplicate},
     index::IndexBuilder,
+    page::{PlainRoom, Taken},
     part::{Body, Section, Service},
     source::{Held, Source},
     stream::{Stream, StreamId},
@@ -26,11 +27,11 @@ const PAGE_ROOM: Room = Room { rows: 4096, text_bytes: 128 << 10 };
 #[derive(Default)]
 pub(crate) struct Gathered<'a>(Vec<(StreamId, &'a str, Body<'a>)>);
 
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Purpose {
-    /// Pages are compressed. A large service is encoded as a file will have it.
-    Keep,
-    /// Like `Keep`, for a flush that is about to decode the pages.
+#[derive(Clone, Copy)]
+pub(crate) enum Purpose<'a> {
+    /// Pages that find no room are compressed. A large service is encoded as a file will have it.
+    Keep(&'a PlainRoom),
+    /// Like `Keep`, for a flush that is about to decode the pages, so all are plain.
     Flush,
     /// Everything is in plain pages.
     Read,
@@ -50,13 +51,14 @@ impl<'a> Gathered<'a> {
     }
 
     /// Streams that are in `earlier` share their labels with it.
-    pub async fn pack(self, purpose: Purpose, earlier: &[Arc<Source>]) -> Result<Packed> {
+    pub async fn pack(self, purpose: Purpose<'_>, earlier: &[Arc<Source>]) -> Result<Packed> {
         let known = earlier.iter().flat_map(|source| &source.index.streams);
         let known: HashMap<_, _> = known.map(|stream| (stream.id, stream)).collect();
         let mut order: Vec<_> = self.0.iter().collect();
         order.sort_by_cached_key(|section| section.0);
 
-        let mut packer = Packer { is_compressed: purpose == Purpose::Keep, ..Packer::default() };
+        let room = if let Purpose::Keep(room) = purpose { Some(room) } else { None };
+        let mut packer = Packer { room, ..Packer::default() };
         let mut tenant = Tenant::default();
         let mut streams = Service::default();
         for service in order.chunk_by(|a, b| a.0.service() == b.0.service()) {
@@ -83,7 +85,7 @@ impl<'a> Gathered<'a> {
                 packer.packed.repeats += sort_and_deduplicate(entries, start) as u64;
                 streams.streams.push((stream, entries.len()));
             }
-            match (purpose != Purpose::Read)
+            match (!matches!(purpose, Purpose::Read))
                 .then(|| Draft::settled(&streams, Room::SETTLED_EARLY))
                 .flatten()
             {
@@ -103,35 +105,64 @@ impl<'a> Gathered<'a> {
 }
 
 #[derive(Default)]
-struct Packer {
-    is_compressed: bool,
-    page: Draft,
+struct Packer<'a> {
+    /// What limits the plain pages, if anything does.
+    room: Option<&'a PlainRoom>,
+    /// The open page's entries. They are copied once its size is known, so that it has none to spare.
+    runs: Vec<(Stream, usize)>,
+    entries: Vec<Entry<'a>>,
+    text_bytes: usize,
     index: IndexBuilder,
     held: Vec<Held>,
     packed: Packed,
 }
 
-impl Packer {
-    async fn add_to_pages(&mut self, service: &Service<'_>) {
-        for (stream, mut entries) in service.iter() {
-            while self.page.fill(stream, &mut entries, PAGE_ROOM) {
-                self.close_page();
-                give_way().await;
+impl<'a> Packer<'a> {
+    async fn add_to_pages(&mut self, service: &Service<'a>) {
+        for (stream, entries) in service.iter() {
+            let mut run_start = self.entries.len();
+            for &entry in entries {
+                self.entries.push(entry);
+                self.text_bytes += entry.text.len();
+                if self.entries.len() >= PAGE_ROOM.rows || self.text_bytes >= PAGE_ROOM.text_bytes {
+                    self.runs.push((stream.clone(), self.entries.len() - run_start));
+                    self.close_page();
+                    run_start = 0;
+                    give_way().await;
+                }
+            }
+            if self.entries.len() > run_start {
+                self.runs.push((stream.clone(), self.entries.len() - run_start));
             }
         }
-        if self.page.text_bytes() >= PAGE_TEXT_BYTES {
+        if self.text_bytes >= PAGE_TEXT_BYTES {
             self.close_page();
             give_way().await;
         }
     }
 
     fn close_page(&mut self) {
-        let rows = self.page.rows();
-        let bytes = self.page.text_bytes();
-        if rows > 0 {
-            let draft =
-                std::mem::replace(&mut self.page, Draft::with_capacity(rows, bytes * 9 / 8));
-            self.add(draft.into_page(self.is_compressed), |page| Held::Page(page.into()));
+        let mut draft =
+            Draft::with_capacity(self.entries.len(), std::mem::take(&mut self.text_bytes));
+        let entries = std::mem::take(&mut self.entries);
+        let mut rest = &entries[..];
+        for (stream, count) in std::mem::take(&mut self.runs) {
+            let mut run = rest.split_off(..count).expect("runs cover the entries");
+            // Only very many labels fill a page before its entries do.
+            while draft.fill(&stream, &mut run, Room::MOST) {
+                self.add_page(std::mem::take(&mut draft));
+            }
+        }
+        self.add_page(draft);
+        self.entries = entries;
+        self.entries.clear();
+    }
+
+    fn add_page(&mut self, draft: Draft) {
+        if draft.rows() > 0 {
+            let room =
+                self.room.map_or(Some(Taken::default()), |room| room.take(draft.text_bytes()));
+            self.add(draft.into_page(room), |page| Held::Page(page.into()));
         }
     }
 

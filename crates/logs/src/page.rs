@@ -1,75 +1,142 @@
-//! A small block of unflushed entries. Only its text is compressed, and it never reaches a file.
+//! A small block of unflushed entries, which never reaches a file.
+//!
+//! Its text stays plain while the node has room for that, since most pages are only read again by their
+//! flush. Past that room, and on its way to another node, the text is compressed.
 
 use std::sync::{
     Arc, OnceLock,
-    atomic::{AtomicBool, Ordering},
+    atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
 };
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, Serializer};
 use treering_columns::{Sieve, Strings, cursor::damaged};
 use treering_core::Result;
 use treering_files::Weigh;
 
 use crate::{levels::Levels, rows::Times};
 
+/// How many more bytes of text a node's tables may keep uncompressed.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct PlainRoom(Arc<AtomicUsize>);
+
+/// Some of a [`PlainRoom`], which is given back on drop.
+#[derive(Default)]
+pub(crate) struct Taken {
+    room: PlainRoom,
+    bytes: usize,
+}
+
+impl PlainRoom {
+    pub fn new(bytes: usize) -> Self {
+        Self(Arc::new(bytes.into()))
+    }
+
+    pub fn take(&self, bytes: usize) -> Option<Taken> {
+        self.0.fetch_update(Relaxed, Relaxed, |free| free.checked_sub(bytes)).ok()?;
+        Some(Taken { room: self.clone(), bytes })
+    }
+}
+
+impl Drop for Taken {
+    fn drop(&mut self) {
+        self.room.0.fetch_add(self.bytes, Relaxed);
+    }
+}
+
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Page {
     pub times: Arc<Times>,
     pub levels: Arc<Levels>,
-    text: Bytes,
-    is_compressed: bool,
-    ends: Vec<u32>,
+    text: PageText,
     #[serde(skip)]
     was_searched: AtomicBool,
     #[serde(skip)]
     sieve: OnceLock<Sieve>,
 }
 
-impl Page {
-    pub fn new(mut times: Times, levels: Levels, texts: Strings, is_compressed: bool) -> Self {
-        let (mut text, mut ends) = texts.into_parts();
-        if is_compressed {
-            let frame = lz4::block::compress(&text, None, false);
-            // A copy, because the frame's buffer is as large as its input.
-            text = frame.expect("a page is small").as_slice().into();
-            times.nanos.shrink_to_fit();
-            times.edges.shrink_to_fit();
-            ends.shrink_to_fit();
+#[derive(Deserialize)]
+#[serde(from = "Compressed")]
+enum PageText {
+    Plain { texts: Arc<Strings>, _room: Taken },
+    Compressed(Compressed),
+}
+
+#[derive(Serialize, Deserialize)]
+struct Compressed {
+    frame: Bytes,
+    ends: Vec<u32>,
+}
+
+impl Compressed {
+    fn of(texts: &Strings) -> Self {
+        let frame = lz4::block::compress(texts.as_bytes(), None, false).expect("a page is small");
+        // A copy, because the frame's buffer is as large as its input.
+        Self { frame: Bytes::copy_from_slice(&frame), ends: texts.ends().into() }
+    }
+
+    fn texts(&self) -> Result<Strings> {
+        let length = self.ends.last().map_or(0, |&end| end as i32);
+        let text = lz4::block::decompress(&self.frame, Some(length));
+        Strings::from_parts(text.map_err(|_| damaged("a page"))?, self.ends.clone())
+    }
+}
+
+impl From<Compressed> for PageText {
+    fn from(compressed: Compressed) -> Self {
+        Self::Compressed(compressed)
+    }
+}
+
+impl Serialize for PageText {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        match self {
+            Self::Plain { texts, .. } => Compressed::of(texts).serialize(serializer),
+            Self::Compressed(compressed) => compressed.serialize(serializer),
         }
-        let times = Arc::new(times);
-        let levels = Arc::new(levels);
+    }
+}
+
+impl Page {
+    /// The text stays plain if it has `room`.
+    pub fn new(mut times: Times, levels: Levels, texts: Strings, room: Option<Taken>) -> Self {
+        times.nanos.shrink_to_fit();
+        times.edges.shrink_to_fit();
+        let text = match room {
+            Some(room) => PageText::Plain { texts: Arc::new(texts), _room: room },
+            None => Compressed::of(&texts).into(),
+        };
         Self {
-            times,
-            levels,
-            text: text.into(),
-            is_compressed,
-            ends,
+            times: Arc::new(times),
+            levels: Arc::new(levels),
+            text,
             was_searched: Default::default(),
             sieve: Default::default(),
         }
     }
 
-    pub fn texts(&self) -> Result<Strings> {
-        let length = self.ends.last().map_or(0, |&end| end as usize);
-        let text = match self.is_compressed {
-            true => lz4::block::decompress(&self.text, Some(length as i32)).ok(),
-            false => Some(self.text.to_vec()),
-        };
-        Strings::from_parts(text.ok_or_else(|| damaged("a page"))?, self.ends.clone())
+    pub fn texts(&self) -> Result<Arc<Strings>> {
+        match &self.text {
+            PageText::Plain { texts, .. } => Ok(texts.clone()),
+            PageText::Compressed(compressed) => compressed.texts().map(Arc::new),
+        }
     }
 
     /// The filters of its ids. The second search makes them, so that a page which nobody searches
     /// pays nothing.
     pub fn sieve(&self) -> Result<Option<&Sieve>> {
-        if self.sieve.get().is_none() && self.was_searched.swap(true, Ordering::Relaxed) {
-            let _ = self.sieve.set(Sieve::of_ids(&self.texts()?));
+        if self.sieve.get().is_none() && self.was_searched.swap(true, Relaxed) {
+            let _ = self.sieve.set(Sieve::of_ids(&*self.texts()?));
         }
         Ok(self.sieve.get())
     }
 
     pub fn memory_bytes(&self) -> usize {
         const OVERHEAD_BYTES: usize = 1 << 10;
-        OVERHEAD_BYTES + self.text.len() + self.times.weight_bytes() + 8 * self.ends.len()
+        let text_bytes = match &self.text {
+            PageText::Plain { texts, .. } => texts.memory_bytes(),
+            PageText::Compressed(Compressed { frame, ends }) => frame.len() + 4 * ends.len(),
+        };
+        OVERHEAD_BYTES + text_bytes + self.times.weight_bytes() + 4 * self.levels.kinds.len()
     }
 }

@@ -199,13 +199,16 @@ impl Rows {
         match &self.text {
             _ if rows.is_empty() => Ok(Strings::default()),
             LazyText::Page(page, cell) if rows.len() == self.len() && cell.get().is_none() => {
-                page.texts()
+                page.texts().map(Arc::unwrap_or_clone)
             }
             _ => self.text()?.render(rows, &self.times.nanos),
         }
     }
 
-    pub fn all_texts(&self) -> Result<Strings> {
-        self.texts(&(0..self.len() as u32).collect::<Vec<_>>())
+    pub fn all_texts(&self) -> Result<Arc<Strings>> {
+        match &self.text {
+            LazyText::Page(page, _) => page.texts(),
+            _ => self.texts(&Vec::from_iter(0..self.len() as u32)).map(Arc::new),
+        }
     }
 }

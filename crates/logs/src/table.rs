@@ -24,6 +24,7 @@ use crate::{
     compact::{count_repeats, merge},
     head::{Generation, Head},
     id_set::IdSetWriter,
+    page::PlainRoom,
     part::Part,
     reply,
     twins::{RecentLines, Shares},
@@ -33,6 +34,7 @@ pub(crate) struct LogTable {
     head: Mutex<Head>,
     active: Arc<ActiveStreams>,
     searches: Shares,
+    plain_room: PlainRoom,
     /// Tells the searches over its files from all others. Only a flush keeps it, since that removes no line.
     search_seed: AtomicU64,
     tenure: Tenure,
@@ -59,11 +61,17 @@ fn new_search_seed() -> u64 {
 }
 
 impl LogTable {
-    pub fn new(active: Arc<ActiveStreams>, searches: Shares, files: Files, list: FileList) -> Self {
+    pub fn new(
+        active: Arc<ActiveStreams>,
+        searches: Shares,
+        plain_room: PlainRoom,
+        files: Files,
+        list: FileList,
+    ) -> Self {
         let stored = Mutex::new((RecentLines::after(&list), list));
         let (head, tenure, was_read) = Default::default();
         let search_seed = new_search_seed().into();
-        Self { head, active, searches, search_seed, tenure, files, stored, was_read }
+        Self { head, active, searches, plain_room, search_seed, tenure, files, stored, was_read }
     }
 
     /// Names the lines of an applied record that may be twins, and count once.
@@ -111,7 +119,8 @@ impl LogTable {
         loop {
             // This copy outlives the lock, and so frees the parts outside it.
             let before = of(&mut self.head.lock()).clone();
-            let Some((chunks, packed)) = before.pack_batch(is_frozen).await? else {
+            let Some((chunks, packed)) = before.pack_batch(is_frozen, &self.plain_room).await?
+            else {
                 return Ok(before);
             };
             let packed = Arc::new(packed);

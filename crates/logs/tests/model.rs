@@ -314,7 +314,10 @@ async fn every_read_agrees_with_a_set_of_identities() {
     let seeds = std::env::var("SEEDS").map_or(24, |count| count.parse().unwrap());
     for seed in 0..seeds {
         println!("seed {seed}");
-        let local = Local::new(Arc::new(LogEngine::default())).await.unwrap();
+        // No page stays plain, some do, or all.
+        let plain_bytes = [0, 1 << 20, usize::MAX / 2][seed as usize / 2 % 3];
+        let engine = LogEngine::default().with_plain_bytes(plain_bytes);
+        let local = Local::new(Arc::new(engine)).await.unwrap();
         // So little memory cuts runs into many files, and leaves some without totals.
         let local =
             if seed % 5 == 4 { local.within(Workspace { bytes: 256 << 10 }) } else { local };

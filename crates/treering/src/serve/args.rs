@@ -199,6 +199,8 @@ pub struct Shares {
     pub headroom: Headroom,
     pub requests: u64,
     pub tables: u64,
+    /// How much of `tables` may be lines that are not compressed.
+    pub plain_lines: u64,
     pub compactions: u64,
     pub cache: u64,
     pub results: u64,
@@ -236,6 +238,7 @@ impl Args {
             headroom: Headroom::default(),
             requests: total * 15 / 100,
             tables: total * 25 / 100,
+            plain_lines: total / 16,
             compactions: total / 4,
             cache: caches - caches / RESULTS_SHARE,
             results: caches / RESULTS_SHARE,

@@ -112,7 +112,8 @@ async fn run_node(args: &Args, shares: &Shares, threads: &Threads, port: Port) -
     args.tenant_limits.iter().try_for_each(|path| tenants::load_limits(path, &overrides))?;
     reload::on_change(args, &access, port.certificate, &overrides)?;
     let samples = MetricsEngine::new(args.series_limit().with_overrides(overrides.clone()));
-    let lines = LogEngine::with_overrides(args.tenant_streams(), overrides.clone());
+    let lines = LogEngine::with_overrides(args.tenant_streams(), overrides.clone())
+        .with_plain_bytes(shares.plain_lines as usize);
     let engines = signals::engines(samples.clone(), lines);
     let config = args.cluster_config(port.address, shares)?;
     let url = config.address.clone();
