@@ -2,11 +2,14 @@
 //!
 //! They have no names, so they end with the process, and no other can meet them. Their checksums stay
 //! in memory.
+//!
+//! They are written past the kernel's page cache. A new file is in this node's own cache too, most of an
+//! older one is never read, and on a virtual machine each fresh page can take 25 µs.
 
 use std::{
     collections::HashMap,
     fs::File,
-    io::{self, Write},
+    io,
     ops::Range,
     os::unix::fs::FileExt,
     path::{Path, PathBuf},
@@ -26,6 +29,10 @@ use treering_files::Shelf;
 use xxhash_rust::xxh3::xxh3_64;
 
 const CHUNK_BYTES: usize = 32 << 10;
+/// Direct writes begin and end at multiples of this, in memory and on the disk.
+const ALIGN_BYTES: usize = 4 << 10;
+/// Files are written, and long stretches read, this much at a time.
+const PIECE_BYTES: usize = 1 << 20;
 /// Each is held open.
 const MAX_FILES: usize = 4096;
 /// Recent files are what queries and compactions read. It also bounds how long deleted records linger.
@@ -122,8 +129,11 @@ impl Inner {
     fn write(&self, identity: u128, bytes: &[u8]) -> io::Result<()> {
         let size = bytes.len() as u64;
         if self.make_room(size)? {
-            let mut file = tempfile::tempfile_in(&self.dir)?;
-            file.write_all(bytes)?;
+            let file = tempfile::tempfile_in(&self.dir)?;
+            // Some file systems have no direct writes.
+            let direct = write_direct(&file, bytes);
+            page_cache::set_bypassed(&file, false)?;
+            direct.or_else(|_| file.write_all_at(bytes, 0))?;
             let checksums = bytes.chunks(CHUNK_BYTES).map(xxh3_64).collect();
             let kept = Kept { file, size, checksums, written_at: Instant::now() };
             self.files.lock().insert(identity, Arc::new(kept));
@@ -132,13 +142,61 @@ impl Inner {
     }
 }
 
+/// Pads the file to a multiple of [`ALIGN_BYTES`].
+fn write_direct(file: &File, bytes: &[u8]) -> io::Result<()> {
+    page_cache::set_bypassed(file, true)?;
+    let mut buffer = vec![0; bytes.len().min(PIECE_BYTES) + 2 * ALIGN_BYTES];
+    let start = buffer.as_ptr().align_offset(ALIGN_BYTES);
+    let aligned = &mut buffer[start..];
+    for (piece, offset) in bytes.chunks(PIECE_BYTES).zip((0..).step_by(PIECE_BYTES)) {
+        aligned[..piece.len()].copy_from_slice(piece);
+        file.write_all_at(&aligned[..piece.len().next_multiple_of(ALIGN_BYTES)], offset)?;
+    }
+    Ok(())
+}
+
+#[cfg(target_os = "linux")]
+mod page_cache {
+    use std::{fs::File, io, num::NonZero};
+
+    use rustix::fs::{Advice, OFlags, fadvise, fcntl_setfl};
+
+    /// Either way, a read brings in only the pages that it asks for.
+    pub fn set_bypassed(file: &File, is_bypassed: bool) -> io::Result<()> {
+        _ = fadvise(file, 0, None, Advice::Random);
+        Ok(fcntl_setfl(file, if is_bypassed { OFlags::DIRECT } else { OFlags::empty() })?)
+    }
+
+    pub fn release(file: &File, offset: u64, bytes: usize) {
+        _ = fadvise(file, offset, NonZero::new(bytes as u64), Advice::DontNeed);
+    }
+}
+
+#[cfg(not(target_os = "linux"))]
+mod page_cache {
+    use std::{fs::File, io};
+
+    pub fn set_bypassed(_: &File, _: bool) -> io::Result<()> {
+        Ok(())
+    }
+
+    pub fn release(_: &File, _: u64, _: usize) {}
+}
+
 impl Kept {
     fn read(&self, range: Range<u64>) -> Option<Bytes> {
         let chunk = CHUNK_BYTES as u64;
         let start = range.start / chunk * chunk;
         let end = range.end.next_multiple_of(chunk).min(self.size);
         let mut bytes = vec![0; (end - start) as usize];
-        self.file.read_exact_at(&mut bytes, start).ok()?;
+        let is_long = bytes.len() > PIECE_BYTES;
+        for (piece, offset) in bytes.chunks_mut(PIECE_BYTES).zip((start..).step_by(PIECE_BYTES)) {
+            self.file.read_exact_at(piece, offset).ok()?;
+            // Such a read is a compaction's or a copy's, and comes once.
+            if is_long {
+                page_cache::release(&self.file, offset, piece.len());
+            }
+        }
         let mut pairs = bytes.chunks(CHUNK_BYTES).zip(&self.checksums[(start / chunk) as usize..]);
         let is_sound = pairs.all(|(chunk, &checksum)| xxh3_64(chunk) == checksum);
         is_sound.then(|| {
@@ -216,6 +274,18 @@ mod tests {
         }
         assert_eq!(kept.read(5, 1..SIZE + 1).await, None);
         assert_eq!(dir.path().read_dir().unwrap().count(), 0);
+    }
+
+    #[tokio::test]
+    async fn files_of_several_pieces_and_of_odd_sizes_come_back_whole() {
+        let dir = tempfile::tempdir().unwrap();
+        let kept = with_files(dir.path(), 1 << 30, 0);
+        for size in [1, ALIGN_BYTES, PIECE_BYTES, 2 * PIECE_BYTES + ALIGN_BYTES + 1] {
+            let bytes = Bytes::from_iter((0..size).map(|at| (at % 251) as u8));
+            kept.0.write(size as u128, &bytes).unwrap();
+            let file = kept.0.files.lock()[&(size as u128)].clone();
+            assert_eq!(file.read(0..size as u64), Some(bytes));
+        }
     }
 
     #[tokio::test]
