@@ -70,6 +70,8 @@ pub struct Supply {
     pub stolen: Duration,
     /// The time for which nobody has wanted them, added up.
     pub idle: Option<Duration>,
+    /// How much of `idle` went to threads of low priority, which may be this process's.
+    pub lowered: Duration,
     /// How many of them the process may use.
     pub quota_cores: Option<f32>,
 }

@@ -207,7 +207,11 @@ impl Clock for Host {
 
     fn supply(&self) -> Supply {
         let stolen = self.steal.lock().map(|(since, share)| since.elapsed().mul_f64(share));
-        Supply { stolen: stolen.unwrap_or_default(), idle: None, quota_cores: self.cpu.quota() }
+        Supply {
+            stolen: stolen.unwrap_or_default(),
+            quota_cores: self.cpu.quota(),
+            ..Supply::default()
+        }
     }
 
     fn wall(&self) -> Timestamp {

@@ -3,5 +3,6 @@
 pub mod commit;
 pub mod compaction;
 pub mod flush;
+mod pacing;
 pub mod state;
 pub mod write;

@@ -122,13 +122,15 @@ fn core_times_in(proc_stat: &str, is_allowed: impl Fn(usize) -> bool) -> Supply 
             return None;
         };
         // Programs of low priority would give way.
-        is_allowed(core).then_some((nice + idle + io_wait, stolen))
+        is_allowed(core).then_some([nice + idle + io_wait, nice, stolen])
     };
     let cores = Vec::from_iter(proc_stat.lines().filter_map(parse));
-    let time = |ticks: u64| STAT_TICK.mul_f64(ticks as f64);
+    let [idle, lowered, stolen] = [0, 1, 2]
+        .map(|kind| STAT_TICK.mul_f64(cores.iter().map(|ticks| ticks[kind]).sum::<u64>() as f64));
     Supply {
-        stolen: time(cores.iter().map(|&(_, stolen)| stolen).sum()) / cores.len().max(1) as u32,
-        idle: (!cores.is_empty()).then(|| time(cores.iter().map(|&(idle, _)| idle).sum())),
+        stolen: stolen / cores.len().max(1) as u32,
+        idle: (!cores.is_empty()).then_some(idle),
+        lowered,
         quota_cores: None,
     }
 }
