@@ -22,7 +22,7 @@ etcd --data-dir "$dir/etcd" --listen-client-urls "$etcd" --advertise-client-urls
 kube-apiserver --etcd-servers "$etcd" --bind-address 127.0.0.1 --advertise-address 127.0.0.1 --secure-port "$port" \
   --authorization-mode RBAC --disable-admission-plugins TaintNodesByCondition \
   --endpoint-reconciler-type none --service-cluster-ip-range 10.0.0.0/24 --token-auth-file "$dir/tokens" \
-  --tls-cert-file "$dir/cert" --tls-private-key-file "$dir/key" --service-account-issuer check \
+  --tls-cert-file "$dir/cert" --tls-private-key-file "$dir/key" --service-account-issuer "https://127.0.0.1:$port" \
   --service-account-key-file "$dir/key" --service-account-signing-key-file "$dir/key" &>"$dir/api.log" &
 {
   kubectl config set-cluster check --server "https://127.0.0.1:$port" --certificate-authority "$dir/ca.crt"
@@ -136,13 +136,26 @@ settings='{.spec.priority} {.metadata.labels.team} {.spec.containers[0].resource
 expect "the queriers' settings" "$(of_pods treering-querier "$settings" | sort -u)" "1000 platform 16Gi"
 
 kubectl create token production >"$dir/token"
-KUBERNETES_SERVICE_HOST=127.0.0.1 KUBERNETES_SERVICE_PORT=$port TREERING_SERVICE_ACCOUNT_DIR=$dir \
+# The API server is an OpenID Connect provider too, so the node takes its tokens.
+kubectl create clusterrolebinding discovery --clusterrole system:service-account-issuer-discovery --group system:unauthenticated
+cat >"$dir/credentials.toml" <<END
+[[oidc]]
+issuer = "https://127.0.0.1:$port"
+audience = "treering"
+tls_ca = "$dir/ca.crt"
+grant = [{claims = {"kubernetes.io.serviceaccount.name" = "production"}, rights = ["admin"]}]
+END
+TREERING_CREDENTIALS=$dir/credentials.toml \
+  KUBERNETES_SERVICE_HOST=127.0.0.1 KUBERNETES_SERVICE_PORT=$port TREERING_SERVICE_ACCOUNT_DIR=$dir \
   TREERING_ZONE_OF_NODE=b2 "$treering" dev --nodes 1 --dir "$dir/dev" --port $((port + 3)) &>"$dir/dev.log" &
 cluster=$!
-is_in_zone() {
-  "$treering" status --json --url "http://127.0.0.1:$((port + 3))" | grep "\"$1\""
+status_has() {
+  local token
+  token=$(kubectl create token production --audience "$1")
+  { "$treering" status --json --url "http://127.0.0.1:$((port + 3))" --token "$token" 2>&1 || true; } | grep "$2"
 }
-await "a node in its machine's zone" is_in_zone zone-b
+await "a node in its machine's zone" status_has treering '"zone-b"'
+await "the refusal of a token for others" status_has others "not for the audience"
 kill "$cluster"
 wait "$cluster"
 echo "The chart and the manifests are sound."

@@ -1,6 +1,7 @@
 //! The types that Treering's crates share: keys, labels, times, tenants, errors and limits.
 
 mod changes;
+mod confinement;
 mod database_id;
 mod erasure;
 mod error;
@@ -36,6 +37,7 @@ mod workspace;
 mod write;
 
 pub use changes::{Changes, Cutoffs, Revision, Survey, Territory};
+pub use confinement::{Confinement, Selectors};
 pub use database_id::DatabaseId;
 pub use erasure::{Erased, ErasedByTenant, Erasure, Holes, LINE, Subject};
 pub use error::{Error, Result};

@@ -15,7 +15,8 @@ use serde::{Deserialize, Serialize};
 use treering_budget::{Account, Rank, Task, Topic};
 
 use crate::{
-    DatabaseId, Error, KeyScheme, Labels, Matcher, Result, TENANT_LABEL, Tenant, Timestamp,
+    Confinement, DatabaseId, Error, KeyScheme, Labels, Matcher, Result, Selectors, TENANT_LABEL,
+    Tenant, Timestamp,
 };
 
 const DISPLACED: &str = "original_";
@@ -102,6 +103,7 @@ pub struct Query {
     tenant: Tenant,
     /// Whether this is one tenant's part of a query across several.
     is_member: bool,
+    confinement: Confinement,
     limits: QueryLimits,
     key_scheme: KeyScheme,
     usage: Arc<Usage>,
@@ -147,7 +149,14 @@ impl Drop for Usage {
 impl Query {
     pub fn new(tenant: Tenant, limits: QueryLimits) -> Self {
         let key_scheme = KeyScheme::default();
-        Self { tenant, is_member: false, limits, key_scheme, usage: Arc::default() }
+        Self {
+            tenant,
+            is_member: false,
+            confinement: Confinement::default(),
+            limits,
+            key_scheme,
+            usage: Arc::default(),
+        }
     }
 
     /// The same query, of a cluster with this scheme.
@@ -194,7 +203,8 @@ impl Query {
 
     fn sharing(&self, whole: Arc<Whole>) -> Self {
         let usage = Usage { whole, held_bytes: 0.into(), granted_bytes: 0.into() };
-        Self { tenant: self.tenant.clone(), usage: Arc::new(usage), ..*self }
+        let confinement = self.confinement.clone();
+        Self { tenant: self.tenant.clone(), confinement, usage: Arc::new(usage), ..*self }
     }
 
     fn account(&self) -> Option<&Account> {
@@ -270,6 +280,32 @@ impl Query {
     #[must_use]
     pub fn reading(&self, tenant: Tenant, is_member: bool) -> Self {
         Self { tenant, is_member, ..self.clone() }
+    }
+
+    /// The same query, which sees only what `confinement` allows. That replaces any earlier one.
+    #[must_use]
+    pub fn confined(&self, confinement: Confinement) -> Self {
+        Self { confinement, ..self.clone() }
+    }
+
+    pub fn confinement(&self) -> &Confinement {
+        &self.confinement
+    }
+
+    /// Moves a confinement of one selector into a read's matchers. That hides the same records, but lets
+    /// the read use indexes and summaries. The query that it gives is only for that read.
+    #[must_use]
+    pub fn confined_by(&self, matchers: &mut Vec<Matcher>) -> Self {
+        let visible = self.confinement.visible(&self.tenant);
+        let Some([only]) = visible.as_deref().map(Selectors::each) else { return self.clone() };
+        matchers.extend_from_slice(only);
+        self.confined(Confinement::default())
+    }
+
+    /// All that decides which records it sees, and how they are labelled. Two queries may share a result
+    /// only if theirs are equal, so this is part of every cache's key.
+    pub fn view(&self) -> impl Serialize {
+        (&self.tenant, self.is_member, self.confinement.visible(&self.tenant))
     }
 
     pub fn is_member(&self) -> bool {

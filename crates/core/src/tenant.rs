@@ -8,7 +8,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::{Error, Result};
 
 const MAX_NAME_BYTES: usize = 150;
-const MAX_MEMBERS: usize = 100;
+const MAX_MEMBERS: usize = 1000;
 /// Says whose each series and stream is, in a query across tenants.
 pub const TENANT_LABEL: &str = "__tenant_id__";
 

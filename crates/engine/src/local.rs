@@ -410,8 +410,11 @@ impl Databases for Local {
                 let list = database.list.read().clone();
                 let files = self.files(database.id).for_query(query);
                 let erased = self.hidden.lock().within(selection.time);
+                let is_purged = erased.is_empty();
+                let (erased, is_purged) =
+                    query.confinement().hide(&selection.tenant, (erased, is_purged));
                 snapshots.push(Snapshot {
-                    is_purged: erased.is_empty(),
+                    is_purged,
                     erased,
                     database: database.id,
                     bounds,

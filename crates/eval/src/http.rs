@@ -67,6 +67,10 @@ impl Params {
     }
 }
 
+/// Among a reply's extensions, tells the audit log what the request has changed. It holds no secret.
+#[derive(Clone)]
+pub struct Change(pub String);
+
 /// Whether a request's body is one that [`Params`] reads.
 pub fn is_form(head: &Parts) -> bool {
     let content_type = head.headers.get(CONTENT_TYPE).map(|value| value.as_bytes());

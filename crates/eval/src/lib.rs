@@ -7,7 +7,6 @@
 mod accumulator;
 mod aggregate;
 mod binary;
-mod confinement;
 pub mod distribution;
 mod grid;
 mod grouping;
@@ -23,11 +22,11 @@ mod relabel;
 mod series;
 pub mod text;
 pub mod times;
+mod unapplied;
 
 pub use accumulator::{Accumulator, Aggregation};
 pub use aggregate::Aggregator;
 pub use binary::BinaryOp;
-pub use confinement::Confinement;
 pub use grid::{Grid, MAX_STEPS, Move};
 pub use grouping::{Grouping, Groups, describes_metric};
 pub use join::{Cardinality, Matching, SetOp};
@@ -36,3 +35,4 @@ pub use pacer::Pacer;
 pub use rank::{Order, sort_by_value, top_k, top_k_paced};
 pub use relabel::LabelReplace;
 pub use series::{ABSENT, Column, SAME_LABELS, Series, is_absent, merge_duplicates};
+pub use unapplied::Unapplied;

@@ -76,7 +76,7 @@ impl Layout {
     /// Writes the files that secure nodes read, and returns their certificate.
     fn write_secrets(&self) -> Result<reqwest::Certificate> {
         let identity = rcgen::generate_simple_self_signed(["127.0.0.1".into()])?;
-        let rights = r#"rights = ["read", "write", "delete", "admin"]"#;
+        let rights = r#"rights = ["read", "write", "rules", "delete", "admin"]"#;
         let credentials = format!("[[credential]]\ntoken = '{TOKEN}'\ntenants = ['*']\n{rights}\n");
         std::fs::write(self.dir.join("credentials.toml"), credentials)?;
         std::fs::write(self.dir.join("cert.pem"), identity.cert.pem())?;

@@ -158,6 +158,7 @@ pub fn refuse(request: &Request, status: StatusCode, message: String) -> Respons
     let code = match status {
         StatusCode::UNAUTHORIZED => Code::Unauthenticated,
         StatusCode::FORBIDDEN => Code::PermissionDenied,
+        StatusCode::SERVICE_UNAVAILABLE => Code::Unavailable,
         _ => Code::InvalidArgument,
     };
     let is_otlp = otlp_paths().any(|(_, path)| path == request.uri().path());

@@ -73,7 +73,8 @@ pub(crate) struct Found {
 
 impl Survey {
     pub async fn new(shard: &Shard, mut select: Select, order: Order) -> Result<Arc<Self>> {
-        let query = shard.query.clone();
+        let query = shard.query.confined_by(&mut select.matchers);
+        let shard = Shard { query: query.clone(), ..shard.clone() };
         let time = select.time;
         let shard = shard.within(&selector_keys(query.tenant(), &select.matchers));
         let mut snapshots = Vec::new();

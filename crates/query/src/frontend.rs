@@ -16,10 +16,10 @@ use axum::{
 use metrics::histogram;
 use scopeguard::{ScopeGuard, guard};
 use treering_core::{
-    Charge, Error, KeyScheme, Overrides, Query, QueryLimits, Result, Tenant,
+    Charge, Confinement, Error, KeyScheme, Overrides, Query, QueryLimits, Result, Tenant,
     budget::{Budget, Rank, Refusal, Topic},
 };
-use treering_eval::{Confinement, http::Params};
+use treering_eval::{Unapplied, http::Params};
 
 use crate::{Patience, Registry, registry::cpu_seconds, topic::topic};
 
@@ -47,7 +47,7 @@ pub struct Frontend {
 }
 
 impl Frontend {
-    /// Gives each of the routes' requests a [`Query`], and the [`Overrides`].
+    /// Gives each of the routes' requests a [`Query`] within its [`Confinement`], and the [`Overrides`].
     pub fn govern(self, routes: Router) -> Router {
         routes.route_layer(middleware::from_fn_with_state(self, govern))
     }
@@ -72,7 +72,7 @@ impl Frontend {
         };
         let params = Params::of(&head, &body);
         // The check of credentials has seen the URL, but no form.
-        Confinement::OF_READS.refuse(&head.headers, &params)?;
+        Unapplied::TO_READS.refuse(&head.headers, &params)?;
         // That of a deletion may be a secret.
         let names = TEXT_PARAMETERS.iter().filter(|_| !head.uri.path().contains("/delete"));
         let texts = Vec::from_iter(names.flat_map(|name| params.all(name)).map(str::trim));
@@ -135,7 +135,8 @@ async fn govern(
     };
     let wants_stats = request.headers().contains_key(STATS_HEADER);
     let is_rule = request.headers().get(RULE_HEADER).is_some_and(|value| value == "true");
-    let query = frontend.query(tenant, is_rule);
+    let confinement = request.extensions().get::<Confinement>().cloned().unwrap_or_default();
+    let query = frontend.query(tenant, is_rule).confined(confinement);
 
     let record = |status: &str| {
         histogram!("treering_query_duration_seconds", "api" => api, "status" => status.to_owned())

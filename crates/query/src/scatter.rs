@@ -207,6 +207,7 @@ impl Job {
         Assignment {
             tenant: self.query.tenant().clone(),
             is_member: self.query.is_member(),
+            confinement: self.query.confinement().only(self.query.tenant()),
             limits: *self.query.limits(),
             signal: self.scope.signal,
             keys: share.keys.clone(),

@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use treering_core::{
-    Error, KeySet, Query, QueryLimits, Result, Signal, Stats, Tenant,
+    Confinement, Error, KeySet, Query, QueryLimits, Result, Signal, Stats, Tenant,
     budget::{Credit, Order, room::Kind},
     wire,
 };
@@ -23,6 +23,7 @@ pub struct Assignment {
     pub tenant: Tenant,
     /// See [`Query::reading`].
     pub is_member: bool,
+    pub confinement: Confinement,
     pub limits: QueryLimits,
     pub signal: Signal,
     pub keys: KeySet,

@@ -99,6 +99,7 @@ impl Worker {
         let query = Query::new(tenant.clone(), assignment.limits)
             .keyed(self.node.map().key_scheme)
             .reading(tenant, assignment.is_member)
+            .confined(assignment.confinement.clone())
             .on(Account::current());
         let used_before = query.rank().used;
         // A task that is cancelled has no reply to tell its querier what it used.

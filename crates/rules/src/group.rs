@@ -71,6 +71,9 @@ pub struct Group {
     /// The tenants that its rules read, in place of its own.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     source_tenants: Vec<String>,
+    /// If there are any, its rules read and give only what matches one: see [`crate::team`].
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub selectors: Vec<String>,
     /// Thanos's. No answer here is ever partial.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     partial_response_strategy: Option<String>,
@@ -172,7 +175,7 @@ impl Group {
     pub fn fingerprint(&self, rule: &Definition) -> u64 {
         let parts = (&rule.record, &rule.alert, &rule.labels, &rule.expr, &self.labels);
         let text = serde_json::to_string(&parts).expect("strings are JSON");
-        xxh3_64((text + &self.source_tenants.join("|")).as_bytes())
+        xxh3_64((text + &self.source_tenants.join("|") + &self.selectors.concat()).as_bytes())
     }
 
     /// Tells apart all that decides a recording rule's samples and their times. Part of the storage format.
@@ -256,6 +259,7 @@ impl Group {
             interval,
             query_offset,
             source_tenants: self.source_tenants.clone(),
+            selectors: self.selectors.clone(),
             ..Self::default()
         }
     }
@@ -290,7 +294,7 @@ impl Group {
                 + periods([&rule.hold, &rule.keep_firing_for])
         };
         let settings = periods([&self.interval, &self.query_offset])
-            + self.source_tenants.iter().map(String::len).sum::<usize>()
+            + self.source_tenants.iter().chain(&self.selectors).map(String::len).sum::<usize>()
             + self.partial_response_strategy.as_ref().map_or(0, String::len);
         let labels = self.labels.bytes() * self.rules.len().max(1);
         settings + labels + self.rules.iter().map(rule_bytes).sum::<usize>()
@@ -301,6 +305,7 @@ impl Group {
         if self.interval_ms() < MIN_INTERVAL_MS {
             return Err("the least interval is 1s".into());
         }
+        self.visible().map_err(|error| format!("selectors: {error}"))?;
         (1..).zip(&self.rules).try_for_each(|(number, rule)| {
             let compiled = Rule::new(language, self, rule).map(drop);
             compiled.map_err(|cause| format!("rule {number} ({:?}): {cause}", rule.name()))

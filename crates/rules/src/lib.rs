@@ -24,6 +24,7 @@ mod recorder;
 mod rule;
 mod schedule;
 mod span_metrics;
+mod team;
 mod text;
 mod unseen;
 mod upload;

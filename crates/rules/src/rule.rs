@@ -8,8 +8,8 @@ use std::{
 
 use foldhash::{HashMap, HashSet};
 use treering_core::{
-    Charge, Error, Labels, METRIC_NAME, Matcher, Query, QueryLimits, Result, Tenant, Timestamp,
-    budget::give_way,
+    Charge, Error, Labels, METRIC_NAME, Matcher, Query, QueryLimits, Result, Selectors, Tenant,
+    Timestamp, budget::give_way,
 };
 use treering_engine::Backend;
 use treering_eval::{Grid, Pacer};
@@ -42,6 +42,8 @@ pub struct Rule {
     labels_given: OnceLock<MayHave>,
     span_metrics: SpanMetrics,
     sources: Option<Tenant>,
+    /// What it may read and give.
+    visible: Selectors,
     /// A template's `query` may read anything.
     pub may_query: bool,
     /// The group's labels, and then the rule's.
@@ -117,6 +119,7 @@ impl Rule {
             labels_given: OnceLock::new(),
             span_metrics,
             sources: group.sources().map_err(|error| format!("source_tenants: {error}"))?,
+            visible: group.visible().map_err(|error| format!("selectors: {error}"))?,
             may_query,
             labels,
             annotations: rule.annotations.clone(),
@@ -131,7 +134,11 @@ impl Rule {
 
     /// The query by which it reads its input.
     pub fn reading(&self, query: &Query) -> Query {
-        self.sources.clone().map_or_else(|| query.clone(), |sources| query.reading(sources, false))
+        let query = (self.sources.clone())
+            .map_or_else(|| query.clone(), |sources| query.reading(sources, false));
+        query.confined(
+            query.tenant().members().map(|tenant| (tenant, self.visible.clone())).collect(),
+        )
     }
 
     /// The tenants that it reads, given its group's.
@@ -283,6 +290,12 @@ impl Rule {
             if !seen.insert(labels.clone()) {
                 let cause = format!("the rule's labels make two {kind} into {labels}");
                 return Err(Error::Execution(cause));
+            }
+            if !crate::team::may_give(&self.visible, &labels, self.alerting.is_some()) {
+                let visible = &self.visible;
+                return Err(Error::Execution(format!(
+                    "{labels} lies outside the group's selectors, {visible}: keep or set their labels"
+                )));
             }
             let annotations = Labels::from_pairs(annotations);
             let bytes = labels.packed().len() + annotations.packed().len();

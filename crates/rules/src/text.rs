@@ -77,6 +77,21 @@ impl Texts {
         self.iter().find(|entry| entry.0 == name).map(|entry| &**entry.1)
     }
 
+    #[must_use]
+    pub fn with(&self, name: &str, text: &str) -> Self {
+        let all = self.iter().map(|(name, text)| (name, &**text)).chain([(name, text)]);
+        Self::of(all.map(|(name, text)| (name.into(), Some(text.into()))).collect())
+    }
+
+    fn of(all: BTreeMap<String, Option<String>>) -> Self {
+        let all =
+            all.into_iter().map(|(name, text)| (share(name), share(text.unwrap_or_default())));
+        let all = Vec::from_iter(all);
+        let runs =
+            all.split_inclusive(|entry| xxh3_64(entry.0.as_bytes()).is_multiple_of(RUN_ENTRIES));
+        Self(runs.map(|run| RUNS.share(run.into(), bytes_of(run))).collect())
+    }
+
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
     }
@@ -99,12 +114,6 @@ impl Serialize for Texts {
 
 impl<'de> Deserialize<'de> for Texts {
     fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
-        let all: BTreeMap<String, Option<String>> = nullable(from)?;
-        let all =
-            all.into_iter().map(|(name, text)| (share(name), share(text.unwrap_or_default())));
-        let all = Vec::from_iter(all);
-        let runs =
-            all.split_inclusive(|entry| xxh3_64(entry.0.as_bytes()).is_multiple_of(RUN_ENTRIES));
-        Ok(Self(runs.map(|run| RUNS.share(run.into(), bytes_of(run))).collect()))
+        nullable(from).map(Self::of)
     }
 }

@@ -24,6 +24,7 @@ pub enum Filter {
     },
     /// The span has no parent id.
     Root,
+    Not(Box<Filter>),
 }
 
 /// A condition on one value. An array passes if any element does.
@@ -41,10 +42,15 @@ pub enum Test {
 }
 
 impl Filter {
+    pub(crate) fn and(self, other: &Self) -> Self {
+        if *other == Self::All { self } else { Self::And(vec![other.clone(), self]) }
+    }
+
     /// How many tests it has.
     pub fn size(&self) -> usize {
         match self {
             Self::And(each) | Self::Or(each) => each.iter().map(Self::size).sum(),
+            Self::Not(filter) => filter.size(),
             Self::All => 0,
             _ => 1,
         }
@@ -55,6 +61,7 @@ impl Filter {
         match self {
             Self::And(each) | Self::Or(each) => each.iter().for_each(|filter| filter.tests(out)),
             Self::Field(field, test) => out.push((field, test)),
+            Self::Not(filter) => filter.tests(out),
             Self::All | Self::Duration { .. } | Self::Root => {}
         }
     }
@@ -72,6 +79,7 @@ impl Filter {
             Self::And(all) => Self::And(all.iter().map(|one| one.relaxed(is_known)).collect()),
             Self::Or(any) => Self::Or(any.iter().map(|one| one.relaxed(is_known)).collect()),
             Self::Field(field, _) if !is_known(field) => Self::All,
+            Self::Not(filter) if !filter.fields_with(&[]).iter().all(is_known) => Self::All,
             _ => self.clone(),
         }
     }
@@ -82,7 +90,7 @@ impl Filter {
             Self::And(all) => all.iter().all(|filter| filter.is_possible(may_pass)),
             Self::Or(any) => any.iter().any(|filter| filter.is_possible(may_pass)),
             Self::Field(field, test) => test.passes_without(field) || may_pass(field, test),
-            Self::All | Self::Duration { .. } | Self::Root => true,
+            Self::All | Self::Duration { .. } | Self::Root | Self::Not(_) => true,
         }
     }
 }

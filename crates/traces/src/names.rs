@@ -206,7 +206,7 @@ impl Outline<'_> {
                 self.visit(field, |kind, bytes| passes |= test.passes(Value::read(kind, bytes)))?;
                 Some(passes)
             }
-            Filter::Duration { .. } | Filter::Root => None,
+            Filter::Duration { .. } | Filter::Root | Filter::Not(_) => None,
         }
     }
 }

@@ -13,6 +13,7 @@ mod split;
 mod tags;
 mod ties;
 mod unit;
+mod visible;
 
 use std::sync::Arc;
 
@@ -47,6 +48,8 @@ const ASSEMBLED_BYTES: usize = 2 << 20;
 #[derive(Clone)]
 pub struct Reader {
     shard: Shard,
+    /// Every plan, listing and look-up by id leaves out the spans that fail this.
+    visible: Arc<Filter>,
     /// The traces that it gathers are known to start no span outside this.
     reach: TimeRange,
     /// Makes the reader's units take turns to [settle](Self::settle) many ties.
@@ -55,7 +58,8 @@ pub struct Reader {
 
 impl Reader {
     pub fn new(shard: Shard) -> Self {
-        Self { shard, reach: TimeRange::ALL, large_batch: Arc::default() }
+        let visible = visible::visible_to(&shard.query).into();
+        Self { shard, visible, reach: TimeRange::ALL, large_batch: Arc::default() }
     }
 
     /// Each trace as an encoded `TracesData`, in the order of `ids`. Empty if it is absent or

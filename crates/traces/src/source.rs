@@ -264,6 +264,12 @@ pub(crate) fn narrow(source: &dyn Source, filter: &Filter, rows: &mut Vec<u32>) 
             }
             rows.retain(|&row| passed[row as usize]);
         }
+        Filter::Not(filter) => {
+            let mut passing = rows.clone();
+            narrow(source, filter, &mut passing)?;
+            let mut passing = passing.into_iter().peekable();
+            rows.retain(|row| passing.next_if_eq(row).is_none());
+        }
         Filter::Root => keep(rows, |row| frame.parent_id(row) == 0),
         Filter::Duration { min_nanos, max_nanos } => keep(rows, |row| {
             (*min_nanos..=*max_nanos).contains(&duration_nanos(frame.starts[row], frame.ends[row]))

@@ -267,12 +267,7 @@ fn void<T: Timed>(stamp: &Stamp, survey: &Survey) -> TimeSet {
 impl Shard {
     /// Names a question about this shard's records in the result cache.
     pub fn question_key(&self, question: &impl Serialize) -> u128 {
-        xxh3_128(&wire::encode(&(
-            self.query.tenant(),
-            self.query.is_member(),
-            &self.keys,
-            question,
-        )))
+        xxh3_128(&wire::encode(&(self.query.view(), &self.keys, question)))
     }
 }
 

@@ -44,7 +44,9 @@ pub struct Selector {
 
 impl Selector {
     pub fn new(shard: &Shard, matchers: &[Matcher], time: TimeRange) -> Self {
-        let matchers = shard.query.stored_matchers(matchers);
+        let mut matchers = shard.query.stored_matchers(matchers);
+        let query = matchers.as_mut().map(|matchers| shard.query.confined_by(matchers));
+        let shard = &Shard { query: query.unwrap_or_else(|| shard.query.clone()), ..shard.clone() };
         let keys = matchers.as_ref().map(|matchers| selector_keys(&shard.query, matchers));
         let matchers = matchers.unwrap_or_default().to_vec();
         Self { shard: shard.within(&keys.unwrap_or_default()), matchers, time }

@@ -82,6 +82,7 @@ impl Reader {
             .map(|database| {
                 let is_purged = |version| state.is_done_in(database.id, version);
                 let hidden = policy.hidden(&selection, age, is_purged);
+                let hidden = query.confinement().hide(&selection.tenant, hidden);
                 self.snapshot(query, &selection, (database, spares_owners), retained, hidden)
             })
             .buffered(PARALLEL_DATABASES)

@@ -10,7 +10,7 @@ use axum::Extension;
 use futures::{TryFutureExt, future::try_join_all};
 use serde_json::json;
 use treering_core::{
-    Error, Labels, Matcher, Result, TimeRange, Timestamp,
+    Confinement, Error, Labels, Matcher, Result, TimeRange, Timestamp,
     internal::{EXEMPLARS, Exemplar, METADATA, METADATA_LOOKBACK, Metadata},
 };
 use treering_eval::{
@@ -32,6 +32,8 @@ const MAX_EXEMPLARS: usize = 100_000;
 const REPLICA_SKEW_NANOS: i64 = 200_000_000_000;
 /// Each gateway stores the same metadata again and again, so it is read about this many lines at a time.
 const METADATA_PAGE_LINES: usize = 32 << 10;
+/// What the names of a family's series add to the name under which its metadata may be sent.
+const SUFFIXES: [&str; 5] = ["", "_total", "_count", "_bucket", "_info"];
 const BYTES_PER_LINE: usize = 64;
 
 /// The labels that tell HA replicas apart, as an extension of requests. Unlike a series, a stored
@@ -64,12 +66,12 @@ impl Call {
         Ok(lines)
     }
 
-    /// The distinct lines of metadata in a time.
+    /// The distinct lines of metadata in a time, of the whole tenant: they have no labels to be confined by.
     async fn metadata_lines(&self, mut time: TimeRange) -> Result<BTreeSet<String>> {
         let mut distinct = BTreeSet::new();
         let mut most = METADATA_PAGE_LINES;
         loop {
-            let query = self.query.for_task().internal(METADATA);
+            let query = self.query.for_task().internal(METADATA).confined(Confinement::default());
             let page =
                 treering_logql::lines(&*self.backend, &query, Metadata::matchers(), time, most);
             let page = page.await?;
@@ -106,6 +108,14 @@ pub(super) async fn metadata(call: Call) -> Result<Reply, Failure> {
     call.query.charge(lines.len() * size_of::<Metadata>())?;
     let mut all = Vec::from_iter(lines.iter().filter_map(|line| Metadata::from_line(line)));
     all.retain(|entry| wanted.is_none_or(|wanted| wanted == entry.metric));
+    if !call.query.confinement().is_none() {
+        let names =
+            super::metric_names(&*call.backend, &call.query, vec![vec![]], time, usize::MAX);
+        let names = BTreeSet::from_iter(names.await?);
+        let is_seen =
+            |family: &str| SUFFIXES.iter().any(|end| names.contains(&format!("{family}{end}")));
+        all.retain(|entry| is_seen(entry.metric));
+    }
     all.sort_unstable();
     all.dedup();
     let mut reply = Reply::new();

@@ -85,8 +85,7 @@ pub async fn columns(shard: &Shard, scan: Scan, reduce: Reduce) -> Result<Bytes>
     if let Some(results) = shard.databases.results().filter(|_| may_share(&scan, &reduce)) {
         let key = xxh3_128(&wire::encode(&(
             Arc::as_ptr(&results).addr(),
-            shard.query.tenant(),
-            shard.query.is_member(),
+            shard.query.view(),
             &shard.keys,
             &scan.source.matchers,
             room_ms(&scan),

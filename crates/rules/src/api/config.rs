@@ -17,19 +17,21 @@ use tokio::{
     sync::{Semaphore, SemaphorePermit},
     time::timeout,
 };
-use treering_core::{Error, Tenant};
+use treering_core::{Confinement, Error, Tenant};
+use treering_eval::http::Change;
 
 use super::Failure;
 use crate::{
     Author, Ruler,
     catalog::{Editor, Stored},
-    group::{GroupKey, Language, MAX_TENANT_RULES, check_name, check_tenant_bytes},
+    group::{Group, GroupKey, Language, MAX_TENANT_RULES, check_name, check_tenant_bytes},
     upload::Upload,
 };
 
 const MAX_BODY_BYTES: usize = 16 << 20;
 /// A connection's own buffers may take as much.
 const FREE_BODY_BYTES: usize = 64 << 10;
+const LOGGED_GROUPS: usize = 20;
 const READ_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// The bytes of the requests that are arriving, or wait to be read.
@@ -52,7 +54,7 @@ struct Place {
 }
 
 impl Ruler {
-    /// The routes that read rule groups. Each request must carry a [`Tenant`] as an extension.
+    /// The routes that read rule groups. Each request must carry a [`Tenant`] and a [`Confinement`] as extensions.
     pub fn reading_routes(self: &Arc<Self>) -> Router {
         self.under_each_prefix(&[("", get(read)), ("/{namespace}", get(read)), (GROUP, get(read))])
     }
@@ -93,9 +95,22 @@ impl Api {
     }
 }
 
-fn accepted() -> Response {
+/// Refuses to replace or delete another team's groups.
+fn check_all_shown(groups: &[Arc<Stored>], caller: &Confinement) -> Result<(), Failure> {
+    if groups.iter().all(|stored| stored.group.is_shown_to(caller, &stored.key.tenant)) {
+        return Ok(());
+    }
+    let cause =
+        "that would change a group outside these credentials' selectors: use another namespace";
+    Err(Failure(StatusCode::FORBIDDEN, cause.into()))
+}
+
+fn accepted<'a>(verb: &str, groups: impl IntoIterator<Item = &'a Group>) -> Response {
+    let names = Vec::from_iter(groups.into_iter().map(|group| &group.name));
+    let logged = &names[..names.len().min(LOGGED_GROUPS)];
+    let change = Change(format!("{verb} {} groups: {logged:?}", names.len()));
     let body = json!({"status": "success", "data": null, "errorType": "", "error": ""});
-    (StatusCode::ACCEPTED, Json(body)).into_response()
+    (StatusCode::ACCEPTED, Extension(change), Json(body)).into_response()
 }
 
 /// Grafana goes by these words.
@@ -107,9 +122,11 @@ fn absent(place: &Place) -> Failure {
 async fn read(
     State(api): State<Api>,
     Extension(tenant): Extension<Tenant>,
+    Extension(caller): Extension<Confinement>,
     Path(place): Path<Place>,
 ) -> Result<Response, Failure> {
-    let found = api.find(&tenant, &place).await?;
+    let mut found = api.find(&tenant, &place).await?;
+    found.retain(|stored| stored.group.is_shown_to(&caller, &tenant));
     if found.is_empty() && place.namespace.is_some() {
         return Err(absent(&place));
     }
@@ -175,6 +192,7 @@ async fn receive(body: Body) -> Result<(String, SemaphorePermit<'static>), Failu
 async fn store(
     State(api): State<Api>,
     Extension(tenant): Extension<Tenant>,
+    Extension(caller): Extension<Confinement>,
     author: Option<Extension<Author>>,
     Path(namespace): Path<String>,
     body: Body,
@@ -182,7 +200,12 @@ async fn store(
     check_name(&namespace).map_err(|cause| Error::Invalid(format!("the namespace: {cause}")))?;
     let language = api.1;
     let (body, place) = receive(body).await?;
-    let upload = apart(&api.0, move || Upload::parse(&body, language)).await??;
+    let mut upload = apart(&api.0, move || Upload::parse(&body, language)).await??;
+    for group in &mut upload.groups {
+        group.claim_for(&caller, &tenant).map_err(|cause| {
+            Failure(StatusCode::FORBIDDEN, format!("group {:?}: {cause}", group.name))
+        })?;
+    }
     let &Upload { ref groups, is_file, .. } = &upload;
     drop(place);
     let presented = author.as_ref().map(|author| author.presented.as_str());
@@ -200,6 +223,7 @@ async fn store(
     let is_replaced = |key: &GroupKey| {
         key.is_beside(&namespace) && (is_file || groups.iter().any(|group| group.name == key.name))
     };
+    check_all_shown(&catalog.groups(|stored| is_replaced(&stored.key)), &caller)?;
     let kept =
         catalog.groups(|stored| stored.key.tenant == namespace.tenant && !is_replaced(&stored.key));
     let all = kept.iter().map(|stored| &stored.group).chain(groups);
@@ -219,16 +243,18 @@ async fn store(
         }
         _ => catalog.load(&namespace, &upload, editor).await?,
     }
-    Ok(accepted())
+    Ok(accepted(if is_file { "loaded" } else { "stored" }, groups))
 }
 
 async fn remove(
     State(api): State<Api>,
     Extension(tenant): Extension<Tenant>,
+    Extension(caller): Extension<Confinement>,
     Path(place): Path<Place>,
 ) -> Result<Response, Failure> {
     let found = api.find(&tenant, &place).await?;
     let key = &found.first().ok_or_else(|| absent(&place))?.key;
+    check_all_shown(&found, &caller)?;
     let editor = Editor { author: None, now_ms: &|| api.0.now_millis() };
     match place.group {
         Some(_) => api.0.catalog.change(key, None, editor).await?,
@@ -237,5 +263,5 @@ async fn remove(
             api.0.catalog.load(&key.beside(""), &empty, editor).await?;
         }
     }
-    Ok(accepted())
+    Ok(accepted("deleted", found.iter().map(|stored| &stored.group)))
 }

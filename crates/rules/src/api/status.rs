@@ -55,10 +55,17 @@ impl Api {
             })?;
         let language = language.unwrap_or(Some(self.1));
         self.0.catalog.check().await?;
-        Ok(self.0.catalog.groups(|Stored { key, .. }| {
-            key.tenant == *query.tenant() && language.is_none_or(|wanted| wanted == key.language)
+        Ok(self.0.catalog.groups(|Stored { key, group, .. }| {
+            key.tenant == *query.tenant()
+                && language.is_none_or(|wanted| wanted == key.language)
+                && group.is_shown_to(query.confinement(), &key.tenant)
         }))
     }
+}
+
+/// Rules' states have no labels to be confined by. A caller is shown only those of its own groups.
+fn for_states(query: &Query) -> Query {
+    query.confined(treering_core::Confinement::default())
 }
 
 /// The states of some groups' alerting rules, from the checkpoints of their names.
@@ -123,6 +130,7 @@ async fn alerts(
     params: Params,
 ) -> Result<Response, Failure> {
     let groups = api.groups(&query, &params).await?;
+    let query = for_states(&query);
     let mut alerting = Alerting::read(&api.0, &query, &groups).await?;
     let mut list = List::new("alerts");
     for stored in &groups {
@@ -164,6 +172,7 @@ async fn rules(
     };
     let ruler = &api.0;
     let mut groups = api.groups(&query, &params).await?;
+    let query = for_states(&query);
     groups.retain(|stored| {
         let Stored { key, group, .. } = &**stored;
         passes("file", &key.namespace)

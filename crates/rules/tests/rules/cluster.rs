@@ -447,6 +447,7 @@ impl Cluster {
             ruler.reading_routes().merge(ruler.writing_routes()).merge(ruler.status_routes(false));
         let routes = routes
             .layer(Extension(self.tenant.clone()))
+            .layer(Extension(treering_core::Confinement::default()))
             .layer(Extension(treering_rules::Author {
                 name: self.author.into(),
                 presented: self.author.into(),

@@ -47,6 +47,14 @@ impl Reader {
 
     async fn gather_wished(&self, mut keys: Vec<Key>, wish: &Wish<'_>) -> Result<Vec<Hits>> {
         let time = wish.time.intersect(self.reach);
+        let tested;
+        let detail = match wish.detail {
+            Detail::Fields(fields) if *self.visible != Filter::All => {
+                tested = self.visible.fields_with(fields);
+                Detail::Fields(&tested)
+            }
+            detail => detail,
+        };
         keys.retain(|&key| self.shard.keys.contains(key));
         keys.sort_unstable();
         keys.dedup();
@@ -60,7 +68,7 @@ impl Reader {
                 let keys = keys_within(&keys, snapshot.bounds.keys);
                 let time = time.intersect(snapshot.bounds.time);
                 async move {
-                    let wish = Wish { time, ..wish.clone() };
+                    let wish = Wish { time, detail, ..wish.clone() };
                     let erased = snapshot.erased.traces();
                     let keys =
                         Vec::from_iter(keys.iter().copied().filter(|&key| !erased.contains(key)));
@@ -71,6 +79,8 @@ impl Reader {
                         hits.narrow(wish.filter)?;
                         all.push(hits);
                     }
+                    // Only now, since a parent is found by its rank among all the spans of its trace.
+                    all.iter_mut().try_for_each(|hits| hits.narrow(&self.visible))?;
                     all.retain_mut(|hits| {
                         hits.source.frame().narrow_to(time, &mut hits.rows);
                         !hits.rows.is_empty()

@@ -117,7 +117,8 @@ impl Reader {
         self.plan(search, Some(count)).await
     }
 
-    pub(super) fn new_plan(&self, search: Search, allows_repeats: bool) -> Arc<Plan> {
+    pub(super) fn new_plan(&self, mut search: Search, allows_repeats: bool) -> Arc<Plan> {
+        search.filter = search.filter.and(&self.visible);
         let pruner = Pruner::new(&search.filter);
         let claimed = Mutex::new((Keys::default(), Charge::new(self.query())));
         Arc::new(Plan { reader: self.clone(), search, pruner, allows_repeats, claimed })

@@ -198,7 +198,7 @@ impl Listing<'_> {
     /// Snapshots without their unflushed spans, and what those spans have.
     async fn ask_heads(&self) -> Result<(Vec<Snapshot>, Vec<Values>)> {
         let subject = self.subject.clone();
-        let filter = self.filter.clone();
+        let filter = self.filter.clone().and(&self.reader.visible);
         let wanted = Wanted::Listing { subject, filter, limit: self.limit };
         let all = snapshots(&self.reader.shard, self.time, &wanted).await?.into_iter();
         Ok(all.map(|(snapshot, head)| (snapshot, head.listing)).unzip())

@@ -8,7 +8,8 @@ use std::{
 use opentelemetry_proto::tonic::common::v1::{AnyValue, KeyValue, any_value::Value};
 use prost::Message;
 use treering_core::{
-    Key, KeyRange, KeySet, MatchOp, Matcher, Tenant, TimeRange, Timestamp, Workspace,
+    Key, KeyRange, KeySet, MatchOp, Matcher, Query, Selectors, Tenant, TimeRange, Timestamp,
+    Workspace,
 };
 use treering_engine::{Phase, Shard, local::Local};
 use treering_traces::{Field, Filter, Place, Reader, Search, SpanEngine, Spans, Test, TraceId};
@@ -93,6 +94,7 @@ fn passes(single: &Single, filter: &Filter) -> bool {
         Filter::All => true,
         Filter::And(all) => all.iter().all(|filter| passes(single, filter)),
         Filter::Or(any) => any.iter().any(|filter| passes(single, filter)),
+        Filter::Not(filter) => !passes(single, filter),
         Filter::Root => single.span().parent_span_id.is_empty(),
         Filter::Duration { min_nanos, max_nanos } => {
             (*min_nanos..=*max_nanos).contains(&row(single, &[]).4)
@@ -274,6 +276,37 @@ async fn check_tags(reader: &Reader, spans: &[&Single], random: &mut Random) {
 }
 
 async fn check(local: &Local, tenant: &Tenant, model: &Model, random: &mut Random) {
+    check_as(local, &query(tenant), model, random).await;
+    check_confined(local, tenant, model, &mut Random::new(model.len() as u64)).await;
+}
+
+/// A confined reader must find what any reader would if the other spans had never been sent.
+async fn check_confined(local: &Local, tenant: &Tenant, model: &Model, random: &mut Random) {
+    let mut matcher = || {
+        let label = random.pick(&["a", "http_url", "service_name"]);
+        let op = random.pick(&[MatchOp::Equal, MatchOp::NotEqual, MatchOp::NotEqual]);
+        Matcher::new(label, op, random.pick(&WORDS[1..])).unwrap()
+    };
+    let selectors = vec![vec![matcher()], vec![matcher(), matcher()]];
+    let allows = |single: &Single, matcher: &Matcher| {
+        let field = Field::new(Place::ResourceAttribute, matcher.name().replace('_', "."));
+        let has = |test| passes(single, &Filter::Field(field.clone(), test));
+        let is_equal = has(Test::Text(Matcher::equal("", matcher.value())));
+        match matcher.op() {
+            MatchOp::Equal => is_equal,
+            _ => !is_equal && (!has(Test::Present) || has(Test::Text(matcher.clone()))),
+        }
+    };
+    let mut visible = model.clone();
+    visible.retain(|_, single| {
+        selectors.iter().any(|selector| selector.iter().all(|matcher| allows(single, matcher)))
+    });
+    let confinement = [(tenant.clone(), Selectors::new(selectors).unwrap())].into_iter().collect();
+    check_as(local, &query(tenant).confined(confinement), &visible, random).await;
+}
+
+async fn check_as(local: &Local, query: &Query, model: &Model, random: &mut Random) {
+    let tenant = query.tenant();
     let key = |id: &TraceId| Key::trace(tenant.seed(), id);
     let keys = match random.below(5) {
         0 => {
@@ -283,7 +316,7 @@ async fn check(local: &Local, tenant: &Tenant, model: &Model, random: &mut Rando
         _ => KeySet::all(),
     };
     let spans: Vec<_> = model.values().filter(|s| keys.contains(key(&s.trace_id()))).collect();
-    let reader = Reader::new(Shard { keys, ..local.shard(&query(tenant)) });
+    let reader = Reader::new(Shard { keys, ..local.shard(&query.renewed()) });
 
     let ids: Vec<_> = (0..TRACES + 5).filter(|_| random.below(3) == 0).map(trace_id).collect();
     for (id, trace) in ids.iter().zip(reader.decoded_traces(&ids).await.unwrap()) {
@@ -318,7 +351,7 @@ async fn check(local: &Local, tenant: &Tenant, model: &Model, random: &mut Rando
         .await;
     }
     check_needed(&reader, &spans).await;
-    let reader = Reader::new(local.shard(&query(tenant)));
+    let reader = Reader::new(local.shard(&query.renewed()));
     let spans = Vec::from_iter(model.values());
     for _ in 0..4 {
         check_tags(&reader, &spans, random).await;

@@ -430,7 +430,8 @@ async fn store(
     let changed = policy.all_terms().filter(|terms| terms.rules_changed_by > before);
     let start = changed.map(|terms| terms.relabel.start()).max().filter(|&at| at > Timestamp::MIN);
     let headers = start.map(|start| [(RELABELLED_FROM, show_time(start))]);
-    Ok((StatusCode::NO_CONTENT, headers, ()).into_response())
+    let change = treering_eval::http::Change(format!("limits of version {}", policy.version));
+    Ok((StatusCode::NO_CONTENT, headers, Extension(change), ()).into_response())
 }
 
 /// Keeps this node's limits, and its shares of those for the whole cluster, up to date.

@@ -266,6 +266,7 @@ async fn converse(
     });
     let mut builder = auto::Builder::new(TokioExecutor::new());
     builder.http1().max_buf_size(BUFFER_BYTES);
+    builder.http2().max_header_list_size(BUFFER_BYTES as u32);
     builder.http2().max_concurrent_streams(MAX_STREAMS).enable_connect_protocol();
     let mut connection =
         pin!(builder.serve_connection_with_upgrades(TokioIo::new(stream), service));

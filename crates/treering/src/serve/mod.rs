@@ -223,14 +223,15 @@ async fn run_node(args: &Args, shares: &Shares, threads: &Threads, port: Port) -
         routes = routes.merge(access.require(&[Right::Delete], deletions));
         let root = read_routes(scatter).layer(Extension(tails.clone())).merge(prometheus.clone());
         let reads = govern(root).nest("/prometheus", govern(prometheus));
-        routes = routes.merge(access.require_reading_each(reads));
+        routes = routes.merge(access.require_for_queries(reads));
         // Mimir's prefix, under which Loki lists its rules.
         let reads = govern(ruler.status_routes(false))
             .nest("/prometheus", govern(ruler.status_routes(true)))
             .merge(ruler.reading_routes());
-        routes = routes.merge(access.require(&[Right::Read], reads));
-        // A rule both reads and writes.
-        routes = routes.merge(access.require(&[Right::Read, Right::Write], ruler.writing_routes()));
+        routes = routes.merge(access.require_for_rules(&[Right::Read], reads));
+        // A rule can show its author all that it reads.
+        let changes = ruler.writing_routes();
+        routes = routes.merge(access.require_for_rules(&[Right::Rules, Right::Read], changes));
     }
 
     tracing::info!(%url, store = %args.store, "serving");

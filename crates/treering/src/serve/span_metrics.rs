@@ -5,7 +5,9 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use axum::Router;
 use bytes::Bytes;
-use treering_core::{Charge, Error, Query, Result, Signal, Sink, TimeRange, Timestamp};
+use treering_core::{
+    Charge, Confinement, Error, Query, Result, Signal, Sink, TimeRange, Timestamp,
+};
 use treering_engine::{Backend, Scope, local::Local};
 use treering_metrics::{MetricsEngine, SampleBatch};
 use treering_traceql::SpanSeries;
@@ -93,7 +95,11 @@ async fn run_on(query: &Query, all: &[SpanSeries], times: &[i64], task: Bytes) -
     }
     let local = Local::new(Arc::new(MetricsEngine::default())).await?;
     match local.write(Arc::new(batch)).await? {
-        refusals if refusals.is_empty() => treering_promql::work(local.shard(query), task).await,
+        // The spans were confined, and their series lack the labels for it.
+        refusals if refusals.is_empty() => {
+            let query = query.confined(Confinement::default());
+            treering_promql::work(local.shard(&query), task).await
+        }
         refusals => Err(Error::Limit(format!("spans make too many series: {refusals}"))),
     }
 }

@@ -179,15 +179,17 @@ fn nodes_may_share_a_certificate_that_names_no_address() {
 }
 
 #[test]
-fn rules_change_only_for_a_tenant_that_the_token_both_reads_and_writes() {
+fn rules_change_only_for_a_tenant_that_the_token_both_reads_and_has_the_rules_right_for() {
     let entry = |token, tenant, right| {
         format!("[[credential]]\ntoken = '{token}'\ntenants = ['{tenant}']\nrights = ['{right}']\n")
     };
     let entries = [
         entry("apart", "sandbox", "read"),
-        entry("apart", "prod", "write"),
+        entry("apart", "prod", "rules"),
+        entry("writer", "prod", "read"),
+        entry("writer", "prod", "write"),
         entry("both", "*", "read"),
-        entry("both", "prod", "write"),
+        entry("both", "prod", "rules"),
     ];
     let dir = tempfile::tempdir().unwrap();
     let file = write_file(dir.path(), "credentials.toml", &entries.concat());
@@ -195,6 +197,7 @@ fn rules_change_only_for_a_tenant_that_the_token_both_reads_and_writes() {
     let url = format!("{}/config/v1/rules/shop", cluster.url(0));
     let store = || HTTP.post(&url).body("name: g\nrules: [{record: one, expr: vector(1)}]");
     assert_eq!(deliver(store().bearer_auth("apart")).0, 403);
+    assert_eq!(deliver(store().bearer_auth("writer")).0, 403);
     assert_eq!(deliver(store().bearer_auth("both")).0, 202);
     assert_eq!(deliver(HTTP.delete(&url).bearer_auth("apart")).0, 403);
     assert_eq!(deliver(HTTP.get(&url).bearer_auth("both").header("X-Scope-OrgID", "prod")).0, 200);

@@ -13,12 +13,12 @@ const CREDENTIALS: &str = r#"
 [[credential]]
 token = "all"
 tenants = ["*"]
-rights = ["read", "write"]
+rights = ["read", "write", "rules"]
 
 [[credential]]
 token = "some"
 tenants = ["a", "b", "sre"]
-rights = ["read", "write"]
+rights = ["read", "write", "rules"]
 "#;
 
 #[test]

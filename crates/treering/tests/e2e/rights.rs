@@ -11,10 +11,12 @@ use crate::{
 };
 
 /// Each token is named after its tenant and its rights.
-const TOKENS: [&str; 12] = [
+const TOKENS: [&str; 14] = [
     "shop:read",
     "shop:write",
     "shop:read+write",
+    "shop:rules",
+    "shop:read+rules",
     "shop:delete",
     "shop:admin",
     "shop:admin+delete",
@@ -23,9 +25,9 @@ const TOKENS: [&str; 12] = [
     "*:delete",
     "*:admin",
     "*:admin+delete",
-    "*:admin+delete+read+write",
+    "*:admin+delete+read+write+rules",
 ];
-const ALL_RIGHTS: &str = "*:admin+delete+read+write";
+const ALL_RIGHTS: &str = "*:admin+delete+read+write+rules";
 const METHODS: [Method; 4] = [Method::GET, Method::POST, Method::PUT, Method::DELETE];
 
 fn credential(token: &str, tenant: &str, rights: &str) -> String {
@@ -46,7 +48,7 @@ fn start(more_credentials: &str) -> Cluster {
     cluster
 }
 
-fn set_store_latency(cluster: &Cluster, latency: &str) {
+pub fn set_store_latency(cluster: &Cluster, latency: &str) {
     let faults = HTTP.put(format!("{}/_faults", cluster.nodes[0].env["AWS_ENDPOINT"]));
     faults
         .json(&json!({"latency": latency, "rules": []}))
@@ -57,7 +59,7 @@ fn set_store_latency(cluster: &Cluster, latency: &str) {
 }
 
 /// Every path that the node serves, from its log, so that no new route escapes these tests.
-fn served_paths(cluster: &Cluster) -> BTreeSet<String> {
+pub fn served_paths(cluster: &Cluster) -> BTreeSet<String> {
     let log = std::fs::read_to_string(cluster.dir.path().join("node-0.log")).unwrap();
     let router = log.lines().find(|line| line.contains("treering::routes")).unwrap();
     let paths =
@@ -100,7 +102,7 @@ fn need_of(method: &Method, path: &str) -> Need {
         _ if ends(&["/write", "/push", "/Export", "/v1/metrics", "/v1/logs", "/v1/traces"]) => {
             Need::Tenant(&["write"])
         }
-        _ if path.contains("/rules/") && method != Method::GET => Need::Tenant(&["read", "write"]),
+        _ if path.contains("/rules/") && method != Method::GET => Need::Tenant(&["read", "rules"]),
         _ => Need::Tenant(&["read"]),
     }
 }
@@ -262,7 +264,7 @@ fn a_password_gets_no_source_tenant_from_its_users_other_password() {
     let entry = |password, tenant| {
         format!(
             "[[credential]]\nuser = 'grafana'\npassword = '{password}'\ntenants = ['{tenant}']\n\
-             rights = ['read', 'write']\n"
+             rights = ['read', 'rules']\n"
         )
     };
     let cluster = start(&(entry("narrow", "shop") + &entry("wide", "*")));
@@ -275,14 +277,19 @@ fn a_password_gets_no_source_tenant_from_its_users_other_password() {
 }
 
 #[test]
-fn every_route_but_a_write_refuses_a_request_that_asks_to_be_confined() {
+fn every_route_but_a_write_refuses_a_confinement_that_it_does_not_apply() {
     let mut surprises = Vec::new();
     each_route(&start(""), |need, request, route| {
         if matches!(need, Need::Nothing | Need::NodesSecret | Need::Tenant(["write"])) {
             return;
         }
         let policy = request().header("X-Prom-Label-Policy", "shop:%7Bteam%3D%22cart%22%7D");
-        let mut asked = vec![("X-Prom-Label-Policy", policy)];
+        // The tests of teams show that these apply the header.
+        let has_whole_tenant =
+            ["/user_", "/imports", "/claims"].iter().any(|part| route.contains(part));
+        let applies =
+            matches!(need, Need::Tenant(["read"] | ["read", "rules"])) && !has_whole_tenant;
+        let mut asked = Vec::from_iter((!applies).then_some(("X-Prom-Label-Policy", policy)));
         for name in [
             "extra_label",
             "extra_filters",

@@ -10,6 +10,9 @@ const TAKES_FORMS = /^(loki\/)?api\/v1\//;
 /** The node wants other credentials, so asking again would not help. */
 export class Denied extends Error {}
 
+/** The credentials are good, but lack a right. */
+export class Forbidden extends Denied {}
+
 /**
  * @param {string} path Relative, so that the page works under a proxy's prefix.
  * @param {Record<string, string | number>} [parameters]
@@ -36,7 +39,7 @@ export async function get(path, parameters = {}, signal = undefined) {
     ? fetch(path, { method: "POST", body: search, headers, signal })
     : fetch(`${path}?${search}`, { headers, signal }));
   if (!response.ok) {
-    const Failure = [401, 403].includes(response.status) ? Denied : Error;
+    const Failure = { 401: Denied, 403: Forbidden }[response.status] ?? Error;
     throw new Failure(await cause(response));
   }
   return {

@@ -1,7 +1,7 @@
 // Starts the page, and keeps its view of the cluster fresh.
 
 /** @import { Status, Tenants } from "./types.js" */
-import { Denied, get } from "./api.js";
+import { Denied, Forbidden, get } from "./api.js";
 import { drawBill } from "./bill.js";
 import { byId, messageOf } from "./dom.js";
 import { changeIdentity, startExplorer } from "./explorer.js";
@@ -66,7 +66,8 @@ async function poll(name, take) {
 }
 
 /**
- * Takes away what earlier credentials could see.
+ * Takes away what earlier credentials could see, and leaves the explorer. That is all that most
+ * readers may use, so lacking the admin right is no trouble.
  * @param {string} asker
  * @param {Denied} error
  */
@@ -74,10 +75,12 @@ function forget(asker, error) {
   [denied, meter, status, bill, failures] = [asker, new Meter(), undefined, Number.NaN, {}];
   for (const id of PRIVILEGED) byId(id).replaceChildren();
   clearTiles();
-  byId("trouble").textContent = `The map and the figures need the admin right: ${error.message}`;
+  document.body.classList.add("is-explorer-only");
+  byId("trouble").textContent = error instanceof Forbidden ? "" : `Sign in above: ${error.message}`;
 }
 
 function draw() {
+  document.body.classList.remove("is-explorer-only");
   const effect = failures.usage ? "The figures below are stale" : "The map below is stale";
   const failure = failures.usage ?? failures.status;
   byId("trouble").textContent = failure ? `${effect}: ${failure}` : "";

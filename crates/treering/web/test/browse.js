@@ -9,7 +9,7 @@ const TRACE_ID = `${"0".repeat(30)}2a`;
 await session(async () => {
   await page.context().addCookies([{ name: "login", value: "ann", url }]);
   await page.goto(url);
-  await shows("#trouble", "need the admin right");
+  await shows("#trouble", "Sign in above");
   const answered = page.waitForResponse((reply) => reply.url().includes("/admin/") && reply.ok());
   await signIn("red", "", "page-token");
   assert.equal(await (await answered).request().headerValue("cookie"), "login=ann");
@@ -102,4 +102,11 @@ await session(async () => {
   await signIn("blue", "ann", "pässword");
   await shows("#result", "Nothing matches");
   await shows("#trace .error", "not found");
+
+  // A reader who follows an alert's link sees its graph, and nothing of the rights that it lacks.
+  await page.goto(`${url}/#language=promql&query=vector(7)&range=3600&tenant=blue`);
+  await shows("#result .u-legend", "7");
+  await page.locator("aside").waitFor({ state: "hidden" });
+  assert.equal(await page.locator("#trouble").textContent(), "");
+  assert.equal(await page.locator("section:visible").count(), 1);
 });

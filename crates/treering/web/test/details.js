@@ -231,7 +231,7 @@ const CASES = {
     await shows("#tenants td", "red");
     await shows("#nodes", "coordinator");
     await signIn("red", "", "");
-    await shows("#trouble", "need the admin right");
+    await shows("#trouble", "Sign in above");
     assert.equal(await page.locator("table, .database, .verdict, #refused p").count(), 0);
     await signIn("red", "", "page-token");
     await shows("#tenants td", "red");

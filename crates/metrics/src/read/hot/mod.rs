@@ -125,7 +125,7 @@ pub async fn select(selector: &Selector, needs: &Needs) -> Result<Found> {
     let Some(cache) = shard.databases.cache().filter(|_| may_be_hot) else {
         return selector.snapshots(Detail::All).await.map(Found::Cold);
     };
-    let name = (shard.query.tenant(), shard.query.is_member(), &shard.keys, matchers, labels);
+    let name = (shard.query.view(), &shard.keys, matchers, labels);
     Ask { selector, labels, cache, key: xxh3_128(&wire::encode(&name)) }.answer().await
 }
 

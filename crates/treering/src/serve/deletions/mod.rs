@@ -22,7 +22,7 @@ use treering_core::{
 use treering_engine::Backend;
 use treering_eval::{
     Grid,
-    http::Params,
+    http::{Change, Params},
     times::{LOKI_TIME, TEMPO_TIME},
 };
 use treering_map::timers::HORIZON_STEP;
@@ -94,6 +94,7 @@ async fn store_if_checked(State(api): State<Api>, mut response: Response) -> Rep
             frozen = names;
         }
         let id = deletion.id.clone();
+        response.extensions_mut().insert(Change(format!("deletion {id}")));
         api.store(tenant.clone(), deletion).await?;
         if !frozen.is_empty() {
             tracing::info!(%tenant, id, rules = ?frozen, "a deletion freezes these rules' past");

@@ -1,4 +1,4 @@
-//! The headers and parameters by which a proxy confines a team in Loki, Mimir or the Victoria stores.
+//! The headers and parameters by which a proxy confines a team in the Victoria stores.
 //!
 //! Treering does not apply them. If it ignored them, a reader would get every team's records, and
 //! the records of different senders would merge. So a request that has one is refused, even if its
@@ -9,28 +9,28 @@ use treering_core::{Error, Result};
 
 use crate::http::Params;
 
-pub struct Confinement {
+pub struct Unapplied {
     headers: &'static [&'static str],
     /// Each may also end with `[]`.
     parameters: &'static [&'static str],
     consequence: &'static str,
 }
 
-impl Confinement {
+impl Unapplied {
     /// What narrows a read or a deletion.
-    pub const OF_READS: Self = Self {
-        headers: &["X-Prom-Label-Policy"],
+    pub const TO_READS: Self = Self {
+        headers: &[],
         parameters: &[
             "extra_label",
             "extra_filters",
             "extra_stream_filters",
             "hidden_fields_filters",
         ],
-        consequence: "the request would reach the whole tenant: give each team a tenant of its own",
+        consequence: "the request would reach the whole tenant: use X-Prom-Label-Policy, or credentials with selectors",
     };
 
     /// What adds labels to a write. A proxy may put a reader's filters on writes too, where they mean nothing.
-    pub const OF_WRITES: Self = Self {
+    pub const TO_WRITES: Self = Self {
         headers: &["VL-Extra-Fields", "VT-Extra-Fields"],
         parameters: &["extra_label", "extra_fields"],
         consequence: "the records would lack those labels: have the sender add them",

@@ -1,0 +1,127 @@
+//! What some credentials allow.
+
+use std::collections::BTreeSet;
+
+use anyhow::{Context, Result, ensure};
+use axum::http::StatusCode;
+use serde::Deserialize;
+use treering_core::{Matcher, QueryLimits, Selectors, Tenant};
+
+use super::Denial;
+
+pub const ANY_TENANT: &str = "*";
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Right {
+    Read,
+    Write,
+    /// With `Read`, changes its tenants' rules.
+    Rules,
+    Delete,
+    /// Shows its tenants' usage and queries. For all tenants, it also runs the cluster.
+    Admin,
+}
+
+impl Right {
+    pub fn name(self) -> String {
+        format!("{self:?}").to_lowercase()
+    }
+}
+
+/// Some rights, for some tenants or a part of them.
+pub struct Grant {
+    pub tenants: BTreeSet<String>,
+    pub rights: Vec<Right>,
+    /// The rights hold for the records that match any of these. An empty one matches all.
+    pub selectors: Vec<Vec<Matcher>>,
+}
+
+impl Grant {
+    /// Checks all but the tenants' names.
+    pub fn new(
+        tenants: Vec<String>,
+        rights: Vec<Right>,
+        selectors: Option<Vec<String>>,
+    ) -> Result<Self> {
+        ensure!(
+            !tenants.is_empty() || rights == [Right::Admin],
+            "it names no tenants: use [\"*\"] for all"
+        );
+        let tenants = if tenants.is_empty() { vec![ANY_TENANT.into()] } else { tenants };
+        let tenants = BTreeSet::from_iter(tenants);
+        let Some(texts) = selectors else {
+            return Ok(Self { tenants, rights, selectors: vec![Vec::new()] });
+        };
+        ensure!(!texts.is_empty(), "its list of selectors is empty: leave it out to allow all");
+        ensure!(
+            rights.iter().all(|right| matches!(right, Right::Read | Right::Rules)),
+            "selectors confine only the rights read and rules: give the others in an entry of their own"
+        );
+        let parse = |text: &String| {
+            treering_promql::selector(text, &QueryLimits::default())
+                .with_context(|| format!("the selector {text}"))
+        };
+        let selectors = texts.iter().map(parse).collect::<Result<Vec<_>>>()?;
+        Selectors::new(selectors.clone())?;
+        Ok(Self { tenants, rights, selectors })
+    }
+
+    fn allows(&self, right: Right, tenant: &str) -> bool {
+        self.rights.contains(&right)
+            && (self.tenants.contains(ANY_TENANT) || self.tenants.contains(tenant))
+    }
+}
+
+/// Someone whose credentials are good. Their grants add up.
+pub struct Identity {
+    /// Stands for them in the audit log and in stored rules. It holds no secret.
+    pub name: String,
+    /// What people call them, which may change.
+    pub label: Option<String>,
+    pub grants: Vec<Grant>,
+}
+
+impl Identity {
+    /// The tenant of a request that names none: the only one for which they have these rights.
+    pub fn default_tenant(&self, rights: &[Right]) -> Tenant {
+        let listed = self.grants.iter().flat_map(|grant| &grant.tenants);
+        let usable = listed.clone().filter(|name| self.lacks(rights, name).is_none());
+        let usable = BTreeSet::from_iter(usable);
+        // So that the refusal names the tenant that was meant.
+        let usable = if usable.is_empty() { listed.collect() } else { usable };
+        match usable.first() {
+            Some(only) if usable.len() == 1 && *only != ANY_TENANT => Tenant::from_stored(only),
+            _ => Tenant::default(),
+        }
+    }
+
+    fn lacks(&self, rights: &[Right], tenant: &str) -> Option<Right> {
+        let has = |right| self.grants.iter().any(|grant| grant.allows(right, tenant));
+        rights.iter().copied().find(|&right| !has(right))
+    }
+
+    pub fn has_for_any_tenant(&self, right: Right) -> bool {
+        self.grants.iter().any(|grant| grant.rights.contains(&right))
+    }
+
+    /// The part of one tenant for which they have all these rights.
+    pub fn part_of(&self, tenant: &str, rights: &[Right]) -> Result<Selectors, Denial> {
+        if let Some(right) = self.lacks(rights, tenant) {
+            let whose = if tenant == ANY_TENANT {
+                "all tenants".into()
+            } else {
+                format!("tenant {tenant}")
+            };
+            let cause = format!("these credentials lack the {} right for {whose}", right.name());
+            return Err((StatusCode::FORBIDDEN, cause));
+        }
+        let part = rights.iter().try_fold(Selectors::everything(), |part, &right| {
+            let allowing = self.grants.iter().filter(|grant| grant.allows(right, tenant));
+            let allowed =
+                Selectors::new(allowing.flat_map(|grant| grant.selectors.clone()).collect())?;
+            part.intersect(&allowed)
+        });
+        part.map_err(|error| (StatusCode::FORBIDDEN, format!("these credentials: {error}")))
+    }
+}

@@ -1,0 +1,221 @@
+//! Single sign-on: checks the tokens that an OpenID Connect provider has signed.
+
+use std::{
+    path::PathBuf,
+    sync::{Arc, Weak},
+};
+
+use anyhow::{Context, Result, ensure};
+use axum::http::StatusCode;
+use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD};
+use jsonwebtoken::{Algorithm, Header, Validation, errors::ErrorKind};
+use quick_cache::sync::Cache;
+use serde::Deserialize;
+use serde_json::Value;
+
+use super::{
+    Denial,
+    claims::{self, Mapping},
+    file::Fingerprint,
+    grants::Identity,
+    keys::{Key, Keys, Origin},
+};
+
+/// A node's clock may be this wrong.
+const LEEWAY_SECS: u64 = 90;
+/// Checking a signature and mapping claims costs more than a small write does.
+const REMEMBERED_TOKENS: usize = 4096;
+/// Those with a public key. With a shared secret, whoever can check a token can make one.
+const ALGORITHMS: [Algorithm; 9] = {
+    use Algorithm::*;
+    [RS256, RS384, RS512, PS256, PS384, PS512, ES256, ES384, EdDSA]
+};
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Settings {
+    issuer: String,
+    audience: Audience,
+    jwks_url: Option<String>,
+    tls_ca: Option<PathBuf>,
+    #[serde(default)]
+    grant: Vec<claims::Settings>,
+}
+
+#[derive(Deserialize)]
+#[serde(untagged)]
+enum Audience {
+    One(String),
+    Any(Vec<String>),
+}
+
+pub struct Provider {
+    audiences: Vec<String>,
+    keys: Arc<Keys>,
+    mappings: Vec<Mapping>,
+    verified: Cache<Fingerprint, Verified>,
+}
+
+#[derive(Clone)]
+struct Verified {
+    identity: Arc<Identity>,
+    expires_secs: u64,
+    /// It is checked again once the provider's keys are others.
+    keys: Weak<[Key]>,
+}
+
+/// What a token says of itself, before its signature is checked.
+struct Unchecked<'a> {
+    provider: &'a Provider,
+    header: Header,
+}
+
+impl Provider {
+    pub fn new(settings: Settings, earlier: &[Self]) -> Result<Self> {
+        let Settings { issuer, audience, jwks_url, tls_ca, grant } = settings;
+        let audiences = match audience {
+            Audience::One(name) => vec![name],
+            Audience::Any(names) => names,
+        };
+        ensure!(audiences.iter().any(|name| !name.is_empty()), "it needs an audience");
+        ensure!(!grant.is_empty(), "it has no [[oidc.grant]], so its tokens would allow nothing");
+        let mappings = (1..).zip(grant).map(|(number, settings)| {
+            Mapping::new(settings).with_context(|| format!("grant {number}"))
+        });
+        let mappings = mappings.collect::<Result<_>>()?;
+        let jwks_url = jwks_url.map(|text| text.parse()).transpose().context("jwks_url")?;
+        let origin = Origin { issuer, jwks_url, tls_ca };
+        let keys = match earlier.iter().find(|provider| provider.keys.origin == origin) {
+            Some(provider) => provider.keys.clone(),
+            None => Keys::follow(origin)?,
+        };
+        Ok(Self { audiences, keys, mappings, verified: Cache::new(REMEMBERED_TOKENS) })
+    }
+
+    pub fn issuer(&self) -> &str {
+        &self.keys.origin.issuer
+    }
+
+    fn remembered(&self, fingerprint: &Fingerprint) -> Option<Arc<Identity>> {
+        let Verified { identity, expires_secs, keys } = self.verified.get(fingerprint)?;
+        let is_good = jsonwebtoken::get_current_timestamp()
+            <= expires_secs.saturating_add(LEEWAY_SECS)
+            && keys.ptr_eq(&Arc::downgrade(&self.keys.fetched().keys));
+        is_good.then_some(identity)
+    }
+
+    fn verify(&self, token: &str, header: &Header) -> Result<Verified, Denial> {
+        let fetched = self.keys.fetched();
+        let mut validation = Validation::new(header.alg);
+        validation.set_required_spec_claims(&["exp", "iss", "aud", "sub"]);
+        validation.set_issuer(&[self.issuer()]);
+        validation.set_audience(&self.audiences);
+        validation.validate_nbf = true;
+        validation.leeway = LEEWAY_SECS;
+        let attempts = possible_signers(&fetched.keys, header)
+            .map(|key| jsonwebtoken::decode::<Value>(token, &key.key, &validation));
+        let is_by_another_key = |kind: &ErrorKind| {
+            matches!(kind, ErrorKind::InvalidSignature | ErrorKind::InvalidAlgorithm)
+        };
+        let decided = attempts.reduce(|first, next| match first {
+            Err(error) if is_by_another_key(error.kind()) => next,
+            first => first,
+        });
+        let claims = match (decided, fetched.failure) {
+            (Some(Ok(decoded)), _) => decoded.claims,
+            (Some(Err(error)), _) => return Err(refusal(self.explain(error.kind()))),
+            (None, None) => {
+                return Err(refusal("is signed by a key that its issuer does not publish"));
+            }
+            // The sender will retry, so that its records are not lost.
+            (None, Some(_)) => {
+                let cause = format!("the keys of {} cannot be fetched now", self.issuer());
+                return Err((StatusCode::SERVICE_UNAVAILABLE, cause));
+            }
+        };
+        let subject = claims["sub"].as_str().unwrap_or_default();
+        let label = ["email", "preferred_username"].iter().find_map(|&name| claims[name].as_str());
+        let grants =
+            Vec::from_iter(self.mappings.iter().flat_map(|mapping| mapping.grants(&claims)));
+        if grants.is_empty() {
+            let cause = "the token is good, but no [[oidc.grant]] matches its claims";
+            return Err((StatusCode::FORBIDDEN, cause.into()));
+        }
+        let name = format!("{subject} of {}", self.issuer());
+        Ok(Verified {
+            identity: Arc::new(Identity { name, label: label.map(Into::into), grants }),
+            expires_secs: claims["exp"].as_f64().unwrap_or_default() as u64,
+            keys: Arc::downgrade(&fetched.keys),
+        })
+    }
+
+    fn explain(&self, fault: &ErrorKind) -> String {
+        match fault {
+            ErrorKind::ExpiredSignature => "has expired".into(),
+            ErrorKind::ImmatureSignature => "is not valid yet".into(),
+            ErrorKind::InvalidAudience => {
+                format!("is not for the audience {}", self.audiences.join(" or "))
+            }
+            ErrorKind::MissingRequiredClaim(name) => format!("lacks a valid {name} claim"),
+            ErrorKind::InvalidSignature | ErrorKind::InvalidAlgorithm => {
+                "has a wrong signature".into()
+            }
+            _ => "is malformed".into(),
+        }
+    }
+}
+
+fn refusal(fault: impl std::fmt::Display) -> Denial {
+    (StatusCode::UNAUTHORIZED, format!("the token {fault}"))
+}
+
+fn possible_signers<'a>(keys: &'a [Key], header: &'a Header) -> impl Iterator<Item = &'a Key> {
+    keys.iter().filter(|key| header.kid.is_none() || key.id == header.kid)
+}
+
+impl<'a> Unchecked<'a> {
+    fn of(providers: &'a [Provider], token: &str) -> Result<Self, Denial> {
+        let payload =
+            token.split('.').nth(1).and_then(|text| BASE64_URL_SAFE_NO_PAD.decode(text).ok());
+        let claims = payload.and_then(|bytes| serde_json::from_slice::<Value>(&bytes).ok());
+        let claims = claims.ok_or_else(|| refusal("is unknown, and no JSON Web Token"))?;
+        let header = jsonwebtoken::decode_header(token).ok();
+        let header = header.filter(|header| ALGORITHMS.contains(&header.alg));
+        let header =
+            header.ok_or_else(|| refusal(format!("must be signed with one of {ALGORITHMS:?}")))?;
+        let provider = providers.iter().find(|provider| claims["iss"] == provider.issuer());
+        let unknown =
+            || refusal(format!("has the unknown issuer {:.200}", claims["iss"].to_string()));
+        Ok(Self { provider: provider.ok_or_else(unknown)?, header })
+    }
+}
+
+fn remembered(providers: &[Provider], fingerprint: &Fingerprint) -> Option<Arc<Identity>> {
+    providers.iter().find_map(|provider| provider.remembered(fingerprint))
+}
+
+/// Asks a token's issuer for its keys if the token names a new one, as after a rotation.
+pub async fn prepare(providers: &[Provider], fingerprint: &Fingerprint, token: &str) {
+    if remembered(providers, fingerprint).is_none()
+        && let Ok(Unchecked { provider, header }) = Unchecked::of(providers, token)
+    {
+        let is_known = possible_signers(&provider.keys.fetched().keys, &header).next().is_some();
+        if !is_known {
+            provider.keys.refresh().await;
+        }
+    }
+}
+
+pub fn identify(
+    providers: &[Provider],
+    fingerprint: &Fingerprint,
+    token: &str,
+) -> Result<Arc<Identity>, Denial> {
+    if let Some(identity) = remembered(providers, fingerprint) {
+        return Ok(identity);
+    }
+    let Unchecked { provider, header } = Unchecked::of(providers, token)?;
+    let verified = provider.verify(token, &header)?;
+    provider.verified.insert(*fingerprint, verified.clone());
+    Ok(verified.identity)
+}

@@ -1,0 +1,261 @@
+//! Tokens of an OpenID Connect provider, which is a stand-in here. `deploy/check.sh` uses a real one.
+
+use std::{
+    process::Command,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::SeqCst},
+    },
+};
+
+use axum::{Json, Router, http::StatusCode, routing::get};
+use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD as BASE64};
+use jsonwebtoken::{Algorithm, EncodingKey, Header};
+use parking_lot::Mutex;
+use rcgen::SigningKey;
+use rustix::process::Signal;
+use serde_json::{Value, json};
+
+use crate::{
+    harness::{Cluster, HTTP, TREERING, eventually, now_millis, signal, stand_in, write_file},
+    senders::{deliver, remote_write, series},
+};
+
+struct Signer {
+    id: &'static str,
+    pair: rcgen::KeyPair,
+}
+
+impl Signer {
+    fn new(id: &'static str) -> Self {
+        Self { id, pair: rcgen::KeyPair::generate_for(&rcgen::PKCS_ED25519).unwrap() }
+    }
+
+    fn published(&self) -> Value {
+        let point = BASE64.encode(self.pair.public_key_raw());
+        json!({"kty": "OKP", "crv": "Ed25519", "kid": self.id, "x": point})
+    }
+
+    fn sign(&self, claims: &Value) -> String {
+        let header = json!({"alg": "EdDSA", "kid": self.id});
+        let signed = [&header, claims].map(|part| BASE64.encode(part.to_string())).join(".");
+        format!("{signed}.{}", BASE64.encode(self.pair.sign(signed.as_bytes()).unwrap()))
+    }
+}
+
+struct Provider {
+    issuer: String,
+    /// `None` while it is down.
+    keys: Arc<Mutex<Option<Vec<Value>>>>,
+    fetches: Arc<AtomicUsize>,
+    _runtime: tokio::runtime::Runtime,
+}
+
+impl Provider {
+    fn start(keys: Option<Vec<Value>>) -> Self {
+        let keys = Arc::new(Mutex::new(keys));
+        let fetches = Arc::new(AtomicUsize::new(0));
+        let discover = async |headers: axum::http::HeaderMap| {
+            let issuer = format!("http://{}", headers["host"].to_str().unwrap());
+            Json(json!({"issuer": issuer, "jwks_uri": format!("{issuer}/keys")}))
+        };
+        let list = {
+            let keys = keys.clone();
+            let fetches = fetches.clone();
+            async move || {
+                fetches.fetch_add(1, SeqCst);
+                let keys = keys.lock().clone().ok_or(StatusCode::BAD_GATEWAY);
+                keys.map(|keys| Json(json!({"keys": keys})))
+            }
+        };
+        let routes = Router::new().route("/.well-known/openid-configuration", get(discover));
+        let (_runtime, issuer) = stand_in(routes.route("/keys", get(list)));
+        Self { issuer, keys, fetches, _runtime }
+    }
+
+    fn credentials(&self) -> String {
+        let grants = r#"
+            [[oidc.grant]]
+            claims = {groups = "sre"}
+            tenants = ["*"]
+            rights = ["read", "write", "rules", "admin"]
+
+            [[oidc.grant]]
+            claims = {groups = "team-(.+)"}
+            tenants = ["prod"]
+            rights = ["read"]
+            selectors = ['{team="$1"}']
+        "#;
+        format!("[[oidc]]\nissuer = '{}'\naudience = 'treering'\n{grants}", self.issuer)
+    }
+
+    fn cluster(&self) -> Cluster {
+        let dir = tempfile::tempdir().unwrap();
+        let file = write_file(dir.path(), "credentials.toml", &self.credentials());
+        Cluster::start_in(dir, 1, &[("TREERING_CREDENTIALS", &file)])
+    }
+
+    fn claims(&self, groups: &[&str]) -> Value {
+        json!({
+            "iss": self.issuer, "aud": ["grafana", "treering"], "sub": "u-17", "email": "ann@example.com",
+            "exp": now_millis() / 1000 + 3600, "groups": groups,
+        })
+    }
+}
+
+/// Does not retry a 503.
+fn teams_seen(cluster: &Cluster, token: &str) -> (u16, String) {
+    let request = HTTP.get(format!("{}/api/v1/label/team/values", cluster.url(0)));
+    let reply = request.bearer_auth(token).header("X-Scope-OrgID", "prod").send().unwrap();
+    (reply.status().as_u16(), reply.text().unwrap())
+}
+
+fn await_status(cluster: &Cluster, token: &str, status: u16) -> String {
+    eventually("a status", || Some(teams_seen(cluster, token)).filter(|reply| reply.0 == status)).1
+}
+
+#[test]
+fn a_tokens_claims_give_its_rights_and_a_bad_token_is_told_its_fault() {
+    let signer = Signer::new("first");
+    let shared_secret = json!({"kty": "oct", "kid": "shared", "k": BASE64.encode("secret")});
+    let provider =
+        Provider::start(Some(vec![json!({"kty": "new"}), shared_secret, signer.published()]));
+    let cluster = provider.cluster();
+    let url = cluster.url(0);
+    let sre = signer.sign(&provider.claims(&["sre"]));
+    let loads = ["cart", "pay", "bank"]
+        .map(|team| series(&[("__name__", "load"), ("team", team)], &[(now_millis(), 1.0)]));
+    let write = || remote_write(url, loads.to_vec()).header("X-Scope-OrgID", "prod");
+    assert_eq!(deliver(write().bearer_auth(&sre)).0, 204);
+    assert!(await_status(&cluster, &sre, 200).contains(r#"["bank","cart","pay"]"#));
+    let member = signer.sign(&provider.claims(&["team-cart", "team-pay", "team-.*", "staff"]));
+    assert!(await_status(&cluster, &member, 200).contains(r#"["cart","pay"]"#));
+    assert_eq!(deliver(write().bearer_auth(&member)).0, 403);
+
+    let changed = |name: &str, value: Value| {
+        let mut claims = provider.claims(&["sre"]);
+        claims[name] = value;
+        claims.as_object_mut().unwrap().retain(|_, value| !value.is_null());
+        signer.sign(&claims)
+    };
+    let now = now_millis() / 1000;
+    let [header, _, signature] = Vec::from_iter(member.split('.')).try_into().unwrap();
+    let payload = sre.split('.').nth(1).unwrap();
+    let symmetric = Header { kid: Some("shared".into()), ..Header::new(Algorithm::HS256) };
+    let symmetric = jsonwebtoken::encode(
+        &symmetric,
+        &provider.claims(&["sre"]),
+        &EncodingKey::from_secret(b"secret"),
+    );
+    for (token, status, cause) in [
+        (changed("exp", json!(now - 600)), 401, "has expired"),
+        (changed("exp", Value::Null), 401, "lacks a valid exp"),
+        (changed("exp", json!("never")), 401, "lacks a valid exp"),
+        (changed("nbf", json!(now + 3000)), 401, "not valid yet"),
+        (changed("aud", json!("grafana")), 401, "not for the audience treering"),
+        (changed("aud", Value::Null), 401, "lacks a valid aud"),
+        (changed("iss", json!("https://example.com")), 401, "unknown issuer"),
+        (changed("groups", json!(["staff"])), 403, "no [[oidc.grant]] matches"),
+        (format!("{header}.{payload}.{signature}"), 401, "wrong signature"),
+        (format!("{}.{payload}.", BASE64.encode(r#"{"alg":"none"}"#)), 401, "must be signed"),
+        (symmetric.unwrap(), 401, "must be signed"),
+        (Signer::new("first").sign(&provider.claims(&["sre"])), 401, "wrong signature"),
+        ("a.b.c".into(), 401, "no JSON Web Token"),
+    ] {
+        let reply = teams_seen(&cluster, &token);
+        assert!(reply.0 == status && reply.1.contains(cause), "{cause}: {reply:?}");
+    }
+
+    // A remembered token lapses too. Nodes allow for 90 s of skew.
+    let lapsing = changed("exp", json!(now_millis() / 1000 - 87));
+    assert!(await_status(&cluster, &lapsing, 401).contains("has expired"));
+
+    let store = |group: &'static str| {
+        let request = HTTP.post(format!("{url}/config/v1/rules/ns")).body(group);
+        deliver(request.bearer_auth(&sre).header("X-Scope-OrgID", "prod"))
+    };
+    assert_eq!(store("{name: g, rules: []}").0, 202);
+    assert!(store("{name: g, source_tenants: [a], rules: []}").1.contains("sign-on token"));
+    let log = std::fs::read_to_string(cluster.dir.path().join("node-0.log")).unwrap();
+    let names_author =
+        |line: &str| line.contains("u-17 of http") && line.contains("ann@example.com");
+    assert!(log.lines().any(names_author) && !log.contains(payload), "{log}");
+}
+
+#[test]
+fn keys_may_rotate_and_their_provider_may_be_down() {
+    let [old, new, unknown] = ["old", "new", "unknown"].map(Signer::new);
+    let provider = Provider::start(None);
+    let cluster = provider.cluster();
+    let [by_old, by_new, by_unknown] =
+        [&old, &new, &unknown].map(|key| key.sign(&provider.claims(&["sre"])));
+    assert!(await_status(&cluster, &by_old, 503).contains("cannot be fetched"));
+
+    *provider.keys.lock() = Some(vec![old.published()]);
+    await_status(&cluster, &by_old, 200);
+    *provider.keys.lock() = Some(vec![new.published()]);
+    assert_ne!(teams_seen(&cluster, &by_new).0, 401);
+    await_status(&cluster, &by_new, 200);
+    assert!(await_status(&cluster, &by_old, 401).contains("does not publish"));
+
+    let began = std::time::Instant::now();
+    let before = provider.fetches.load(SeqCst);
+    std::thread::scope(|scope| {
+        (0..30).for_each(|_| drop(scope.spawn(|| await_status(&cluster, &by_unknown, 401))));
+    });
+    let fetches = provider.fetches.load(SeqCst) - before;
+    assert!(fetches as u64 <= 2 + began.elapsed().as_secs(), "{fetches} fetches");
+
+    // Known keys outlast the provider, even across a reload that takes rights away.
+    *provider.keys.lock() = None;
+    await_status(&cluster, &by_unknown, 503);
+    let renamed = provider.credentials().replace("\"sre\"", "\"ops\"");
+    std::fs::write(cluster.dir.path().join("credentials.toml"), renamed).unwrap();
+    signal(cluster.nodes[0].pid, Signal::HUP);
+    await_status(&cluster, &by_new, 403);
+    await_status(&cluster, &new.sign(&provider.claims(&["ops"])), 200);
+}
+
+#[test]
+fn a_credentials_file_that_would_open_more_than_it_says_is_refused() {
+    let dir = tempfile::tempdir().unwrap();
+    let token = "[[credential]]\ntoken = 't'\ntenants = ['a']\n";
+    let oidc = |issuer, grant| {
+        format!(
+            "[[oidc]]\nissuer = '{issuer}'\naudience = 'a'\n[[oidc.grant]]\nrights = ['read']\n{grant}"
+        )
+    };
+    let loopback = "http://127.0.0.1:1";
+    for (text, cause) in [
+        (
+            format!("{token}rights = ['write']\nselectors = ['{{a=\"b\"}}']"),
+            "only the rights read and rules",
+        ),
+        (format!("{token}rights = ['read']\nselectors = []"), "selectors is empty"),
+        (format!("{token}rights = ['read']\nselectors = ['a=b']"), "the selector a=b"),
+        (format!("{token}rights = ['read']\nselector = '{{}}'"), "line 5 is wrong"),
+        (oidc("http://login.invalid", "claims = {}\ntenants = ['a']"), "must use https"),
+        (oidc(loopback, "tenants = ['a']"), "is wrong"),
+        (oidc(loopback, "claims = {groups = '.*'}\ntenants = ['$1']"), "exactly one group"),
+        (oidc(loopback, "claims = {groups = 'a)|(b'}\ntenants = ['a']"), "the pattern for groups"),
+    ] {
+        let file = write_file(dir.path(), "credentials.toml", &text);
+        let mut serve = Command::new(TREERING);
+        serve.args([
+            "serve",
+            "--store",
+            "s3://b/p",
+            "--listen",
+            "127.0.0.1:0",
+            "--credentials",
+            &file,
+        ]);
+        serve.envs([
+            ("AWS_ENDPOINT", loopback),
+            ("AWS_ACCESS_KEY_ID", "k"),
+            ("AWS_SECRET_ACCESS_KEY", "s"),
+        ]);
+        let said = String::from_utf8(serve.output().unwrap().stderr).unwrap();
+        assert!(said.contains(cause), "{text}: {said}");
+    }
+}
