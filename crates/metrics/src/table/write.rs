@@ -50,6 +50,17 @@ impl<'a> Offer<'a> {
     fn may_add_series(&self) -> bool {
         self.part.labelled.len() > self.part.seeds.len()
     }
+
+    /// Whether the table has none of its series, and none came with labels, as in a wave's first trip.
+    fn is_unknown(&self) -> bool {
+        let has_slot = self.slots.iter().any(Option::is_some);
+        !has_slot && !self.slots.is_empty() && self.part.labelled.is_empty()
+    }
+
+    fn ask_for_all_labels(&self) -> Progress {
+        let incomplete = self.part.series.iter().map(|series| series.first_row).collect();
+        Progress::Done(Outcome { incomplete, ..Outcome::default() })
+    }
 }
 
 fn find_slots(directory: &Directory, offers: &mut [Offer<'_>]) {
@@ -181,13 +192,16 @@ impl SampleTable {
         bounds: Bounds,
         log: &dyn Log,
     ) -> Result<(Vec<Progress>, Option<Applied>)> {
+        // A series that is added from now on is taken for unknown, as if this write had come first.
+        let directory = self.directory.load();
+        find_slots(&directory, offers);
+        if offers.iter().all(Offer::is_unknown) {
+            return Ok((offers.iter().map(Offer::ask_for_all_labels).collect(), None));
+        }
         let mut draft = Draft::new(offers.iter().map(|offer| offer.part.rows.len()).sum());
         let mut progress = Vec::with_capacity(offers.len());
         series::prepare_pages(offers.iter().map(|offer| offer.part.labelled.len()).sum());
         chunks::prepare_lines(offers.iter().map(|offer| offer.part.series.len()).sum());
-        // A series that is added from now on is taken for unknown, as if this write had come first.
-        let directory = self.directory.load();
-        find_slots(&directory, offers);
 
         let appending = self.appending.lock();
         let mut state = self.state.lock();
@@ -340,5 +354,51 @@ impl SampleTable {
         findings.sweeps = sweeps;
         self.measure(&state);
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::mpsc;
+
+    use object_store::memory::InMemory;
+    use treering_core::{Batch, FileList, Labels, Tenant};
+    use treering_files::{Cache, Files};
+
+    use super::*;
+    use crate::{SampleBatch, stored::FetchBudget, table::SeriesLimit};
+
+    struct NoLog;
+
+    impl Log for NoLog {
+        fn append(&self, _: Bytes, _: TimeRange) -> Applied {
+            unreachable!("no row is stored without its labels")
+        }
+    }
+
+    #[tokio::test]
+    async fn labels_are_asked_for_while_another_write_has_the_table() {
+        let files = Files::new(Arc::new(InMemory::new()), Cache::new(1 << 20), "db".into());
+        let limit = Arc::new(SeriesLimit::new(1 << 20, None));
+        let table = SampleTable::open(files, FileList::default(), limit, FetchBudget::default());
+        let table = Arc::new(table.await.unwrap());
+        let mut batch = SampleBatch::new(&Tenant::default());
+        for name in ["a", "b"] {
+            batch.series(Labels::from_pairs([("__name__", name)]).iter());
+            (1..3).for_each(|time_ms| batch.float(time_ms, 1.0));
+        }
+        let part = batch.encode(&[0, 1, 2, 3], &[]);
+
+        let _turn = table.appending.lock();
+        let (tell, told) = mpsc::channel();
+        let writer = table.clone();
+        std::thread::spawn(move || {
+            if let [Fate::Decided(Ok(outcome))] =
+                &writer.write_all(&[part], Bounds::ALL, &NoLog).fates[..]
+            {
+                tell.send(outcome.incomplete.clone()).unwrap();
+            }
+        });
+        assert_eq!(told.recv_timeout(Duration::from_secs(60)), Ok(vec![0, 2]));
     }
 }
