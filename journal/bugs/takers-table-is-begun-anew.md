@@ -1,26 +1,21 @@
-# A taker's table can be begun anew just before it has loaded (open)
+# A follower loaded its series anew for a flush or a handoff
 
-**Found by** the simulation, in about one seed of a hundred: six of eight nodes stop at once, and each table takes 16 s of its taker's link to load.
+**Found by** the simulation, in about one seed of a hundred: a taker's load started over when it was almost done, and its handoff ran out its 45 s. Then by the logs of two runs at full size,
+in which "a follower starts over" came 24 and 26 times, each within a second of a handoff. Those databases had no warm standby until it had loaded again. No record was lost.
 
-**How it showed.** A taker's load started over when it was almost done, while another of that node's tables was loaded again too. They shared the link, the handoff ran out its 45 s, and the database was taken by force.
-That opening took 3 s more. No record was lost, and no client got an error.
+A table of samples can pass a flush only if it has made the owner's freeze at the same place in the log. There were three ways to miss it.
 
-**Cause,** inferred from the times of the loads and not confirmed. A follower that meets a flush which it cannot repeat opens its table anew (`Step::Reopen` in `follow/refill.rs`), and drops one that is still loading.
+| Cause | Fix |
+| --- | --- |
+| A follower read the newest manifest, which had a flush that no announcement had yet told it of | It leaves that manifest, and reads it again after the next announcement |
+| The database changed hands during a flush. A taker that has made the freeze finishes that flush, but did not say so, and its followers had to assume that it had not | It announces the freeze that it has inherited. About one handoff in eleven had met a flush |
+| The table had been idle, so another signal's flush moved its replay point after the freeze had named the old one | A freeze fits any replay point between its two ends |
 
-**Test.** `recovery::most_nodes_leave_at_once_at_the_pace_of_their_new_owners_with_no_wait_over_2_s` then counts five handoffs for six. Seed 6 shows it at b79a8ef2. Any change to the simulation's draws moves the seed, and `TREERING_SHIFT` tries others.
+The first was inferred from a count of reopenings, and the third showed only when a test of the first still failed.
 
-**What is known.** At 704283ce, seeds 0 to 119 all pass. But in 67 of them `Replay::adopt` reopened a table of samples while its follower was still loading, 98 times in all.
+**A risk that the model showed.** A taker reads announcements while its manifest may lack an earlier flush. It could then have taken a freeze after passing its place, and frozen too much. It now refuses such a freeze. No run had shown that.
 
-| Times | The follower had heard of a freeze | It had just listed the log |
-| --- | --- | --- |
-| 46 | No | No |
-| 35 | No | Yes |
-| 15 | Yes | Yes |
-| 2 | Yes | No |
+**What is left.** Series are still loaded anew if a flush lands while a follower lists the log, which is in its first second, if two flushes end between two announcements, or if the new owner had not made the freeze.
+The log line is "a replay loads its series anew".
 
-A table can pass a flush only if it knows the owner's freeze, and has surely missed no slot. A follower reads the *newest* manifest, which may have a flush that no announcement has yet told it of.
-That is the likely cause of the first two rows, and is inferred from the positions. How far each load had come was not recorded.
-
-The test flushes every 3 s, and its flushes take about as long as a manifest's read. Real ones come minutes apart, so the race should be much rarer.
-
-**What would mend it.** A manifest with a flush that is not yet announced should wait for that announcement, or carry the freeze's notes. That changes when a follower may show its tables, so it needs the model of fresh reads first.
+**Tests.** The model `followed_freeze`, and the two tests after `followers::a_follower_loads_its_series_once_however_often_they_are_flushed` in the simulation.

@@ -11,6 +11,7 @@ mod backup_map;
 mod collector;
 mod erasure;
 mod files;
+mod followed_freeze;
 mod followed_table;
 mod followers;
 mod fresh_reads;

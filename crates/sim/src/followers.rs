@@ -177,6 +177,48 @@ fn a_follower_loads_its_series_once_however_often_they_are_flushed() {
     });
 }
 
+/// Flushes take about as long as the read of a manifest, so some come between an announcement and that read.
+#[test]
+fn nor_again_for_a_flush_that_it_finds_in_a_manifest_before_it_has_heard_of_it() {
+    for seed in 0..6 {
+        simulate(async {
+            let config = Config { flush_interval: seconds(3), ..Config::new("") };
+            let (cluster, _) = Cluster::with_querier(seed, config).await;
+            cluster.call_for_replicas().await;
+            toy::LOADS.set(0);
+            cluster.longest_wait(sleep(seconds(300))).await;
+            assert_eq!(toy::LOADS.get(), 0, "seed {seed}");
+            cluster.audit(0).await;
+        });
+    }
+}
+
+#[test]
+fn nor_when_the_database_changes_hands_in_the_middle_of_a_flush() {
+    for seed in 0..6 {
+        simulate(async {
+            let config = Config { flush_interval: seconds(10), ..Config::new("") };
+            let cluster = Cluster::start(seed, 2, config.clone()).await;
+            let roles = Roles { writer: false, coordinator: false, compactor: false, ..Roles::ALL };
+            cluster.world.boot_with(2, Config { roles, ..config });
+            *cluster.clients.share_from_followers.lock() = 1.0;
+            cluster.call_for_replicas().await;
+            toy::FLUSH_SECONDS.set(30);
+            toy::LOADS.set(0);
+            let story = async {
+                sleep(seconds(15)).await;
+                cluster.clients.avoided.lock().insert(1);
+                cluster.world.hosts()[1].kill();
+                sleep(seconds(60)).await;
+            };
+            cluster.longest_wait(story).await;
+            assert_eq!(toy::LOADS.get(), 0, "seed {seed}");
+            assert!(cluster.total(|counters| counters.flushes) >= 6);
+            cluster.audit(2).await;
+        });
+    }
+}
+
 /// The follower has read the manifest, and cannot list the log until its owner has flushed and trimmed it.
 fn violations_after_a_trim(seed: u64) -> Vec<String> {
     simulate(async {

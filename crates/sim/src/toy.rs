@@ -29,6 +29,10 @@ const FILES_PER_LEVEL: usize = 3;
 thread_local! {
     /// How long a table of metrics takes to load its files, if it has its node's link to itself.
     pub static LOAD_SECONDS: Cell<u64> = const { Cell::new(0) };
+    /// How many tables of metrics have been opened.
+    pub static LOADS: Cell<u64> = const { Cell::new(0) };
+    /// How long a flush computes.
+    pub static FLUSH_SECONDS: Cell<u64> = const { Cell::new(0) };
     /// How long a compaction computes.
     pub static COMPACT_SECONDS: Cell<u64> = const { Cell::new(0) };
     /// How long `fsck` takes for a record.
@@ -212,6 +216,7 @@ impl Engine for ToyEngine {
         if self.2 {
             read_files(&files, &list).await?;
         }
+        LOADS.set(LOADS.get() + u64::from(self.0 == Signal::Metrics));
         for _ in (0..LOAD_SECONDS.get()).filter(|_| self.0 == Signal::Metrics) {
             let _link = self.1.lock().await;
             tokio::time::sleep(Duration::from_secs(1)).await;
@@ -457,6 +462,9 @@ impl Table for ToyTable {
     }
 
     async fn flush(&self, sequence: u64, out: &FileWriter) -> Result<Vec<FileMeta>> {
+        if FLUSH_SECONDS.get() > 0 {
+            tokio::time::sleep(Duration::from_secs(FLUSH_SECONDS.get())).await;
+        }
         let records = self.0.lock().frozen.clone();
         write_file(out, records, FileMeta { sequence, ..FileMeta::default() }).await
     }

@@ -39,6 +39,14 @@ pub(crate) struct Freeze {
     pub notes: Bytes,
 }
 
+impl Freeze {
+    /// Whether its flush is the next of a table with this replay point. Another signal's flush may have moved
+    /// that past slots with no records of the table.
+    pub fn is_next_after(&self, replay_from: Position) -> bool {
+        (self.from..self.to).contains(&replay_from)
+    }
+}
+
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Announcement {
     pub(crate) watermark: Watermark,

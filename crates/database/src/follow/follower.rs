@@ -384,7 +384,7 @@ impl Follower {
                 news.watermark;
             let has_new_owner = position.token != before.position.token;
             if has_new_owner || replay.lacks_flush_before(&news) {
-                replay.adopt(self.load_manifest(&news).await?, None)?;
+                replay.adopt_announced(self.load_manifest(&news).await?, &news)?;
             }
             // A listing passes over trimmed slots, and a seal in a deleted log looks like its end. Only a
             // manifest that is read afterwards is sure to have what was missed.
@@ -404,7 +404,12 @@ impl Follower {
             {
                 let later_map = replay.has_skipped().then(|| cx.view.refreshed());
                 let later_map = OptionFuture::from(later_map).await;
-                replay.adopt(self.load_manifest(&news).await?, None)?;
+                let stored = self.load_manifest(&news).await?;
+                if !needs_manifest && replay.is_ahead_of_news(&stored.manifest, &news) {
+                    (count, news) = self.next_news(&replay.showing, count).await?;
+                    continue;
+                }
+                replay.adopt_announced(stored, &news)?;
                 if let Some(map) = later_map {
                     replay.justify_skips(&map)?;
                 }
@@ -415,11 +420,15 @@ impl Follower {
             }
             replay.keep_for_flushes(&news);
             before = news.watermark;
-            (count, news) = tokio::select! {
-                biased;
-                () = replay.showing.until_ended() => return Err(Error::Stale("a table has failed".into())),
-                next = self.after(count) => next,
-            };
+            (count, news) = self.next_news(&replay.showing, count).await?;
+        }
+    }
+
+    async fn next_news(&self, showing: &Showing, count: u64) -> Result<(u64, Arc<Announcement>)> {
+        tokio::select! {
+            biased;
+            () = showing.until_ended() => Err(Error::Stale("a table has failed".into())),
+            next = self.after(count) => Ok(next),
         }
     }
 }

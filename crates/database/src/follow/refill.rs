@@ -127,8 +127,11 @@ impl Refill {
                 let newest = Running::start(self.fill.clone());
                 // A freeze that is still to be committed is the new table's too.
                 let from = self.fill.manifest.table(self.fill.signal).replay_from;
-                let freeze =
-                    self.freeze.clone().filter(|freeze| freeze.from == from).map(Feed::Freeze);
+                let freeze = self
+                    .freeze
+                    .clone()
+                    .filter(|freeze| freeze.is_next_after(from))
+                    .map(Feed::Freeze);
                 let feeds = freeze.into_iter().chain(self.kept.iter().cloned());
                 feeds.chain(self.reached.map(Feed::Reached)).for_each(|feed| newest.give(feed));
                 // A table with a freeze that was never committed would misread a later owner's records.

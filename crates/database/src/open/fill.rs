@@ -74,8 +74,8 @@ pub(crate) struct Replayed {
     pub deferred: Option<Deferred>,
     pub bytes: u64,
     pub times: Vec<(Position, TimeRange)>,
-    /// Where it is frozen, if it is, and how many of its `bytes`.
-    pub frozen: Option<(Position, u64)>,
+    /// How it is frozen, if it is, and how many of its `bytes`.
+    pub frozen: Option<(Freeze, u64)>,
     next_freeze: Option<Freeze>,
     pub gaps: Vec<Gap>,
     /// The first and the last slot of `gaps`.
@@ -113,8 +113,8 @@ impl Replayed {
     fn freeze_before(&mut self, position: Position) -> Result<()> {
         let is_whole = self.gaps.is_empty() && self.damage.is_none();
         if let Some(freeze) = self.next_freeze.take_if(|freeze| is_whole && freeze.to <= position) {
-            self.table.freeze_as(freeze.notes)?;
-            self.frozen = Some((freeze.to, self.bytes));
+            self.table.freeze_as(freeze.notes.clone())?;
+            self.frozen = Some((freeze, self.bytes));
         }
         Ok(())
     }
@@ -297,9 +297,8 @@ impl Fill {
         manifest: Arc<Manifest>,
     ) -> Result<()> {
         let entry = manifest.table(self.signal);
-        let due =
-            replayed.next_freeze.as_ref().map(|freeze| freeze.to).or(replayed.frozen.unzip().0);
-        let is_flushed = due.is_some_and(|due| due <= entry.replay_from);
+        let due = replayed.next_freeze.as_ref().or(replayed.frozen.as_ref().map(|(made, _)| made));
+        let is_flushed = due.is_some_and(|freeze| freeze.to <= entry.replay_from);
         replayed.freeze_before(entry.replay_from)?;
         let has_new_files = entry.files.list() != shown.manifest().table(self.signal).files.list();
         if has_new_files && replayed.damage.is_some() || is_flushed && replayed.frozen.is_none() {
@@ -311,9 +310,9 @@ impl Fill {
         if has_new_files || is_flushed {
             replayed.table.committed(entry.files.list().clone(), is_flushed);
         }
-        if let Some((position, bytes)) = replayed.frozen.take_if(|_| is_flushed) {
+        if let Some((freeze, bytes)) = replayed.frozen.take_if(|_| is_flushed) {
             replayed.bytes -= bytes;
-            replayed.times.retain(|entry| entry.0 >= position);
+            replayed.times.retain(|entry| entry.0 >= freeze.to);
         }
         // A trimmed slot counts as lost for every signal, until the manifest shows that this one had nothing there.
         if replayed.lost.take_if(|lost| lost.1 < entry.replay_from).is_some() {

@@ -27,7 +27,7 @@ use treering_wal::{Scanner, Slot, Tail};
 
 use crate::{
     Announcement, Quiet, Release, Shared,
-    follow::announce::{Freeze, Handed, Sections},
+    follow::announce::{Freeze, Handed, Sections, Watermark},
     follow::refill::{Refill, Step},
     follow::showing::{Reached, Showing},
     manifest::{LogEntry, Manifest, Position, Stored, out_of_date},
@@ -222,6 +222,41 @@ impl Replay {
     /// Goes on as the replay of a later manifest, which `own` may have claimed. It fails if that
     /// takes records which it has not kept.
     pub fn adopt(&mut self, stored: Stored, left_out: Option<Token>) -> Result<()> {
+        self.adopt_with(stored, left_out, None)
+    }
+
+    /// Like [`Self::adopt`], for a follower that has heard this `news`.
+    pub fn adopt_announced(&mut self, stored: Stored, news: &Announcement) -> Result<()> {
+        self.adopt_with(stored, None, Some(news.watermark))
+    }
+
+    /// Whether a manifest has a flush of samples that the owner made after the `news`. The next announcement has its
+    /// freeze, without which the table would have to be loaded anew.
+    pub fn is_ahead_of_news(&self, new: &Manifest, news: &Announcement) -> bool {
+        let before = self.stored.manifest.table(Signal::Metrics);
+        let after = new.table(Signal::Metrics);
+        new.token == news.watermark.position.token
+            && new.version > news.watermark.manifest_version
+            && self.freezes[Signal::Metrics as usize].is_none()
+            && after.replay_from > before.replay_from
+            && after.files.list() != before.files.list()
+    }
+
+    /// The owner that gave a `watermark`, if its tables have this replay's freezes.
+    fn heir(&self, watermark: Watermark) -> Option<Token> {
+        let mut freezes = self.freezes.iter().zip(watermark.frozen_at);
+        let has_inherited =
+            freezes.all(|(freeze, at)| freeze.as_ref().is_none_or(|freeze| freeze.to == at));
+        has_inherited.then_some(watermark.position.token)
+    }
+
+    fn adopt_with(
+        &mut self,
+        stored: Stored,
+        left_out: Option<Token>,
+        heard: Option<Watermark>,
+    ) -> Result<()> {
+        let heir = left_out.or(heard.and_then(|watermark| self.heir(watermark)));
         let old = &self.stored.manifest;
         let new = &stored.manifest;
         let step = |signal: Signal| {
@@ -232,8 +267,17 @@ impl Replay {
             // Such a table learns of a repair only by opening anew.
             let may_be_repaired = is_sequential(signal)
                 && before.changes.last_removal() != after.changes.last_removal();
-            let is_compacted = before.replay_from == after.replay_from;
-            let fits = match self.freezes[signal as usize].as_ref().filter(|_| !is_compacted) {
+            // Another signal's flush moves the replay point of a table that has no records.
+            let has_not_frozen = |heard: Watermark| {
+                [old.token, new.token] == [heard.position.token; 2]
+                    && new.version <= heard.manifest_version
+                    && heard.frozen_at[signal as usize] <= before.replay_from
+            };
+            let freeze = self.freezes[signal as usize].as_ref();
+            let is_compacted = before.replay_from == after.replay_from
+                || freeze.is_some_and(|freeze| freeze.is_next_after(after.replay_from))
+                || heard.is_some_and(has_not_frozen);
+            let fits = match freeze.filter(|_| !is_compacted) {
                 Some(&Freeze { to, .. }) => {
                     let is_whole =
                         to <= self.announced && !self.may_have_skipped && self.showing.is_sound();
@@ -244,13 +288,16 @@ impl Replay {
             if fits && before.gaps == after.gaps {
                 return Some(Step::Feed(Feed::Manifest(new.clone())));
             }
+            if is_sequential(signal) {
+                tracing::info!(database = %self.id, "a replay loads its series anew");
+            }
             (after.replay_from >= self.kept_from).then(|| Step::Reopen(new.clone()))
         };
         // Another owner need not flush what the last one froze, nor end the same series.
         let is_frozen = self.freezes.iter().zip(&new.tables).any(|(freeze, table)| {
-            freeze.as_ref().is_some_and(|freeze| freeze.from == table.replay_from)
+            freeze.as_ref().is_some_and(|freeze| freeze.is_next_after(table.replay_from))
         });
-        let may_add = |token| token > old.token && (!is_frozen || Some(token) == left_out);
+        let may_add = |token| token > old.token && (!is_frozen || Some(token) == heir);
         let is_in_order = new.version >= old.version
             && new.logs.iter().all(|log| old.logs.contains(log) || may_add(log.token));
         let ends_alike = self.logs.iter_mut().all(|Reading { log, scanner, .. }| {
@@ -263,7 +310,7 @@ impl Replay {
         };
         let _ = self.planned.send(Planned::Ready([metrics, logs, traces]));
         for (freeze, table) in self.freezes.iter_mut().zip(&new.tables) {
-            freeze.take_if(|freeze| freeze.from != table.replay_from);
+            freeze.take_if(|freeze| !freeze.is_next_after(table.replay_from));
         }
         self.stored = stored;
         self.may_have_skipped = false;
@@ -283,8 +330,10 @@ impl Replay {
     fn expect_freezes(&mut self, news: &Announcement) {
         let steps = [0, 1, 2].map(|index| {
             let from = self.stored.manifest.tables[index].replay_from;
-            let token = self.stored.manifest.token;
-            let fits = |freeze: &Freeze| freeze.from == from && freeze.to.token == token;
+            let is_owners = news.watermark.position.token == self.stored.manifest.token;
+            let fits = |freeze: &Freeze| {
+                is_owners && freeze.is_next_after(from) && freeze.to >= self.announced
+            };
             match (&self.freezes[index], news.freezes[index].clone().filter(fits)) {
                 (None, Some(new)) => {
                     Step::Feed(Feed::Freeze(self.freezes[index].insert(new).clone()))

@@ -83,10 +83,11 @@ impl State {
     ) -> Self {
         let mut tables = std::array::from_fn(|index| {
             let Replayed { bytes, frozen, damage, gaps, .. } = &replayed[index];
-            let (frozen_at, frozen_bytes) = frozen.unwrap_or_default();
+            let (last_freeze, frozen_bytes) = frozen.clone().unzip();
             TableState {
-                frozen_at,
-                frozen_bytes,
+                frozen_at: last_freeze.as_ref().map(|freeze| freeze.to).unwrap_or_default(),
+                frozen_bytes: frozen_bytes.unwrap_or_default(),
+                last_freeze,
                 has_inherited_freeze: frozen.is_some(),
                 applied_bytes: *bytes,
                 flush_at: (*bytes > 0).then_some(flush_at),
