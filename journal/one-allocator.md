@@ -40,6 +40,8 @@ Real processes on three shared cores: 3 writers became 12 under 2% of Larkspur, 
 At full size, one run cordoned nobody in its first 320 s. Of the 36 current ranges that moved at the join, 29 had opened on their new nodes within one 10 s bucket, and 7 in the next. The 61 moves of a pending epoch came after them.
 That run had many other changes, and the gains of loading at once, of loading one range at a time and of loading in the takeover class were not measured apart.
 
+What followed is in [placement that settles](settled-placement.md).
+
 **It is no smaller.** The estimate was 800 lines and 10 numbers. Health fell from 769 lines to 511, but placement rose from 1,292 to 1,385, and measuring the machine from 174 to 381. Named constants fell from 54 to 38, and the table of checks still has 21 numbers.
 What went is state: no timer decides a move any more, and no node is excused.
 

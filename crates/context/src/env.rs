@@ -116,4 +116,9 @@ pub enum Lane {
 
 pub trait Spawner: Send + Sync + 'static {
     fn spawn(&self, lane: Lane, task: BoxFuture<'static, ()>);
+
+    /// The CPU time that [`Lane::Compaction`] has used.
+    fn compaction_time(&self) -> Duration {
+        Duration::ZERO
+    }
 }

@@ -6,6 +6,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::MemberId;
 
+/// A member that works leaves its load balancer only if so many others share its requests.
+pub const WELL_PER_ABSENT: usize = 5;
+
 /// Why a live member may hold nothing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]

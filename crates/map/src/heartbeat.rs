@@ -39,6 +39,8 @@ pub struct Heartbeat {
     pub cores: f32,
     /// The share of those that it has used in about the last second.
     pub busy: f32,
+    /// The share that more work would have found free in the last seconds, whoever used the rest.
+    pub spare: f32,
     /// The share of `cores` that its machine would give it, however much it used.
     pub supply: f32,
     /// The share that its hypervisor has taken in the last seconds, which may be a burst.

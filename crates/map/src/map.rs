@@ -89,6 +89,9 @@ pub struct Member {
     /// The member is outside the active zone, and so owns databases only if too few writers are inside.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_reserve: bool,
+    /// The member's databases fill its machine, so it should get no requests of clients.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_relieved: bool,
     /// The highest cluster version that it can run.
     pub version: u32,
 }
@@ -96,8 +99,17 @@ pub struct Member {
 impl Member {
     /// One of this version that is well, and in no zone.
     pub fn new(address: String, roles: Roles) -> Self {
-        let (leaving, cordon, zone, is_reserve) = Default::default();
-        Self { address, roles, leaving, cordon, zone, is_reserve, version: version::LATEST }
+        let (leaving, cordon, zone, is_reserve, is_relieved) = Default::default();
+        Self {
+            address,
+            roles,
+            leaving,
+            cordon,
+            zone,
+            is_reserve,
+            is_relieved,
+            version: version::LATEST,
+        }
     }
 }
 

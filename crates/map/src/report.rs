@@ -34,6 +34,9 @@ pub struct MemberStatus {
     pub roles: Roles,
     pub leaving: bool,
     pub cordon: Option<Cordon>,
+    /// See [`crate::Member::is_relieved`].
+    #[serde(default)]
+    pub is_relieved: bool,
     #[serde(default)]
     pub zone: Option<String>,
     /// The highest cluster version that it can run.

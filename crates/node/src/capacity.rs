@@ -1,4 +1,4 @@
-//! What this node's machine gives it, by measures that its own load cannot change.
+//! What this node's machine gives it, and how much of that it has to spare.
 
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
@@ -16,13 +16,29 @@ const LEAST_SHARE: f32 = 0.5;
 /// may be working for it: a virtual network has taken nearly half of a busy node's cores.
 const CROWDED_SHARE: f32 = 1.0 / 3.0;
 const CROWDED_SECONDS: usize = 2;
+/// Other programs and steal count as taking at most this multiple of what the node itself uses. One that
+/// needs little gets it even on a full machine.
+const MOST_TAKEN_PER_USED: f32 = 2.0;
 
 /// The clocks at one moment.
 #[derive(Clone, Copy)]
 struct Reading {
     at: Duration,
     used: Duration,
+    /// The part of that which could have waited.
+    deferrable: Duration,
     supply: Supply,
+}
+
+impl Reading {
+    /// The cores that the process has used or that were idle, if the system tells that.
+    fn offered_cores_since(&self, old: &Self) -> Option<f32> {
+        let used = self.used.saturating_sub(old.used);
+        let idle = self.supply.idle?.saturating_sub(old.supply.idle?);
+        // The process's own threads of low priority are in both.
+        let counted_twice = self.supply.lowered.saturating_sub(old.supply.lowered).min(used);
+        Some((used + idle).saturating_sub(counted_twice).div_duration_f32(self.at - old.at))
+    }
 }
 
 #[derive(Default)]
@@ -63,7 +79,12 @@ impl Capacity {
         let newest = self.0.lock().readings.front().map(|reading| reading.at);
         if newest.is_none_or(|at| now >= at + Duration::from_secs(1)) {
             let clock = &cx.env.clock;
-            let reading = Reading { at: now, used: clock.cpu_time(), supply: clock.supply() };
+            let reading = Reading {
+                at: now,
+                used: clock.cpu_time(),
+                deferrable: cx.env.spawner.compaction_time(),
+                supply: clock.supply(),
+            };
             let readings = &mut self.0.lock().readings;
             readings.push_front(reading);
             readings.truncate(STEAL_SECONDS + 1);
@@ -84,6 +105,22 @@ impl Capacity {
         })
     }
 
+    /// The share of its `cores` that more work would have found free in the last `seconds`.
+    pub fn spare(&self, cores: f32, seconds: usize) -> f32 {
+        let readings = &self.0.lock().readings;
+        let Some((new, old)) = readings.front().zip(readings.get(seconds)) else { return 1.0 };
+        let rate = |new_total: Duration, old_total| {
+            new_total.saturating_sub(old_total).div_duration_f32(new.at - old.at)
+        };
+        let used = rate(new.used, old.used);
+        let needed = (used - rate(new.deferrable, old.deferrable)).max(0.0);
+        let allowed = new.supply.quota_cores.map_or(cores, |quota| quota.min(cores));
+        let unstolen = cores * (1.0 - rate(new.supply.stolen, old.supply.stolen));
+        let offered = new.offered_cores_since(old).unwrap_or(unstolen);
+        let taken = (allowed - offered).clamp(0.0, needed * MOST_TAKEN_PER_USED);
+        (allowed - needed - taken).max(0.0) / cores
+    }
+
     /// The share of its `cores` that it could use.
     pub fn share(&self, cores: f32) -> f32 {
         let readings = &mut self.0.lock().readings;
@@ -97,10 +134,7 @@ impl Capacity {
             let stolen = new.supply.stolen.saturating_sub(old.supply.stolen);
             Some(1.0 - stolen.div_duration_f32(new.at - old.at))
         });
-        let left = best_of(CROWDED_SECONDS, &|new, old| {
-            let left = (new.used + new.supply.idle?).saturating_sub(old.used + old.supply.idle?);
-            Some(left.div_duration_f32(new.at - old.at) / cores)
-        });
+        let left = best_of(CROWDED_SECONDS, &|new, old| Some(new.offered_cores_since(old)? / cores));
         let quota = readings.first().and_then(|newest| newest.supply.quota_cores);
         let limits =
             [unstolen, left.filter(|&left| left < CROWDED_SHARE), quota.map(|q| q / cores)];

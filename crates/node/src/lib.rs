@@ -141,14 +141,17 @@ impl Node {
         cx.spawn(Lane::Control, keep_noting_leases(cx.clone()));
         cx.spawn(Lane::Control, membership.capacity.clone().keep_measuring(cx.clone()));
         cx.spawn(Lane::Control, pings::keep_pinging(cx.clone(), membership.pings.clone()));
-        cx.spawn(Lane::Control, membership.keep_beating());
+        cx.spawn(Lane::Control, membership.clone().keep_beating());
         cx.spawn(Lane::Control, commands::keep_warning_of_ignored_flags(cx.clone()));
         cx.spawn(Lane::Control, writer.clone().keep_following_map());
         cx.spawn(Lane::Ingest, writer.followers.clone().keep_listening());
         cx.spawn(Lane::Ingest, writer.followers.clone().keep_within_memory());
         cx.spawn(Lane::Compaction, writer.followers.clone().keep_preheating());
         if cx.env.cache.has_shelf() {
-            cx.spawn(Lane::Flush, recent_files::keep_wanting(writer.clone()));
+            cx.spawn(
+                Lane::Flush,
+                recent_files::keep_wanting(writer.clone(), membership.capacity.clone()),
+            );
             cx.spawn(Lane::Flush, cx.env.cache.clone().keep_copying());
         }
         cx.spawn(Lane::Flush, gateway.keep_seeding());

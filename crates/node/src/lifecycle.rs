@@ -8,6 +8,7 @@ use treering_coordinator::Candidate;
 use treering_core::{Error, Result};
 use treering_map::{
     Cordon, Holding, Map, Placement, Roles,
+    health::WELL_PER_ABSENT,
     timers::{POLL_EVERY, STORE_LEASE, SUSPECT_AFTER, WRITABLE_FOR},
 };
 
@@ -22,8 +23,6 @@ const FLUSH_WITHIN: Duration = Duration::from_secs(5);
 const LEAVE_WITHIN: Duration = Duration::from_secs(3);
 /// A stopping node first flushes the databases that have this much unflushed.
 const SLOW_TO_REPLAY_BYTES: u64 = 8 << 20;
-/// A slow node leaves its load balancer if so many others share its requests.
-const WELL_PER_SLOW: usize = 5;
 
 impl Node {
     /// Whether this node can take writes and reads now, or else why not.
@@ -52,6 +51,8 @@ impl Node {
             "the object store fails its requests, or is slow for them, and not for other nodes"
         } else if cordon == Some(Cordon::Slow) && can_be_spared(&map, cx.config.roles) {
             "it is much slower than the other nodes"
+        } else if self.is_relieved() {
+            "its databases need all of its cores, so clients should use the other nodes"
         } else if !map.members.contains_key(&cx.id) {
             "no coordinator has admitted it yet"
         } else if !cx.links.are_all_proven(&map) {
@@ -64,6 +65,11 @@ impl Node {
             return Ok(());
         };
         Err(Error::Unavailable(format!("the node is not ready: {obstacle}")))
+    }
+
+    /// Whether clients' requests should go to other nodes, although this one can serve them.
+    pub fn is_relieved(&self) -> bool {
+        self.map().members.get(&self.id()).is_some_and(|member| member.is_relieved)
     }
 
     /// Hands over every database and leaves the map. Keep calling `handle` until it returns.
@@ -111,7 +117,7 @@ impl Node {
 fn can_be_spared(map: &Map, roles: Roles) -> bool {
     let alike = || map.members.values().filter(|member| member.roles == roles);
     let cordoned = alike().filter(|member| member.cordon.is_some()).count();
-    roles.gateway && alike().filter(|member| !member.leaving).count() >= cordoned * WELL_PER_SLOW
+    roles.gateway && alike().filter(|member| !member.leaving).count() >= cordoned * WELL_PER_ABSENT
 }
 
 /// Whether members that are well take the requests that a node of these roles would.

@@ -26,6 +26,8 @@ const USUAL_CPU_SHARE: f64 = 1.0 / 3.0;
 const USUAL_MEMORY_SHARE: f64 = 0.7;
 /// Of the moving averages of busy cores: for placement, and for the wanted number of writers.
 const CPU_MEMORIES: [Duration; 2] = [Duration::from_secs(1), Duration::from_secs(10)];
+/// The cores that it has to spare are those of so many seconds, which is more than a flush takes.
+const SPARE_SECONDS: usize = 5;
 
 #[derive(Default)]
 struct State {
@@ -275,6 +277,7 @@ impl Candidate for Membership {
             },
             cores,
             busy: busy as f32,
+            spare: self.capacity.spare(cores, SPARE_SECONDS),
             stolen: self.capacity.stolen(),
             supply: self.capacity.share(cores),
             memory: (held + self.writer.followers.memory_bytes()) as f32

@@ -1,4 +1,7 @@
 //! Sees that a node has the recent files of the databases that it serves, or is about to.
+//!
+//! Rules read nearly all recent samples within seconds. Lines and spans are ten times as many bytes, of which
+//! queries read a small part, so those are copied ahead only on cores that would be idle.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -7,22 +10,28 @@ use std::{
 };
 
 use tokio::time::sleep;
-use treering_core::{DatabaseId, FileMeta, nanos};
+use treering_core::{DatabaseId, FileMeta, Signal, Timestamp, nanos};
 use treering_database::manifest::Manifest;
+use treering_files::Files;
 
-use crate::writer::Writer;
+use crate::{capacity::Capacity, writer::Writer};
 
 /// Rules and most panels read no further back. Older files are copied once queries have missed them.
 const RECENT: Duration = Duration::from_secs(300);
 const LOOK_EVERY: Duration = Duration::from_millis(250);
+/// Lines and spans are copied ahead while the node has had this share of its cores to spare for a second.
+const SPARE_TO_COPY: f32 = 0.5;
 
 /// One database's files, as of the manifest that was last looked at.
+#[derive(Default)]
 struct Known {
     version: u64,
     by_name: BTreeMap<String, FileMeta>,
+    /// The end and the name of each file of lines or spans that waits for spare cores.
+    waiting: BTreeSet<(Timestamp, String)>,
 }
 
-pub(crate) async fn keep_wanting(writer: Arc<Writer>) {
+pub(crate) async fn keep_wanting(writer: Arc<Writer>, capacity: Arc<Capacity>) {
     let cx = &writer.shared.cx;
     let mut known = BTreeMap::<DatabaseId, Known>::new();
     loop {
@@ -30,25 +39,44 @@ pub(crate) async fn keep_wanting(writer: Arc<Writer>) {
         let since = cx.view.map().time.plus_nanos(-nanos(RECENT));
         let mut before = std::mem::take(&mut known);
         for (id, manifest) in served(&writer) {
-            let last = before.remove(&id);
-            let mut old = match last {
-                Some(last) if last.version >= manifest.version => {
-                    known.insert(id, last);
-                    continue;
-                }
-                last => last.map(|last| last.by_name).unwrap_or_default(),
-            };
-            let files = cx.files(id);
-            let mut by_name = BTreeMap::new();
-            for file in manifest.tables.iter().flat_map(|table| table.files.list().iter()) {
-                if old.remove(&file.name).is_none() && file.time.end > since {
-                    files.want_copy(file);
-                }
-                by_name.insert(file.name.clone(), file.clone());
+            let mut database = before.remove(&id).unwrap_or_default();
+            if database.version < manifest.version {
+                database.take_in(&cx.files(id), &manifest, since);
             }
-            old.values().for_each(|replaced| files.forget(replaced));
-            known.insert(id, Known { version: manifest.version, by_name });
+            database
+                .waiting
+                .retain(|(end, name)| *end > since && database.by_name.contains_key(name));
+            known.insert(id, database);
         }
+        let has_spare = capacity.spare(cx.config.cores.max(1) as f32, 1) >= SPARE_TO_COPY;
+        while has_spare
+            && cx.env.cache.has_room_to_copy()
+            && let Some((&id, database)) =
+                known.iter_mut().max_by(|(_, a), (_, b)| a.waiting.last().cmp(&b.waiting.last()))
+            && let Some((_, name)) = database.waiting.pop_last()
+        {
+            cx.files(id).want_copy(&database.by_name[&name]);
+        }
+    }
+}
+
+impl Known {
+    /// Wants the new files that end after `since`, and forgets those that have been replaced.
+    fn take_in(&mut self, files: &Files, manifest: &Manifest, since: Timestamp) {
+        let mut old = std::mem::take(&mut self.by_name);
+        for signal in Signal::ALL {
+            for file in manifest.table(signal).files.list().iter() {
+                let is_new = old.remove(&file.name).is_none() && file.time.end > since;
+                if is_new && signal == Signal::Metrics {
+                    files.want_copy(file);
+                } else if is_new && files.lacks_copy(file) {
+                    self.waiting.insert((file.time.end, file.name.clone()));
+                }
+                self.by_name.insert(file.name.clone(), file.clone());
+            }
+        }
+        old.values().for_each(|replaced| files.forget(replaced));
+        self.version = manifest.version;
     }
 }
 

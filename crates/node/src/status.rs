@@ -48,6 +48,7 @@ pub(crate) async fn gather(cx: &Context, reader: &Reader, map: &Map) -> Status {
         roles: member.roles,
         leaving: member.leaving,
         cordon: member.cordon,
+        is_relieved: member.is_relieved,
         zone: member.zone.clone(),
         version: member.version,
         ignored_flags: reports.get(id).map_or(Vec::new(), |report| report.flags.differences(map)),

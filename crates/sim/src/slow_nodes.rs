@@ -366,3 +366,21 @@ fn where_all_own_nothing_moves_while_all_are_late_and_no_databases_tour() {
         cluster.audit(starved).await;
     });
 }
+
+#[test]
+fn one_that_shares_its_cores_with_other_programs_leaves_its_load_balancer_and_still_serves() {
+    simulate(async {
+        let cluster = Cluster::usual(8, 12).await;
+        let victim = cluster.other_than_coordinator();
+        let unready = || Vec::from_iter((0..12).filter(|&at| cluster.node(at).ready().is_err()));
+        let cores = cluster.world.config.cores as f64;
+        cluster.world.hosts().iter().for_each(|host| *host.busy_cores.lock() = 0.4 * cores);
+        sleep(seconds(60)).await;
+        *victim.idle_cores.lock() = Some(0.0);
+        assert_eq!(cluster.last_late_write(seconds(9)).await, Duration::ZERO);
+        assert_eq!((unready(), cluster.cordons()), (vec![victim.machine], vec![]));
+        *victim.idle_cores.lock() = None;
+        sleep(seconds(30)).await;
+        assert_eq!((unready(), cluster.total(|counters| counters.handoffs)), (vec![], 0));
+    });
+}

@@ -92,6 +92,8 @@ pub struct Host {
     pub busy_cores: Mutex<f64>,
     /// Since when its hypervisor seems to have taken what share of them.
     pub steal: Mutex<Option<(Instant, f64)>>,
+    /// The cores that its system reports as idle, if it reports any.
+    pub idle_cores: Mutex<Option<f64>>,
     /// How long its writes wait for a core.
     pub write_delay: Mutex<Duration>,
     /// For how long the process has been stopped, and since when it is now.
@@ -209,6 +211,7 @@ impl Clock for Host {
         let stolen = self.steal.lock().map(|(since, share)| since.elapsed().mul_f64(share));
         Supply {
             stolen: stolen.unwrap_or_default(),
+            idle: self.idle_cores.lock().map(|cores| self.began.elapsed().mul_f64(cores)),
             quota_cores: self.cpu.quota(),
             ..Supply::default()
         }
@@ -318,6 +321,7 @@ impl World {
             cpu: Arc::default(),
             busy_cores: Mutex::default(),
             steal: Mutex::default(),
+            idle_cores: Mutex::default(),
             write_delay: Mutex::default(),
             stopped: Mutex::default(),
             paused: Mutex::default(),

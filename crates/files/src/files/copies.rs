@@ -29,16 +29,22 @@ pub(crate) struct Copies {
 }
 
 impl Files {
-    /// Has a file copied soon, unless it is here already or there is no disk for it.
-    pub fn want_copy(&self, file: &FileMeta) {
+    /// Whether a file is another node's, is not here yet, and has a place on the disk.
+    pub fn lacks_copy(&self, file: &FileMeta) -> bool {
         let cache = &self.cache;
-        let identity = self.identity(file);
         let is_own =
             cache.authors().is_some_and(|authors| file.author() == Some(authors.own_mark()));
         let fits = file.size <= cache.share_bytes(MEMORY_PERCENT) / AT_ONCE;
-        if is_own || !fits || cache.shelf().is_none_or(|shelf| shelf.has(identity)) {
+        !is_own && fits && cache.shelf().is_some_and(|shelf| !shelf.has(self.identity(file)))
+    }
+
+    /// Has a file copied soon, if this node lacks it.
+    pub fn want_copy(&self, file: &FileMeta) {
+        if !self.lacks_copy(file) {
             return;
         }
+        let cache = &self.cache;
+        let identity = self.identity(file);
         let files = Self::new(self.store.clone(), cache.clone(), self.folder.clone());
         let mut wanted = cache.copies().wanted.lock();
         wanted.insert((file.time.end, identity), (files, file.clone()));
@@ -80,6 +86,11 @@ impl Files {
 }
 
 impl Cache {
+    /// Whether a file that is wanted now would be among the next to be copied.
+    pub fn has_room_to_copy(&self) -> bool {
+        self.copies().wanted.lock().len() < AT_ONCE as usize
+    }
+
     /// Copies the files that are wanted, the newest first. It never returns.
     pub async fn keep_copying(self) {
         let Copies { wanted, news } = self.copies();

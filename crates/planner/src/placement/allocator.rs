@@ -15,10 +15,12 @@ use treering_map::MemberId;
 
 /// A move costs its taker a loading, so it needs a taker whose level is this much lower.
 pub(super) const GAIN: f64 = 0.2;
+/// A placement that is at rest needs more, or noise would sooner or later find any move that it has just missed.
+pub(super) const GAIN_AT_REST: f64 = GAIN + MARGIN;
 /// The taker must also end this far below where the giver began, or noise would send it back.
 pub(super) const MARGIN: f64 = GAIN / 4.0;
 
-/// A load that is changing is known only to lie between its old and its new value.
+/// A load that varies is known only to lie between what it has lately been.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub(super) struct Cost {
     pub least: f64,
@@ -42,7 +44,9 @@ impl SubAssign for Cost {
 /// A writer that should own databases.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Node {
+    /// The least that it has lately had, by which it takes, and the most, by which it gives.
     pub cores: f64,
+    pub most_cores: f64,
     /// It has cores to spare for loading another's database.
     pub has_room: bool,
     /// How many it owns in all epochs, and how long it has been steady. They decide between equals.
@@ -79,10 +83,12 @@ pub(super) enum Place {
 pub(super) fn allocate(
     nodes: &BTreeMap<MemberId, Node>,
     databases: &[Database],
+    gain: f64,
 ) -> Vec<(usize, MemberId)> {
     let share = |(&id, &node)| (id, Share { node, cost: Cost::default(), ranges: BTreeSet::new() });
     let mut deal = Deal {
         databases,
+        gain,
         shares: nodes.iter().map(share).collect(),
         owners: vec![None; databases.len()],
         movable: BTreeSet::new(),
@@ -128,6 +134,7 @@ impl Share {
 #[derive(Clone)]
 struct Deal<'a> {
     databases: &'a [Database],
+    gain: f64,
     shares: BTreeMap<MemberId, Share>,
     /// By range.
     owners: Vec<Option<MemberId>>,
@@ -236,7 +243,7 @@ impl Deal<'_> {
         });
         let kept = |share: &Share| share.ranges.iter().map(cost).fold(0.0, f64::max);
         let (&taker, _) = takers.min_by(|(_, a), (_, b)| kept(a).total_cmp(&kept(b)))?;
-        let goal = high.cost.least / high.node.cores * (1.0 - GAIN);
+        let goal = high.cost.least / high.node.most_cores * (1.0 - self.gain);
         if high.level_with(-cost(&range)).max(self.mean_level()) >= goal {
             return None;
         }
@@ -260,7 +267,7 @@ impl Deal<'_> {
                 let database = &self.databases[range];
                 let is_possible = self.movable.contains(&range)
                     && !database.failures.contains_key(&taker)
-                    && gains(high, low, database);
+                    && gains(high, low, database, self.gain);
                 let left = high.level_with(-database.cost.most);
                 let joins_kin = low.kin_of(database) > 0 && left >= mean * (1.0 - MARGIN);
                 let worst = left.max(low.level_with(database.cost.most));
@@ -271,18 +278,18 @@ impl Deal<'_> {
     }
 }
 
-/// Whether a move is worth it even if the giver's other databases cost their least, and the taker's their most.
-fn gains(giver: &Share, taker: &Share, database: &Database) -> bool {
+/// Whether a move is worth it even if all is at its best for the giver, and at its worst for the taker.
+fn gains(giver: &Share, taker: &Share, database: &Database, gain: f64) -> bool {
     let cost = database.cost;
-    let high = (giver.cost.least - cost.least + cost.most) / giver.node.cores;
+    let high = (giver.cost.least - cost.least + cost.most) / giver.node.most_cores;
     let after = taker.level_with(cost.most);
     let is_alone = giver.ranges.len() == 1;
     if taker.ranges.is_empty() && !is_alone {
-        return after < giver.level_with(0.0);
+        return after < giver.cost.most / giver.node.most_cores;
     }
     (taker.node.has_room || database.place == Place::Wanted)
-        && taker.level_with(0.0) < high * (1.0 - GAIN)
-        && after < high * (1.0 - if is_alone { GAIN } else { MARGIN })
+        && taker.level_with(0.0) < high * (1.0 - gain)
+        && after < high * (1.0 - gain + if is_alone { 0.0 } else { GAIN - MARGIN })
 }
 
 #[cfg(test)]
@@ -292,7 +299,13 @@ mod tests {
     use super::*;
 
     fn nodes(cores: impl IntoIterator<Item = f64>) -> BTreeMap<MemberId, Node> {
-        let node = |cores| Node { cores, has_room: true, databases: 0, steady_for: Duration::ZERO };
+        let node = |cores| Node {
+            cores,
+            most_cores: cores,
+            has_room: true,
+            databases: 0,
+            steady_for: Duration::ZERO,
+        };
         (0..).map(MemberId).zip(cores.into_iter().map(node)).collect()
     }
 
@@ -304,13 +317,13 @@ mod tests {
     #[test]
     fn a_newcomer_takes_the_hot_range_of_the_hottest_node_first() {
         let databases = [on(0, 2.0), on(0, 2.0), on(1, 1.0), on(1, 6.0), on(1, 5.0), on(1, 1.0)];
-        assert_eq!(allocate(&nodes([4.0; 4]), &databases)[0], (3, MemberId(2)));
+        assert_eq!(allocate(&nodes([4.0; 4]), &databases, GAIN)[0], (3, MemberId(2)));
     }
 
     #[test]
     fn nodes_get_costs_in_proportion_to_their_cores() {
         let databases = vec![Database { place: Place::Wanted, ..on(0, 1.0) }; 14];
-        let owners = allocate(&nodes([2.0, 4.0, 8.0]), &databases);
+        let owners = allocate(&nodes([2.0, 4.0, 8.0]), &databases, GAIN);
         let count = |id| owners.iter().filter(|(_, owner)| *owner == MemberId(id)).count();
         assert_eq!([0, 1, 2].map(count), [2, 4, 8]);
     }
@@ -319,7 +332,7 @@ mod tests {
     fn two_hot_databases_are_parted_although_no_single_move_gains() {
         let mut databases = vec![on(0, 11.0), on(0, 11.0), on(1, 11.0), on(2, 11.0)];
         databases.extend(vec![on(3, 1.0); 12]);
-        let moves = allocate(&nodes([4.0; 4]), &databases);
+        let moves = allocate(&nodes([4.0; 4]), &databases, GAIN);
         assert_eq!(moves[0], (1, MemberId(3)));
         assert!((8..=10).contains(&moves.len()), "{moves:?}");
     }
@@ -327,9 +340,9 @@ mod tests {
     #[test]
     fn loads_that_are_still_changing_move_nothing() {
         let mut databases = [on(0, 3.0), on(0, 3.0), on(0, 3.0), on(1, 2.0)];
-        assert_eq!(allocate(&nodes([4.0; 2]), &databases).len(), 1);
+        assert_eq!(allocate(&nodes([4.0; 2]), &databases, GAIN).len(), 1);
         databases.iter_mut().for_each(|database| database.cost.least /= 4.0);
-        assert_eq!(allocate(&nodes([4.0; 2]), &databases), []);
+        assert_eq!(allocate(&nodes([4.0; 2]), &databases, GAIN), []);
     }
 
     #[test]
@@ -345,7 +358,7 @@ mod tests {
             for round in 0..60 {
                 let noisy = |(&owner, cost)| on(owner, cost * random.random_range(0.98..1.02));
                 let databases = Vec::from_iter(owners.iter().zip(&costs).map(noisy));
-                for (range, owner) in allocate(&nodes, &databases) {
+                for (range, owner) in allocate(&nodes, &databases, GAIN) {
                     owners[range] = owner.0;
                     late_moves[range] += usize::from(round >= 10);
                 }

@@ -1,16 +1,20 @@
-//! What each database costs and each member can do, as far as the members' reports can be trusted.
+//! What each database costs, as far as the members' reports can be trusted.
 //!
 //! The unit of cost is a byte a second of writes. Queries count as the writes that would take as much CPU.
 
-use std::{collections::BTreeMap, ops::Range, time::Duration};
+use std::{collections::BTreeMap, time::Duration};
 
 use treering_core::{DatabaseId, Key};
 use treering_map::{
-    Epoch, Map, MemberId,
+    Epoch, Map,
     message::{Progress, Sample},
 };
 
-use super::allocator::Cost;
+use super::{
+    allocator::Cost,
+    machines::Machines,
+    trend::{Extent, Trend},
+};
 use crate::Roster;
 
 /// An idle database weighs this share of a writer's usual load, so that light loads go by count.
@@ -21,36 +25,7 @@ const USUAL_CORES: f64 = 0.4;
 /// cannot its writes.
 const MOST_QUERY_CORES: f64 = 0.25;
 /// Placement goes by what has lasted for about this long, since a move takes seconds to pay.
-const MEMORY: Duration = Duration::from_secs(20);
-/// Steal under the first share is usual, and at the second a node is worth next to nothing. It stalls
-/// threads that others wait for, and what is left must first do the node's work as a gateway and a standby.
-const STEAL: Range<f64> = 0.2..0.55;
-const LEAST_WORTH: f64 = 0.1;
-/// Steal falls once a guest has less to do, so the worst is forgotten only over this long.
-const STEAL_MEMORY: Duration = Duration::from_secs(300);
-
-/// A figure as it was last reported, and its moving average.
-#[derive(Clone, Copy, Default)]
-pub(super) struct Trend {
-    pub recent: f64,
-    pub lasting: f64,
-}
-
-impl Trend {
-    fn steady(value: f64) -> Self {
-        Self { recent: value, lasting: value }
-    }
-
-    /// `kept` is the share of the average that has not faded since the last call.
-    fn note(&mut self, recent: f64, kept: f64) {
-        *self = Self { recent, lasting: recent + (self.lasting - recent) * kept };
-    }
-
-    fn as_cost(self, convert: impl Fn(f64) -> f64) -> Cost {
-        let least = convert(self.recent.min(self.lasting));
-        Cost { least, most: convert(self.recent.max(self.lasting)) }
-    }
-}
+pub(super) const MEMORY: Duration = Duration::from_secs(20);
 
 #[derive(Clone, Copy, Default)]
 pub(super) struct DatabaseLoad {
@@ -60,31 +35,16 @@ pub(super) struct DatabaseLoad {
     pub peak_query_cores: f64,
 }
 
-#[derive(Clone, Copy)]
-pub(super) struct MemberLoad {
-    /// The cores that its machine gives it.
-    pub cores: Trend,
-    pub busy_cores: Trend,
-    pub query_cores: Trend,
-    /// The cores that it was started with, and the largest share of them that was lately stolen.
-    size: f64,
-    worst_steal: f64,
-}
-
-impl MemberLoad {
-    /// The cores by which it is dealt databases.
-    pub fn capacity(&self) -> f64 {
-        let worth = (STEAL.end - self.worst_steal) / (STEAL.end - STEAL.start);
-        self.cores.lasting.min(self.size * worth.max(LEAST_WORTH))
-    }
-}
-
 #[derive(Default)]
 pub(crate) struct Loads {
     /// What one writer usually takes.
     pub usual: u64,
     pub(super) by_database: BTreeMap<DatabaseId, DatabaseLoad>,
-    pub(super) by_member: BTreeMap<MemberId, MemberLoad>,
+    pub(super) machines: Machines,
+    /// Each database's share of its epoch's lasting cost, which a surge or a stall of all leaves as it was.
+    shares: BTreeMap<DatabaseId, Extent>,
+    /// That cost, by epoch.
+    totals: BTreeMap<u32, f64>,
     updated_at: Option<Duration>,
 }
 
@@ -97,7 +57,7 @@ impl Loads {
         // A new coordinator finds loads that have long been there.
         let elapsed = self.updated_at.replace(now).map(|at| now - at);
         let kept = elapsed.map_or(0.0, |elapsed| (-elapsed.div_duration_f64(MEMORY)).exp());
-        self.update_members(roster, kept);
+        self.machines.update(roster, kept, now);
         let query_cores = roster.query_cores();
         let mut known = std::mem::take(&mut self.by_database);
         for index in map.listed_epochs() {
@@ -124,27 +84,28 @@ impl Loads {
                 self.by_database.insert(database.id, load);
             }
         }
+        self.update_shares(map, now);
     }
 
-    fn update_members(&mut self, roster: &Roster, kept: f64) {
-        self.by_member.retain(|id, _| roster.peers.contains_key(id));
-        for (&id, peer) in &roster.peers {
-            let beat = &peer.last;
-            let cores = f64::from(beat.cores * beat.supply);
-            let busy_cores = f64::from(beat.cores * beat.busy);
-            let query_cores = beat.query_cores.iter().map(|&(_, cores)| f64::from(cores)).sum();
-            let load = self.by_member.entry(id).or_insert(MemberLoad {
-                cores: Trend::steady(cores),
-                busy_cores: Trend::default(),
-                query_cores: Trend::default(),
-                size: beat.cores.into(),
-                worst_steal: 0.0,
-            });
-            let steal_kept = kept.powf(MEMORY.div_duration_f64(STEAL_MEMORY));
-            load.worst_steal = f64::from(beat.stolen).max(load.worst_steal * steal_kept);
-            load.cores.note(cores, kept);
-            load.busy_cores.note(busy_cores, kept);
-            load.query_cores.note(query_cores, kept);
+    fn update_shares(&mut self, map: &Map, now: Duration) {
+        let costs = self
+            .by_database
+            .iter()
+            .map(|(&id, load)| (id, self.weigh(load.writes.lasting, load.query_cores.lasting)));
+        let costs = Vec::from_iter(costs);
+        self.totals.clear();
+        let mut known = std::mem::take(&mut self.shares);
+        for measured in costs.chunk_by(|a, b| a.0.epoch == b.0.epoch) {
+            let epoch = measured[0].0.epoch;
+            let ranges = map.epoch(epoch).map_or(0, |epoch| epoch.firsts.len());
+            let mean = measured.iter().map(|(_, cost)| cost).sum::<f64>() / measured.len() as f64;
+            let total = mean * ranges as f64;
+            self.totals.insert(epoch, total);
+            for &(id, cost) in measured {
+                let mut share = known.remove(&id).unwrap_or(Extent::steady(cost / total, now));
+                share.note(cost / total, now);
+                self.shares.insert(id, share);
+            }
         }
     }
 
@@ -215,10 +176,20 @@ impl Loads {
         loads.map(|load| load.unwrap_or(mean)).collect()
     }
 
-    pub(super) fn cost(&self, id: DatabaseId) -> Cost {
+    fn weigh(&self, writes: f64, query_cores: f64) -> f64 {
+        writes + self.idle() + self.as_writes(query_cores.min(MOST_QUERY_CORES))
+    }
+
+    /// Anything that a database has lately cost. Where a move `is_urgent`, it is taken to cost no less than now.
+    pub(super) fn cost(&self, id: DatabaseId, is_urgent: bool) -> Cost {
         let load = self.by_database.get(&id).copied().unwrap_or_default();
-        let mut cost = load.writes.as_cost(|bytes| bytes + self.idle());
-        cost += load.query_cores.as_cost(|cores| self.as_writes(cores.min(MOST_QUERY_CORES)));
-        cost
+        let least = self.weigh(load.writes.least(), load.query_cores.least());
+        let most = self.weigh(load.writes.most(), load.query_cores.most());
+        let Some(share) = self.shares.get(&id) else { return Cost { least, most } };
+        let total = self.totals[&id.epoch];
+        Cost {
+            least: if is_urgent { least } else { least.min(share.least() * total) },
+            most: most.max(share.most() * total),
+        }
     }
 }

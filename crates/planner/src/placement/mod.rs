@@ -7,10 +7,13 @@
 mod allocator;
 mod failures;
 mod loads;
+mod machines;
 mod moves;
 mod owners;
+mod relief;
 mod replicas;
 mod standbys;
+mod trend;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -18,11 +21,13 @@ use std::{
     time::Duration,
 };
 
-use allocator::{Database, Node, Place};
+use allocator::{Cost, Database, GAIN, GAIN_AT_REST, Node, Place};
 use failures::Failures;
 pub(crate) use loads::Loads;
+use machines::is_bottleneck;
 use moves::Moves;
 pub(crate) use owners::usual_owners;
+use relief::Relief;
 use replicas::{Demand, Querier};
 use standbys::Standbys;
 use treering_core::{DatabaseId, Key, nanos};
@@ -34,6 +39,10 @@ use crate::{Roster, leases::may_follow};
 const SETTLE_IN: Duration = Duration::from_secs(2);
 /// An epoch that ends this soon would be over before a move had paid.
 const ENDS_SOON: Duration = Duration::from_secs(15);
+/// One that ended this long ago would be asleep before then.
+const SLEEPS_SOON_AFTER: Duration = Duration::from_secs(60);
+/// A placement is at rest once nothing has moved for this long.
+const AT_REST_AFTER: Duration = Duration::from_secs(120);
 /// A node that uses this share of its cores needs help, and gives none.
 const FULL: f64 = 0.75;
 /// Help is taken away again if a node would use under this share without it.
@@ -60,6 +69,7 @@ pub(crate) struct Placer {
     pub loads: Loads,
     pub failures: Failures,
     moves: Moves,
+    relief: Relief,
     standbys: Standbys,
     /// The replicas that answer queries, oldest first. The map also lists those of moves.
     replicas: BTreeMap<DatabaseId, Vec<MemberId>>,
@@ -70,6 +80,7 @@ impl Placer {
         let replicas = map.replicas.iter().map(|(&id, all)| (id, all.iter().copied().collect()));
         Self {
             loads: Loads::new(usual_load),
+            relief: Relief::on(map),
             standbys: Standbys::on(map),
             replicas: replicas.collect(),
             ..Self::default()
@@ -80,6 +91,7 @@ impl Placer {
     pub fn place(&mut self, map: &mut Map, roster: &Roster, now: Duration) {
         let writers = roster.available(map, now).filter(|(_, member, _)| member.roles.writer);
         let writers = Writers::from_iter(writers.map(|(id, _, steady_for)| (id, steady_for)));
+        self.relief.update(map, &self.loads.machines, now);
         self.moves.prune(map, roster, &self.failures, now);
         let is_calm = !are_writers_changing(map, roster, now);
         let owners = self.choose_owners(map, roster, &writers, is_calm);
@@ -88,7 +100,7 @@ impl Placer {
         for index in Vec::from_iter(map.listed_epochs()) {
             self.deal(map, index, &round);
         }
-        self.standbys.pair(map, roster, &writers, &self.moves);
+        self.standbys.pair(map, roster, &writers, &self.moves, &self.loads.machines);
         let queriers = self.queriers(map, roster, now);
         let demands = self.demands(map, roster, &queriers);
         self.replicas = replicas::replicate(queriers, demands);
@@ -131,15 +143,26 @@ impl Placer {
             return;
         }
         let destinations = map.databases_of(index).filter_map(|d| self.moves.destination(&d));
+        let is_at_rest = round.now >= self.moves.last_started_at + AT_REST_AFTER;
+        let gain = if is_at_rest { GAIN_AT_REST } else { GAIN };
         let mut supplied = BTreeSet::from_iter(destinations);
-        for (range, member) in allocator::allocate(&self.nodes(map, index, round), &databases) {
+        for (range, member) in allocator::allocate(&self.nodes(map, index, round), &databases, gain)
+        {
             let Placement { id, holding, .. } = map.placement(index, range);
             let is_first = supplied.insert(member);
             if let Place::Movable(owner) = databases[range].place {
                 // A newcomer that took its whole share at once would pass most of it on to later ones.
                 let is_settled = round.is_calm && round.writers.get(&member) >= Some(&SETTLE_IN);
-                if is_settled || is_first || databases[range].is_tied {
-                    self.moves.start(id, owner, member, round.now);
+                if (is_settled || is_first || databases[range].is_tied)
+                    && self.moves.start(id, owner, member, round.now)
+                {
+                    self.explain_move(map, id, owner, member);
+                    let ancestor = ending_ancestor(map, round.roster, index, range);
+                    if let Some(ancestor) =
+                        ancestor.filter(|old| self.moves.destination(old) == Some(owner))
+                    {
+                        self.moves.start(ancestor.id, owner, member, round.now);
+                    }
                 }
             } else if holding == Holding::Vacant {
                 map.set_holding(id, Holding::owned(Lease { member, token: Token(map.generation) }));
@@ -149,12 +172,40 @@ impl Placer {
         }
     }
 
+    /// Logs the figures that a move goes by. A load of one is a writer's usual.
+    fn explain_move(&self, map: &Map, database: DatabaseId, giver: MemberId, taker: MemberId) {
+        let describe = |member: MemberId| {
+            let machine = self.loads.machines.by_member[&member];
+            let owned = map.awake().filter(|other| {
+                other.id.epoch == database.epoch && other.holding.owner() == Some(member)
+            });
+            let mut load = Cost::default();
+            owned.for_each(|other| load += self.loads.cost(other.id, false));
+            let [least, most] = [load.least, load.most].map(|load| load / self.loads.usual as f64);
+            format!(
+                "{}: load {least:.2} to {most:.2}, {:.1} to {:.1} cores, {:.0}% spare",
+                map.members[&member].address,
+                machine.least_capacity(),
+                machine.most_capacity(),
+                machine.spare.lasting * 100.0
+            )
+        };
+        let is_urgent = self.loads.machines.is_in_trouble(giver);
+        tracing::info!(%database, from = describe(giver), to = describe(taker), is_urgent, "moving a database");
+    }
+
     fn nodes(&self, map: &Map, index: usize, round: &Round) -> BTreeMap<MemberId, Node> {
+        let machines = &self.loads.machines;
         let takers = round.writers.iter().filter(|(id, _)| round.owners.contains(id));
         let mut nodes = BTreeMap::from_iter(takers.map(|(&id, &steady_for)| {
-            let load = self.loads.by_member[&id];
-            let has_room = load.busy_cores.recent < load.cores.recent * FULL;
-            (id, Node { cores: load.capacity(), has_room, databases: 0, steady_for })
+            let machine = machines.by_member[&id];
+            let has_room = machine.busy_cores.recent < machine.cores.recent * FULL
+                && !is_bottleneck(machine.spare.recent, machines.usual_spare.recent)
+                && !map.members[&id].is_relieved;
+            let cores = machine.least_capacity();
+            let most_cores =
+                if machines.is_in_trouble(id) { cores } else { machine.most_capacity() };
+            (id, Node { cores, most_cores, has_room, databases: 0, steady_for })
         }));
         let elsewhere = map.awake().filter(|database| database.id.epoch != map.epochs[index].id);
         for owner in elsewhere.filter_map(|database| self.moves.destination(&database)) {
@@ -165,8 +216,6 @@ impl Placer {
 
     fn describe(&self, map: &Map, index: usize, database: &Placement, round: &Round) -> Database {
         let roster = round.roster;
-        let is_lasting =
-            |database: &Placement| database.bounds.time.end > map.time.plus_nanos(nanos(ENDS_SOON));
         let is_available = |id: &MemberId| round.writers.contains_key(id);
         let destination = self.moves.destination(database);
         let place = match database.holding {
@@ -176,7 +225,7 @@ impl Placer {
                     Place::Wanted
                 } else if destination == Some(member)
                     && is_available(&member)
-                    && is_lasting(database)
+                    && is_lasting(map, database)
                     && may_follow(map, roster, database)
                 {
                     Place::Movable(member)
@@ -193,11 +242,20 @@ impl Placer {
             before.map(|before| map.placement(before, map.epochs[before].range_of(first)));
         let ancestral_home = ancestor.and_then(|ancestor| self.moves.destination(&ancestor));
         let is_heir = ancestor.is_some_and(|ancestor| {
-            ancestor.bounds.keys.first == first && (is_lasting(&ancestor) || place == Place::Wanted)
+            ancestor.bounds.keys.first == first
+                && (is_lasting(map, &ancestor) || place == Place::Wanted)
         });
-        let successor = successor(map, roster, database);
+        let warm_replica = || {
+            let mut replicas = map.replicas.get(&database.id)?.iter().copied();
+            replicas.find(|&id| is_available(&id) && is_warm(map, roster, database.id, id))
+        };
+        let successor = match database.holding {
+            Holding::Vacant => warm_replica(),
+            _ => successor(map, roster, database),
+        };
+        let is_urgent = destination.is_some_and(|id| self.loads.machines.is_in_trouble(id));
         Database {
-            cost: self.loads.cost(database.id),
+            cost: self.loads.cost(database.id, is_urgent),
             place,
             home: successor.or(ancestral_home.filter(is_available)),
             is_tied: successor.is_some() || is_heir,
@@ -210,7 +268,7 @@ impl Placer {
         let queriers = roster.available(map, now).filter(|(_, member, _)| member.roles.querier);
         let describe = |id| {
             let beat = &roster.peers[&id].last;
-            let load = self.loads.by_member[&id];
+            let load = self.loads.machines.by_member[&id];
             let used = load.busy_cores.recent.max(load.query_cores.recent);
             // Other programs and the network can leave a node fewer cores than it seems to have.
             let queued: f64 = beat.spilled_cores.iter().map(|&(_, cores)| f64::from(cores)).sum();
@@ -218,7 +276,7 @@ impl Placer {
             let cores = if queued > QUEUED * used { used.min(cores) } else { cores };
             Querier {
                 cores,
-                level: used / cores,
+                level: (used / cores).max(1.0 - load.spare.recent),
                 lasting_level: load.busy_cores.lasting / cores,
                 memory: beat.memory.into(),
             }
@@ -287,6 +345,22 @@ fn are_writers_changing(map: &Map, roster: &Roster, now: Duration) -> bool {
     let mut owners = map.awake().filter_map(|database| database.holding.next_owner());
     writers.any(|peer| now < peer.joined_at + SETTLE_IN)
         || owners.any(|owner| map.members.get(&owner).is_some_and(|member| member.leaving))
+}
+
+fn is_lasting(map: &Map, database: &Placement) -> bool {
+    database.bounds.time.end > map.time.plus_nanos(nanos(ENDS_SOON))
+}
+
+/// The database that had just a range's keys in the epoch before, if it is still served and no longer dealt.
+/// It moves with the range, or each query across the cutover would call its node.
+fn ending_ancestor(map: &Map, roster: &Roster, index: usize, range: usize) -> Option<Placement> {
+    let before = index.checked_sub(1).filter(|&before| !map.epochs[before].is_archived())?;
+    let keys = map.epochs[index].keys(range);
+    let ancestor = map.placement(before, map.epochs[before].range_of(keys.first));
+    let is_young = map.time < ancestor.bounds.time.end.plus_nanos(nanos(SLEEPS_SOON_AFTER));
+    let can_move = !ancestor.holding.is_moving() && may_follow(map, roster, &ancestor);
+    (ancestor.bounds.keys == keys && !is_lasting(map, &ancestor) && is_young && can_move)
+        .then_some(ancestor)
 }
 
 /// The ranges of the large names at either end of one. Nearly every boundary cuts some name in two.

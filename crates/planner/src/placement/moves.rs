@@ -25,32 +25,44 @@ struct Move {
 }
 
 #[derive(Default)]
-pub(super) struct Moves(BTreeMap<DatabaseId, Move>);
+pub(super) struct Moves {
+    planned: BTreeMap<DatabaseId, Move>,
+    pub last_started_at: Duration,
+}
 
 impl Moves {
-    /// Starts a move, if there is room for it. Otherwise the allocator will ask again.
-    pub fn start(&mut self, id: DatabaseId, from: MemberId, to: MemberId, now: Duration) {
-        let loading = self.0.values().filter(|started| started.to == to);
-        if self.0.len() < MOST_MOVES && loading.count() < MOST_LOADING {
-            tracing::debug!(database = %id, %from, %to, "moving a database");
-            self.0.insert(id, Move { from, to, started_at: now });
+    /// Starts a move, if there is room for it. Otherwise it returns false, and the allocator will ask again.
+    pub fn start(&mut self, id: DatabaseId, from: MemberId, to: MemberId, now: Duration) -> bool {
+        let loading = self.planned.values().filter(|started| started.to == to);
+        let has_room = self.planned.len() < MOST_MOVES && loading.count() < MOST_LOADING;
+        if has_room {
+            self.planned.insert(id, Move { from, to, started_at: now });
+            self.last_started_at = now;
         }
+        has_room
     }
 
     /// A database's owner, once what is planned has been done.
     pub fn destination(&self, database: &Placement) -> Option<MemberId> {
-        self.0.get(&database.id).map(|planned| planned.to).or(database.holding.next_owner())
+        self.planned.get(&database.id).map(|planned| planned.to).or(database.holding.next_owner())
     }
 
     /// Forgets the moves that have ended, or that events have overtaken.
     pub fn prune(&mut self, map: &Map, roster: &Roster, failures: &Failures, now: Duration) {
-        self.0.retain(|&id, planned| {
+        self.planned.retain(|&id, planned| {
             map.holding(id).and_then(Holding::owner) == Some(planned.from)
                 && failures.last(id, planned.to).is_none()
+                && !map.database(id).is_some_and(|database| is_idle(roster, &database))
                 && [planned.from, planned.to].iter().all(|&member| roster.stays(map, member))
                 && now < planned.started_at + GIVE_UP_AFTER
         });
     }
+}
+
+/// Whether a database's owner is about to let it sleep.
+fn is_idle(roster: &Roster, database: &Placement) -> bool {
+    let report = database.holding.lease().and_then(|lease| roster.report(database.id, lease));
+    report.is_some_and(|report| report.is_idle)
 }
 
 /// Takes each database one step towards the owner and standby that it should have.
@@ -75,10 +87,10 @@ pub(super) fn carry_out(
     }
     // Relief waits for the takers of current databases, so they begin nothing that can wait.
     let is_current = |map: &Map, id: DatabaseId| {
-        map.epoch(id.epoch).is_some_and(|epoch| epoch.start <= map.time)
+        map.epoch_at(map.time).is_some_and(|index| map.epochs[index].id == id.epoch)
     };
     let relieving = moves
-        .0
+        .planned
         .iter()
         .filter(|&(&id, planned)| is_current(map, id) && !is_warm(map, roster, id, planned.to));
     let relieving = BTreeSet::from_iter(relieving.map(|(_, planned)| planned.to));
@@ -91,7 +103,7 @@ pub(super) fn carry_out(
             is_guarded(map, id)
                 && !followed.get(&id).is_some_and(|replicas| replicas.contains(&member))
                 && !moves
-                    .0
+                    .planned
                     .get(&id)
                     .is_some_and(|planned| planned.to == member && is_current(map, id))
         };
@@ -121,7 +133,7 @@ pub(super) fn carry_out(
             let warm = Vec::from_iter(warm);
             map.replicas.entry(id).or_default().extend(warm);
         }
-        let taker = moves.0.get(&id).map(|planned| planned.to);
+        let taker = moves.planned.get(&id).map(|planned| planned.to);
         let next_owner = holding.next_owner().filter(|_| holding.is_moving()).or(taker);
         if let Some(next_standby) =
             next_owner.and_then(|to| standbys.after_move(map, holding.owner()?, to))

@@ -28,7 +28,7 @@ pub(super) fn count(
     writers: &BTreeSet<MemberId>,
 ) -> usize {
     let mean_level = |members: &BTreeSet<MemberId>| {
-        let known = members.iter().filter_map(|id| loads.by_member.get(id));
+        let known = members.iter().filter_map(|id| loads.machines.by_member.get(id));
         let levels = known
             .map(|load| (load.busy_cores.lasting - load.query_cores.lasting) / load.cores.lasting);
         levels.sum::<f64>() / members.len().max(1) as f64

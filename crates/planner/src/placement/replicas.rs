@@ -116,7 +116,7 @@ impl Demand {
         let helpful = queriers.iter().filter(|(id, taker)| {
             !self.servers.contains(id)
                 && self.share() >= WORTHWHILE * taker.cores.min(server_cores)
-                && taker.level < level * (1.0 - GAIN)
+                && taker.level < FULL * (1.0 - GAIN)
                 && taker.level + self.share() / taker.cores < level * (1.0 - MARGIN)
                 && counts.get(id).is_none_or(|&count| count < MOST_PER_NODE)
                 && taker.memory + self.memory <= MOST_MEMORY

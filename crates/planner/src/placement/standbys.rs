@@ -10,8 +10,11 @@ use std::{
 
 use treering_map::{Map, MemberId};
 
-use super::{SETTLE_IN, Writers, moves::Moves};
+use super::{SETTLE_IN, Writers, allocator::GAIN, machines::Machines, moves::Moves};
 use crate::Roster;
+
+/// A standby falls behind its log if steal leaves it under this share of a node, and could not take over.
+const FIT_WORTH: f64 = 0.6;
 
 #[derive(Default)]
 pub(super) struct Standbys {
@@ -55,9 +58,16 @@ impl Standbys {
         self.by_owner.values().filter(|&&standby| standby == member).count()
     }
 
-    /// Gives each owner the writer with the fewest logs, in another zone if there is one. A standby
-    /// is replaced only by a better one.
-    pub fn pair(&mut self, map: &Map, roster: &Roster, writers: &Writers, moves: &Moves) {
+    /// Gives each owner the writer with the fewest logs, in another zone and on a fit machine if there is one.
+    /// A standby is replaced only by a better one.
+    pub fn pair(
+        &mut self,
+        map: &Map,
+        roster: &Roster,
+        writers: &Writers,
+        moves: &Moves,
+        machines: &Machines,
+    ) {
         let next_owners = map.awake().filter_map(|database| moves.destination(&database));
         let next_owners = BTreeSet::from_iter(next_owners.filter(|&id| !roster.is_flushing(id)));
         let mut owners = next_owners.clone();
@@ -86,9 +96,19 @@ impl Standbys {
             let zone = &map.members[&owner].zone;
             let present = self.by_owner.get(&owner).copied();
             present.into_iter().for_each(|id| *logs.entry(id).or_default() -= 1);
-            let rank = |id: MemberId| (zone.is_some() && map.members[&id].zone == *zone, logs[&id]);
+            let is_unfit = |id: MemberId| {
+                let Some(machine) = machines.by_member.get(&id) else { return false };
+                match present == Some(id) {
+                    true => machine.most_worth() < FIT_WORTH,
+                    false => machine.least_worth() < FIT_WORTH + GAIN,
+                }
+            };
+            let rank = |id: MemberId| {
+                (zone.is_some() && map.members[&id].zone == *zone, is_unfit(id), logs[&id])
+            };
             let others = writers.iter().filter(|&(&id, &steady_for)| {
                 id != owner
+                    && present != Some(id)
                     && present.is_none_or(|old| steady_for >= SETTLE_IN && rank(id) < rank(old))
             });
             let best = others.min_by_key(|&(&id, steady_for)| {

@@ -4,6 +4,7 @@ mod epochs;
 mod health;
 mod overload;
 mod placement;
+mod settling;
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -124,6 +125,7 @@ impl Bench {
             delays: Default::default(),
             cores: 4.0,
             busy: 0.03,
+            spare: 0.97,
             supply: 1.0,
             stolen: 0.0,
             memory: 0.0,

@@ -101,3 +101,22 @@ fn an_owner_that_loses_half_to_steal_hands_all_over_and_gets_none_back_when_idle
     }
     assert!(bench.map().members.values().all(|member| member.cordon.is_none()));
 }
+
+#[test]
+fn lasting_steal_cordons_nobody_and_empties_up_to_one_member_in_eight_unless_more_have_it() {
+    // The members that have it, those of them that keep at most one database, and the most that any has.
+    for (crowded, emptied, most) in [(2, 2, 5), (6, 0, 5), (20, 0, 6)] {
+        let mut bench = Bench::with_members(24);
+        bench.run(seconds(10));
+        bench.adjust = Box::new(move |_, beat| {
+            beat.stolen = if beat.from.0 >= 24 - crowded { 0.45 } else { 0.1 };
+            beat.supply = 1.0 - beat.stolen;
+        });
+        bench.run(seconds(120));
+        let shares = bench.shares();
+        let found = shares.iter().filter(|&&share| share <= 1).count();
+        assert!(found == emptied && shares.iter().all(|&share| share <= most), "{shares:?}");
+        let mut members = bench.stored.iter().flat_map(|(_, map)| map.members.values());
+        assert!(members.all(|member| member.cordon.is_none()));
+    }
+}

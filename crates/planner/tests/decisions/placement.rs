@@ -7,13 +7,13 @@ use treering_map::{
     ALL_OWN_UP_TO, Holding, Map, MemberId, heartbeat::Heartbeat, message::Progress,
 };
 
-use super::{Adjust, Bench, HALF_OF_A_DOZEN, LAYOUTS, seconds};
+use super::{Bench, COORDINATOR, HALF_OF_A_DOZEN, LAYOUTS, seconds};
 
 const HOT: DatabaseId = DatabaseId { epoch: 0, range: 0 };
 
 impl Bench {
     /// Each owner with each of its standbys.
-    fn pairs(&self) -> BTreeSet<[u64; 2]> {
+    pub fn pairs(&self) -> BTreeSet<[u64; 2]> {
         let pair = |holding: Holding| {
             [holding.lease(), holding.standby()].map(|lease| lease.unwrap().member.0)
         };
@@ -37,7 +37,7 @@ impl Bench {
     }
 
     /// The changes of owner in each map from the one at `first` on.
-    fn moves_since(&self, first: usize) -> Vec<usize> {
+    pub fn moves_since(&self, first: usize) -> Vec<usize> {
         let moves = |old: &Map, new: &Map| {
             let both = old.databases().zip(new.databases());
             both.filter(|(old, new)| old.holding.owner() != new.holding.owner()).count()
@@ -117,21 +117,14 @@ fn a_promotion_moves_nothing_else_and_no_owner_becomes_the_next_standby() {
     let mut bench = Bench::owning(HALF_OF_A_DOZEN, 12);
     bench.run(seconds(20));
     let [lost, _] = bench.pairs().pop_last().unwrap();
-    let with_first_at = |first_load| -> Adjust {
-        Box::new(move |_, beat| {
-            let load = if beat.from.0 == 0 { first_load } else { 1 << 20 };
-            beat.leases.iter_mut().for_each(|report| report.load_bytes_per_second = load);
-        })
-    };
-    bench.adjust = with_first_at(1 << 20);
-    bench.run(seconds(60));
+    bench.adjust = Box::new(|_, beat| {
+        let load = if beat.from.0 == 0 { 3 << 19 } else { 1 << 20 };
+        beat.leases.iter_mut().for_each(|report| report.load_bytes_per_second = load);
+    });
+    bench.run(seconds(20));
     let first = bench.stored.len();
     bench.running.remove(&MemberId(lost));
-    // A fault distorts the loads for a while.
-    bench.adjust = with_first_at(3 << 19);
-    bench.run(seconds(10));
-    bench.adjust = with_first_at(1 << 20);
-    bench.run(seconds(60));
+    bench.run(seconds(15));
     assert_eq!(bench.moves_since(first).iter().sum::<usize>(), 8);
     let pairs = bench.pairs();
     assert!(
@@ -402,8 +395,7 @@ fn a_new_epoch_cuts_a_much_queried_range_finer_and_keeps_other_keys_on_their_nod
 }
 
 #[test]
-#[should_panic = "an unsplit range has left its ancestor"]
-fn known_issue_a_range_that_moves_just_after_a_cutover_takes_its_ancestor_along() {
+fn a_range_that_moves_just_after_a_cutover_takes_its_ancestor_along() {
     let mut bench = Bench::with_members(3);
     bench.scale(12);
     bench.run(seconds(5));
@@ -514,4 +506,21 @@ fn at_480_writers_moves_and_evictions_come_a_bounded_number_at_a_time() {
     bench.run(seconds(5));
     let sizes = Vec::from_iter(bench.stored[first..].iter().map(|(_, map)| map.members.len()));
     assert!(sizes.contains(&420) && sizes.iter().all(|&size| size > 300), "{sizes:?}");
+}
+
+#[test]
+fn a_database_that_loses_owner_and_standby_goes_to_its_warm_replica() {
+    let mut bench = Bench::with_members(12);
+    let mut databases = bench.map().databases();
+    let hot = databases
+        .find(|database| database.holding.leases().all(|lease| lease.member != COORDINATOR));
+    let hot = hot.unwrap().id;
+    drop(databases);
+    bench.adjust = Box::new(move |map, beat| add_queries(map, beat, hot, 8.0));
+    bench.run(seconds(10));
+    let replicas = bench.map().replicas[&hot].clone();
+    let holders = Vec::from_iter(bench.map().holding(hot).unwrap().leases());
+    bench.running.retain(|id, _| holders.iter().all(|lease| lease.member != *id));
+    bench.run(seconds(2));
+    assert!(replicas.contains(&bench.map().holding(hot).unwrap().owner().unwrap()));
 }

@@ -32,6 +32,10 @@ pub async fn run(Args { json, target }: Args) -> Result<()> {
     ))?;
     print(settings::describe(&status))?;
     for member in &status.members {
+        if member.is_relieved {
+            let address = &member.address;
+            print(format_args!("{address} is relieved of clients: its databases need its cores"))?;
+        }
         let cause = match member.cordon {
             Some(Cordon::Unreachable) => "no other node can call it",
             Some(Cordon::Slow) => "it is much slower than the other nodes",

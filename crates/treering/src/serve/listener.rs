@@ -11,7 +11,6 @@ use std::{
 
 use anyhow::{Context, Result};
 use axum::{
-    Router,
     extract::ConnectInfo,
     http::{HeaderValue, Request, StatusCode, Version, header},
 };
@@ -53,6 +52,9 @@ const MAX_STREAMS: u32 = 4096;
 /// A client is asked to reconnect after this long, or behind a balancer of connections new nodes
 /// would get no senders. It is drawn for each connection, so that they do not all leave at once.
 const MAX_AGE: Range<Duration> = Duration::from_secs(20)..Duration::from_secs(40);
+/// A node that sheds its clients asks so many times sooner. Asking at once would cost it a handshake for each
+/// request of a client that has no other node to go to.
+const SHEDS_FASTER_BY: u32 = 16;
 const HANDSHAKE_TIME: Duration = Duration::from_secs(10);
 /// A stopping node waits this long for a client that neither sends nor reads.
 const DRAIN_TIME: Duration = Duration::from_secs(10);
@@ -137,11 +139,10 @@ impl Listener {
                     continue;
                 };
                 _ = stream.set_nodelay(true);
-                let routes = routes.for_connection();
+                let routes = routes.clone();
                 let end = stop.child_token();
-                let until = Instant::now() + rand::random_range(self.max_age.clone());
                 let limits = Limits {
-                    until,
+                    max_age: rand::random_range(self.max_age.clone()),
                     max_stall: self.max_stall,
                     overdue: self.overdue.child_token(),
                 };
@@ -215,24 +216,27 @@ fn load_tls(cert: &Path, key: &Path) -> Result<TlsAcceptor> {
 }
 
 struct Limits {
-    until: Instant,
+    max_age: Duration,
     max_stall: Duration,
     overdue: CancellationToken,
 }
 
-/// Serves a connection until its client or `end` closes it, or a reply leaves after `until`. One
+/// Serves a connection until its client or `end` closes it, or a reply leaves after `max_age`. One
 /// that is not read for `max_stall` cancels `own.closed`.
 async fn converse(
     stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
     connection: &Arc<Connection>,
     peer: SocketAddr,
-    routes: Router,
-    Limits { until, max_stall, overdue }: Limits,
+    node: Routes,
+    Limits { max_age, max_stall, overdue }: Limits,
     end: CancellationToken,
 ) {
+    let routes = node.for_connection();
+    let opened_at = Instant::now();
     let service = service_fn(|mut request: Request<Incoming>| {
         request.extensions_mut().insert(ConnectInfo(peer));
-        let is_old = Instant::now() > until;
+        let age = opened_at.elapsed();
+        let is_old = age > max_age || age > max_age / SHEDS_FASTER_BY && node.sheds_clients();
         if is_old && request.version() == Version::HTTP_2 {
             end.cancel();
         }
@@ -282,7 +286,7 @@ async fn converse(
 mod tests {
     use std::sync::atomic::{AtomicUsize, Ordering};
 
-    use axum::routing::post;
+    use axum::{Router, routing::post};
     use treering_core::budget::{Budget, Rank};
 
     use super::*;

@@ -237,7 +237,8 @@ async fn run_node(args: &Args, shares: &Shares, threads: &Threads, port: Port) -
     tracing::info!(%url, store = %args.store, "serving");
     // The tests of rights take their list of routes from this.
     tracing::debug!(target: "treering::routes", ?routes);
-    port.routes.open(routes);
+    let served = node.clone();
+    port.routes.open(routes, move || served.is_relieved());
     stop.await;
     tracing::info!("handing over and stopping");
     tokio::join!(tails.close(), node.shutdown());

@@ -15,17 +15,28 @@ use tower::Service;
 
 /// A node's routes, which are absent until it has started.
 #[derive(Clone, Default)]
-pub struct Routes(Arc<OnceLock<Router>>);
+pub struct Routes(Arc<OnceLock<Started>>);
+
+struct Started {
+    routes: Router,
+    sheds_clients: Box<dyn Fn() -> bool + Send + Sync>,
+}
 
 impl Routes {
-    pub fn open(&self, routes: Router) {
+    pub fn open(&self, routes: Router, sheds_clients: impl Fn() -> bool + Send + Sync + 'static) {
         // Readies each route once, and not for each request.
-        self.0.get_or_init(|| routes.with_state(()));
+        let routes = routes.with_state(());
+        self.0.get_or_init(|| Started { routes, sheds_clients: Box::new(sheds_clients) });
+    }
+
+    /// Whether the node would rather that its clients reconnected to others.
+    pub fn sheds_clients(&self) -> bool {
+        self.0.get().is_some_and(|started| (started.sheds_clients)())
     }
 
     /// The routes for a new connection, which may outlast the start.
     pub fn for_connection(&self) -> Router {
-        self.0.get().cloned().unwrap_or_else(|| {
+        self.0.get().map(|started| started.routes.clone()).unwrap_or_else(|| {
             let starting = self.clone();
             Router::new().fallback(move |request| starting.clone().answer(request))
         })
@@ -35,7 +46,7 @@ impl Routes {
         const STARTING: &str =
             "the node is not ready: it is still starting, and its log says why\n";
         match self.0.get() {
-            Some(routes) => routes.clone().call(request).await.into_response(),
+            Some(started) => started.routes.clone().call(request).await.into_response(),
             None if request.uri().path() == "/-/healthy" => "healthy\n".into_response(),
             None => unavailable(STARTING),
         }
@@ -50,7 +61,7 @@ pub fn unavailable(cause: &'static str) -> Response {
 impl From<Router> for Routes {
     fn from(routes: Router) -> Self {
         let starting = Self::default();
-        starting.open(routes);
+        starting.open(routes, || false);
         starting
     }
 }

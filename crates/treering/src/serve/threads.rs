@@ -110,6 +110,11 @@ impl Spawner for Lanes {
         };
         account.spawn(task).detach();
     }
+
+    fn compaction_time(&self) -> std::time::Duration {
+        let Self(.., budget) = self;
+        budget.cpu_time()[Class::Compaction as usize].total
+    }
 }
 
 #[cfg(test)]

@@ -1,0 +1,47 @@
+# Placement that settles, and relief before moves
+
+**Problem.** In two runs at full size, placement never came to rest. With 96 ranges, the join's 104 handoffs were followed by 72 more, and one range moved eight times. With 48 ranges, 58 changes of owner followed the join's 36,
+and one range had 14 followers. Each move has two nodes load a database, and leaves its queries cold. The logs gave no reason for any move, so the causes below come from the machines' counters and from the code.
+
+**Roofline.** After a join, a move is needed only for a fault, or for a machine that stays weak: about ten in those runs.
+
+## What the runs showed
+
+| Finding | Evidence |
+| --- | --- |
+| The nodes' own work was even. Their machines were not | At the peak every process used 1.7 to 2.3 cores. Steal was 1 to 34%, in spells of 20 to 100 s, and the machines with most had 10% idle |
+| The planner saw room that was not there | It went by the process's share of its cores, about half. The network took another fifth, and the median machine had 21% idle. So any node could take a database or a replica |
+| Noise found a gain sooner or later | A move had to gain by the last report and by a moving average. Both were tried for every pair of nodes, many times a second, and the two often cross |
+| Replicas called for replicas | A node whose queries queued counted as full, and every other as half free. A new replica is cold and slow, so its queries queued too |
+| A range is too coarse a unit | With one or two for each node, a move changes two nodes' load by half or more |
+| A standby with steal cannot take over | A slow machine was known after 1.7 s, and relieved after 10. Its standby had 40% steal, and was behind |
+| Copies of files filled the nodes that stayed | When 36 writers left, each of the 12 received 110 to 210 MB/s for 25 s, with 6 to 12% idle, and over a third of the queries failed. Five minutes of the peak's files are 37 GB |
+
+## The design
+
+[The manual](../docs/internals/placement.md) has the rules.
+
+| Question | Options | Choice |
+| --- | --- | --- |
+| When is an imbalance real? | A timer on each proposal. Rent or buy, with a price for each move. The extent of each figure over a window | The extent. Noise widens it by itself, and steady figures are still evened finely. Costs are kept as shares of their epoch's, so a ramp or a stall of all does not widen them |
+| Should a level count the work as gateway and standby? | Measure it as what the databases do not explain. Leave it out | Left out. Whatever a hot range costs beyond its estimate would be blamed on its node, and the range would tour. The machine's spare cores count instead, for relief, replicas and urgency |
+| What does a bottleneck lose first? | A range. Its clients | Its clients. That is about a third of its work by the profile, costs no loading, and spreads over all other nodes |
+| How does it lose them? | Close connections. Fail `/ready` | Both. Closing helps only behind a balancer of connections, and one of requests goes by `/ready` alone |
+| Which files are copied ahead? | All recent ones. None. Samples, and the rest on spare cores | The last. A file that queries keep missing is copied anyway, after one call for each 2 MiB |
+
+On a shared machine every node finds no idle time. So others count as taking at most twice what a node uses itself, and a light node is never a bottleneck.
+
+## Results
+
+The planner alone, with 96 ranges on 48 members for six minutes, under noise like the peak's: loads that stall and catch up, bursts of queries, and spells of steal up to 40%.
+
+| | Moves |
+| --- | --- |
+| Before | 187 |
+| Now | At most 3, which the test asserts |
+
+## What failed
+
+- **One threshold for a placement at rest.** With steady loads, a gain that had just been missed was found by noise seven minutes later. The old rule had found it at once, by being noisier. A placement at rest now needs a larger gain.
+- **Other programs as lost capacity,** relative to the median so that a virtual network cancels out. Reasoned, and not built: on a shared machine the busiest node would look weakest, give its ranges away, and pass the role on.
+  So a writer that loses up to two thirds of its cores to other programs loses its clients, and keeps its databases.
