@@ -134,7 +134,8 @@ impl Capacity {
             let stolen = new.supply.stolen.saturating_sub(old.supply.stolen);
             Some(1.0 - stolen.div_duration_f32(new.at - old.at))
         });
-        let left = best_of(CROWDED_SECONDS, &|new, old| Some(new.offered_cores_since(old)? / cores));
+        let left =
+            best_of(CROWDED_SECONDS, &|new, old| Some(new.offered_cores_since(old)? / cores));
         let quota = readings.first().and_then(|newest| newest.supply.quota_cores);
         let limits =
             [unstolen, left.filter(|&left| left < CROWDED_SHARE), quota.map(|q| q / cores)];

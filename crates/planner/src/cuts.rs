@@ -25,6 +25,7 @@ struct Stretch {
     sampled: Option<Range<usize>>,
     weight: f64,
     pieces: usize,
+    is_merged: bool,
 }
 
 impl Stretch {
@@ -46,6 +47,7 @@ impl Stretch {
             width: self.width + next.width,
             sampled: both.map(|(these, those)| these.start..those.end),
             weight: self.weight + next.weight,
+            is_merged: true,
             ..self.clone()
         }
     }
@@ -105,7 +107,23 @@ pub(super) fn boundaries(
         let heaviest = splittable.max_by(|a, b| piece_weight(a).total_cmp(&piece_weight(b)));
         heaviest.expect("there are more keys than ranges").pieces += 1;
     }
+    share_out_remnants(&mut stretches, mean / HOT);
     stretches.iter().flat_map(|stretch| stretch.firsts(&samples)).collect()
+}
+
+/// Joins each merged stretch that is still below `cold` to a neighbour that is split, keeping their number of
+/// pieces. Neither stays whole, so the boundary between them is not worth an uneven range.
+fn share_out_remnants(stretches: &mut Vec<Stretch>, cold: f64) {
+    let is_remnant = |stretch: &Stretch| stretch.is_merged && stretch.weight < cold;
+    stretches.dedup_by(|next, last| {
+        let both = Stretch { pieces: last.pieces + next.pieces, ..last.merged_with(next) };
+        let joins = (is_remnant(last) && next.pieces > 1 || is_remnant(next) && last.pieces > 1)
+            && both.pieces <= both.most_pieces();
+        if joins {
+            *last = both;
+        }
+        joins
+    });
 }
 
 /// Gives each family that is light beside one of so many `ranges` a single sample, at its first key. No
@@ -134,12 +152,19 @@ fn weigh(firsts: &[Key], samples: Option<&[Sample]>) -> Vec<Stretch> {
     let stretch = |(&first, end): (&Key, u128)| {
         let width = end - u128::from(first.0);
         let Some(samples) = samples else {
-            return Stretch { first, width, sampled: None, weight: width as f64, pieces: 1 };
+            return Stretch {
+                first,
+                width,
+                sampled: None,
+                weight: width as f64,
+                pieces: 1,
+                is_merged: false,
+            };
         };
         let from = samples.partition_point(|sample| sample.key < first);
         let to = samples.partition_point(|sample| u128::from(sample.key.0) < end);
         let weight = samples[from..to].iter().map(|sample| sample.weight as f64).sum();
-        Stretch { first, width, sampled: Some(from..to), weight, pieces: 1 }
+        Stretch { first, width, sampled: Some(from..to), weight, pieces: 1, is_merged: false }
     };
     firsts.iter().zip(ends).map(stretch).collect()
 }
@@ -262,6 +287,11 @@ mod tests {
     #[test]
     fn a_hot_range_takes_in_an_idle_neighbour_if_it_may_have_no_more_pieces() {
         assert_eq!(cut(&[30, 0, 0], 3..=3), [0, 33, 67]);
+    }
+
+    #[test]
+    fn and_shares_its_load_with_merged_neighbours_that_are_still_cold() {
+        assert_eq!(cut(&[85, 5, 5, 5], 4..=4), [0, 29, 59, 88]);
     }
 
     #[test]

@@ -6,7 +6,7 @@ use futures::future::join_all;
 use tokio::time::sleep;
 use treering_context::Config;
 use treering_core::{Key, Signal};
-use treering_map::Scaling;
+use treering_map::{MemberId, Scaling};
 
 use super::{
     cluster::{Cluster, HALF_OF_A_DOZEN, seconds},
@@ -51,6 +51,11 @@ impl Cluster {
         (shares.len(), f64::from(*shares.values().max().unwrap()) * shares.len() as f64 / 1e5)
     }
 
+    fn range_owners(&self) -> Vec<Option<MemberId>> {
+        let map = self.world.store.map().unwrap();
+        map.epochs.last().unwrap().holdings.iter().map(|holding| holding.owner()).collect()
+    }
+
     fn ranges(&self) -> Vec<usize> {
         self.world.store.map().unwrap().epochs.iter().map(|epoch| epoch.firsts.len()).collect()
     }
@@ -65,25 +70,15 @@ fn busy(ranges_per_writer: u32) -> Config {
 #[test]
 fn twelve_writers_own_evenly_and_so_do_48_within_20_s() {
     // A standby that stays takes over from its owner, even if it then has more than its share.
-    grow_and_shrink(&busy(4), &EQUAL_RANGES, 12, 4);
-}
-
-/// A cut keeps the boundaries of ranges within a quarter of the mean, and those cannot be dealt as evenly.
-#[test]
-#[should_panic = "unevenly dealt"]
-fn known_issue_writers_own_as_evenly_after_a_cut_that_keeps_boundaries() {
-    grow_and_shrink(&busy(4), &[48], 12, 4);
+    grow_and_shrink(&busy(4), 12, 4);
 }
 
 #[test]
 fn half_of_twelve_writers_own_evenly_and_so_do_half_of_48_within_20_s() {
-    grow_and_shrink(&Config { all_own_up_to: HALF_OF_A_DOZEN, ..busy(4) }, &EQUAL_RANGES, 6, 0);
+    grow_and_shrink(&Config { all_own_up_to: HALF_OF_A_DOZEN, ..busy(4) }, 6, 0);
 }
 
-/// The cuts that give 48 equal ranges, since the second finds no boundary to keep.
-const EQUAL_RANGES: [u32; 2] = [1, 48];
-
-fn grow_and_shrink(config: &Config, cuts: &[u32], owners: usize, moved_twice: u64) {
+fn grow_and_shrink(config: &Config, owners: usize, moved_twice: u64) {
     for seed in 0..3 {
         simulate(async {
             let cluster = Cluster::start(seed, 12, config.clone()).await;
@@ -94,11 +89,10 @@ fn grow_and_shrink(config: &Config, cuts: &[u32], owners: usize, moved_twice: u6
                 let spread = cluster.spread();
                 assert!(spread.0 == owners && spread.1 < limit, "unevenly dealt: {spread:?}");
             };
-            let ranges = Vec::from_iter([48].iter().chain(cuts).map(|&count| count as usize));
+            let ranges = vec![48, 48];
             let story = async {
                 sleep(seconds(10)).await;
-                for scaling in cuts.iter().copied().map(Scaling::Fixed).chain([Scaling::Automatic])
-                {
+                for scaling in [Scaling::Fixed(48), Scaling::Automatic] {
                     cluster.node(0).scale(scaling).await.unwrap();
                 }
                 sleep(seconds(65)).await;
@@ -110,6 +104,7 @@ fn grow_and_shrink(config: &Config, cuts: &[u32], owners: usize, moved_twice: u6
                 clients.avoided.lock().extend(12..48);
                 let began = world.elapsed();
                 let moved = cluster.total(|counters| counters.handoffs);
+                let founders = cluster.range_owners();
                 for _ in 0..36 {
                     world.add_machines(1);
                     sleep(world.millis(0..200)).await;
@@ -121,9 +116,12 @@ fn grow_and_shrink(config: &Config, cuts: &[u32], owners: usize, moved_twice: u6
                 println!("the new owners share the load after {:?}", world.elapsed() - began);
                 sleep(seconds(60)).await;
                 assert_even(4 * owners, 1.25);
+                let owners_now = cluster.range_owners().into_iter().zip(founders);
+                let away = owners_now.filter(|(now, before)| now != before).count() as u64;
+                assert!(away <= 36, "{away} have moved");
                 assert_eq!(
                     cluster.total(|counters| counters.handoffs) - moved,
-                    36,
+                    away,
                     "no database moves twice"
                 );
 
@@ -136,7 +134,7 @@ fn grow_and_shrink(config: &Config, cuts: &[u32], owners: usize, moved_twice: u6
                 sleep(seconds(30)).await;
                 assert_even(owners, 1.2);
                 let back = cluster.total(|counters| counters.handoffs) - moved;
-                assert!((36..=36 + moved_twice).contains(&back), "{back} on the way back");
+                assert!((away..=away + moved_twice).contains(&back), "{back} on the way back");
             };
             cluster.under_skewed_load(story).await;
             let longest = clients.history.lock().waits.iter().copied().max().unwrap();
@@ -163,7 +161,8 @@ fn busy_writers_get_no_cutover_and_trade_no_database_until_they_are_calm() {
         assert!(matches!(cluster.spread(), (12, ..1.35)), "{:?}", cluster.spread());
         assert_eq!(cluster.ranges(), [48]);
         cluster.under_skewed_load(sleep(seconds(750))).await;
-        assert!(matches!(cluster.ranges()[..], [48, 48..=84]), "{:?}", cluster.ranges());
+        // Six ranges have 4.5 times the mean, and need four pieces each. No two of the others fit in one.
+        assert_eq!(cluster.ranges(), [48, 66]);
     });
 }
 

@@ -73,7 +73,7 @@ fn a_new_epoch_frees_the_memory_of_series_that_came_and_went() {
 }
 
 #[test]
-fn a_new_epoch_has_no_hot_range_however_skewed_the_keys() {
+fn a_new_epoch_spreads_skewed_keys_evenly() {
     simulate(async {
         let cluster = Cluster::start(3, 3, Config::new("")).await;
         let mut keys = Vec::new();
@@ -87,7 +87,7 @@ fn a_new_epoch_has_no_hot_range_however_skewed_the_keys() {
         let map = cluster.node(0).scale(Scaling::Fixed(8)).await.unwrap();
         for range in 0..8 {
             let share = keys.iter().filter(|&&key| map.epochs[1].range_of(key) == range).count();
-            assert!(share < 1150, "range {range} has {share} of 8,000 records");
+            assert!((850..1150).contains(&share), "range {range} has {share} of 8,000 records");
         }
     });
 }
