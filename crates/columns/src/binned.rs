@@ -14,7 +14,7 @@ use treering_core::{
 use crate::{
     bits::{BitReader, BitWriter},
     cursor::{damaged, put_bytes, put_signed, take, take_bytes, take_signed},
-    integers::mean_bits,
+    integers::{log2, mean_bits},
 };
 
 /// Distances of up to this many bits may each have a bin.
@@ -51,10 +51,11 @@ fn coarsen(counts: &[u32], fineness: u32) -> Vec<u32> {
 }
 
 fn cost_bits(counts: &[u32], fineness: u32, rows: usize) -> f32 {
+    let row_bits = log2(rows as u32);
     let used = counts.iter().enumerate().filter(|(_, count)| **count > 0);
     let each = used.map(|(bin, &count)| {
         let follows_gap = counts.get(bin.wrapping_sub(1)) == Some(&0);
-        let bits = (rows as f32 / count as f32).log2() + span_of(bin, fineness).1 as f32;
+        let bits = row_bits - log2(count) + span_of(bin, fineness).1 as f32;
         count as f32 * bits + BIN_BITS + if follows_gap { GAP_BITS } else { 0.0 }
     });
     each.sum()
@@ -143,19 +144,11 @@ pub(crate) fn encode(values: &[i64], out: &mut Vec<u8>) -> usize {
         ..EXACT_BITS => reach.ilog2(),
         _ => MAX_FINENESS.min(values.len().ilog2() / 2),
     };
-    let mut bins = vec![(0u32, u64::MAX, 0); bin_of(reach, finest).0 + 1];
-    for &distance in &distances {
-        let bin = &mut bins[bin_of(distance, finest).0];
-        *bin = (bin.0 + 1, bin.1.min(distance), bin.2.max(distance));
-    }
-    let crowded = bins.iter().enumerate().filter(|(_, bin)| bin.0 >= 8);
-    let wasted_bits = crowded.map(|(bin, &(count, least, most))| {
-        let needed = u64::BITS - (most - least).leading_zeros();
-        count as usize * (span_of(bin, finest).1 - needed) as usize
-    });
+    let Histogram { bins, counts: finest_counts, wasted_bits } =
+        Histogram::of(&distances, reach, finest);
 
     let mut fineness = finest;
-    let mut counts = Vec::from_iter(bins.iter().map(|bin| bin.0));
+    let mut counts = finest_counts.clone();
     let mut least_bits = cost_bits(&counts, finest, values.len());
     let mut tried = counts.clone();
     for coarser in (0..finest).rev() {
@@ -173,27 +166,107 @@ pub(crate) fn encode(values: &[i64], out: &mut Vec<u8>) -> usize {
     let mut bits = BitWriter::with_capacity(least_bits as usize);
     bits.put(u64::from(fineness << 1 | u32::from(has_sides)), 5);
     table.write(&mut bits);
-    distances.iter().for_each(|&distance| bits.put(distance, bin_of(distance, fineness).1));
+
+    let (precision, shares) = table.shares().expect("a bin is used");
+    let mut all_place_bits = 0;
+    let coders = finest_counts.iter().enumerate().map(|(bin, &count)| {
+        if count == 0 {
+            return Coder::default();
+        }
+        let (bin, place_bits) = bin_of(span_of(bin, finest).0, fineness);
+        all_place_bits += count as usize * place_bits as usize;
+        Coder::new(shares[bin], precision, place_bits)
+    });
+    let coders = Vec::from_iter(coders);
+    if all_place_bits > 0 {
+        let place_bits = bins.iter().map(|&bin| u32::from(coders[usize::from(bin)].place_bits));
+        bits.put_all(distances.iter().copied().zip(place_bits), all_place_bits);
+    }
 
     // Two states take turns, so that the work on neighbouring values overlaps.
-    let (precision, shares) = table.shares().expect("a bin is used");
-    let mut words = vec![[0; 2]; distances.len() + 1];
+    let mut words = vec![[0; 2]; bins.len() + 1];
     let mut used = 0;
     let [mut state, mut other] = [LEAST_STATE; 2];
-    for &distance in distances.iter().rev() {
-        let Share { start, width } = shares[bin_of(distance, fineness).0];
-        let width = u32::from(width);
-        let is_full = state >> (32 - precision) >= width;
+    for &bin in bins.iter().rev() {
+        let coder = &coders[usize::from(bin)];
+        let is_full = state > coder.fullest_state;
         words[used] = (state as u16).to_le_bytes();
         used += usize::from(is_full);
-        state >>= 16 * u32::from(is_full);
-        [state, other] = [other, ((state / width) << precision) + state % width + u32::from(start)];
+        [state, other] = [other, coder.push(select_unpredictable(is_full, state >> 16, state))];
     }
     put_signed(out, base);
     out.extend_from_slice([other, state].map(u32::to_le_bytes).as_flattened());
     put_bytes(out, words[..used].as_flattened());
     put_bytes(out, &bits.finish());
-    wasted_bits.sum::<usize>() / 8
+    wasted_bits / 8
+}
+
+/// Some distances, sorted into the bins of one fineness.
+struct Histogram {
+    /// Each distance's.
+    bins: Vec<u16>,
+    counts: Vec<u32>,
+    /// By how much the places in crowded bins are longer than their distances need.
+    wasted_bits: usize,
+}
+
+impl Histogram {
+    /// `reach` has the bits of all distances.
+    fn of(distances: &[u64], reach: u64, fineness: u32) -> Self {
+        let (last_bin, most_place_bits) = bin_of(reach, fineness);
+        let mut counts = vec![0u32; last_bin + 1];
+        if most_place_bits == 0 {
+            let bins = Vec::from_iter(distances.iter().map(|&distance| distance as u16));
+            bins.iter().for_each(|&bin| counts[usize::from(bin)] += 1);
+            return Self { bins, counts, wasted_bits: 0 };
+        }
+        let bins = distances.iter().map(|&distance| bin_of(distance, fineness).0 as u16);
+        let bins = Vec::from_iter(bins);
+        let mut ends = vec![(u64::MAX, 0); counts.len()];
+        for (&bin, &distance) in bins.iter().zip(distances) {
+            counts[usize::from(bin)] += 1;
+            let (least, most) = &mut ends[usize::from(bin)];
+            *least = distance.min(*least);
+            *most = distance.max(*most);
+        }
+        let crowded = counts.iter().zip(ends).enumerate().filter(|(_, (count, _))| **count >= 8);
+        let wasted_bits = crowded.map(|(bin, (&count, (least, most)))| {
+            let needed = u64::BITS - (most - least).leading_zeros();
+            count as usize * (span_of(bin, fineness).1 - needed) as usize
+        });
+        Self { wasted_bits: wasted_bits.sum(), bins, counts }
+    }
+}
+
+/// All that writing a value of one bin takes, with a multiplication in place of a division.
+#[derive(Clone, Copy, Default)]
+struct Coder {
+    /// 2^63 over the share's width, rounded up, which gives the exact quotient of any state.
+    reciprocal: u64,
+    /// A greater state must first give up 16 bits.
+    fullest_state: u32,
+    start: u16,
+    /// The shares of all other bins.
+    others: u16,
+    place_bits: u8,
+}
+
+impl Coder {
+    fn new(Share { start, width }: Share, precision: u32, place_bits: u32) -> Self {
+        Self {
+            reciprocal: (1u64 << 63).div_ceil(width.into()),
+            fullest_state: ((u64::from(width) << (32 - precision)) - 1) as u32,
+            start,
+            others: (1 << precision) - width,
+            place_bits: place_bits as u8,
+        }
+    }
+
+    #[inline(always)]
+    fn push(&self, state: u32) -> u32 {
+        let quotient = (u128::from(2 * u64::from(state)) * u128::from(self.reciprocal)) >> 64;
+        state + u32::from(self.start) + quotient as u32 * u32::from(self.others)
+    }
 }
 
 pub(crate) fn decode(input: &mut &[u8], values: &mut [i64]) -> Result<()> {

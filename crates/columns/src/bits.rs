@@ -1,5 +1,6 @@
 //! Streams of bits, least significant first.
 
+#[derive(Default)]
 pub(crate) struct BitWriter {
     bytes: Vec<u8>,
     word: u64,
@@ -12,26 +13,36 @@ impl BitWriter {
     }
 
     /// Appends the low `count` bits, which are under 64.
-    #[inline(always)]
-    pub fn put(&mut self, mut value: u64, mut count: u32) {
-        if count > 56 {
-            self.put_short(value, 32);
-            value >>= 32;
-            count -= 32;
-        }
-        self.put_short(value, count);
+    pub fn put(&mut self, value: u64, count: u32) {
+        self.put_all([(value, count)].into_iter(), count as usize);
     }
 
-    /// Stores a whole word each time, which spares a branch that cannot be predicted.
-    #[inline(always)]
-    fn put_short(&mut self, value: u64, count: u32) {
-        self.word |= (value & ((1 << count) - 1)) << self.used;
-        self.used += count;
-        let end = self.bytes.len() + self.used as usize / 8;
-        self.bytes.extend_from_slice(&self.word.to_le_bytes());
-        self.bytes.truncate(end);
-        self.word >>= self.used & !7;
-        self.used &= 7;
+    /// Like [`Self::put`] for each value and count. The counts add up to `total`.
+    /// It stores a whole word each time, which spares a branch that cannot be predicted.
+    #[inline]
+    pub fn put_all(&mut self, values: impl Iterator<Item = (u64, u32)>, total: usize) {
+        let mut end = self.bytes.len();
+        self.bytes.resize(end + total / 8 + 2 * size_of::<u64>(), 0);
+        let Self { mut bytes, mut word, mut used } = std::mem::take(self);
+        let room = &mut bytes[..];
+        let mut put_short = |value: u64, count: u32| {
+            word |= (value & ((1 << count) - 1)) << used;
+            used += count;
+            room[end..end + 8].copy_from_slice(&word.to_le_bytes());
+            end += used as usize / 8;
+            word >>= used & !7;
+            used &= 7;
+        };
+        for (value, count) in values {
+            if count > 56 {
+                put_short(value, 32);
+                put_short(value >> 32, count - 32);
+            } else {
+                put_short(value, count);
+            }
+        }
+        bytes.truncate(end);
+        *self = Self { bytes, word, used };
     }
 
     /// Elias's gamma code of one more than a number that is under 2^24.

@@ -1,6 +1,8 @@
 //! Integer columns: a choice of transform, and then of a coder. Pcodec is tried where values cluster
 //! in ways that fixed bins miss.
 
+use std::sync::LazyLock;
+
 use pco::{ChunkConfig, DeltaSpec, ModeSpec};
 use treering_core::{Result, varint::zigzag};
 
@@ -154,9 +156,18 @@ pub(crate) fn mean_bits(values: impl Iterator<Item = u64>) -> f32 {
         low_bits += length;
         rows += 1;
     }
-    let rows = rows.max(1) as f32;
-    let shares = counts.iter().filter(|&&count| count > 0).map(|&count| count as f32 / rows);
-    low_bits as f32 / rows - shares.map(|share| share * share.log2()).sum::<f32>()
+    let row_bits = log2(rows);
+    let used = counts.iter().filter(|&&count| count > 0);
+    let bits: f32 = used.map(|&count| count as f32 * (row_bits - log2(count))).sum();
+    (low_bits as f32 + bits) / rows.max(1) as f32
+}
+
+/// Estimates take a logarithm for each bin of each column, and most counts are small.
+#[inline]
+pub(crate) fn log2(count: u32) -> f32 {
+    static SMALL: LazyLock<[f32; 1024]> =
+        LazyLock::new(|| std::array::from_fn(|count| (count as f32).log2()));
+    SMALL.get(count as usize).copied().unwrap_or_else(|| (count as f32).log2())
 }
 
 /// Takes a column of `count` integers from the front of `input`.
