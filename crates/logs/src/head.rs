@@ -8,7 +8,6 @@ use treering_core::{Charge, Result, Tenant, TimeRange, budget::give_way, re2::Ma
 use crate::{
     chunk::Chunk,
     pack::{Gathered, Packed, Purpose},
-    page::PlainRoom,
     part::{Body, Part},
     scan::Search,
     source::Source,
@@ -93,15 +92,16 @@ impl Generation {
     }
 
     /// Packs the oldest chunks, if they fill a batch or if `is_ending`. Returns how many they were.
+    /// `purpose` is that of a full batch.
     pub async fn pack_batch(
         &self,
         is_ending: bool,
-        room: &PlainRoom,
+        purpose: Purpose<'_>,
     ) -> Result<Option<(usize, Packed)>> {
         let chunks: Vec<_> = self.chunks.iter().map(|chunk| &**chunk).collect();
         let Some(batch) = batches(&chunks).next() else { return Ok(None) };
         let purpose = match batch.iter().map(|chunk| chunk.bytes).sum() {
-            BATCH_BYTES.. => Purpose::Keep(room),
+            BATCH_BYTES.. => purpose,
             _ if is_ending => Purpose::Flush,
             _ => return Ok(None),
         };

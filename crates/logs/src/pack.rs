@@ -31,6 +31,8 @@ pub(crate) struct Gathered<'a>(Vec<(StreamId, &'a str, Body<'a>)>);
 pub(crate) enum Purpose<'a> {
     /// Pages that find no room are compressed. A large service is encoded as a file will have it.
     Keep(&'a PlainRoom),
+    /// Like `Keep`, with everything in pages. A follower's blocks would seldom reach a file.
+    Follow(&'a PlainRoom),
     /// Like `Keep`, for a flush that is about to decode the pages, so all are plain.
     Flush,
     /// Everything is in plain pages.
@@ -57,7 +59,11 @@ impl<'a> Gathered<'a> {
         let mut order: Vec<_> = self.0.iter().collect();
         order.sort_by_cached_key(|section| section.0);
 
-        let room = if let Purpose::Keep(room) = purpose { Some(room) } else { None };
+        let room = if let Purpose::Keep(room) | Purpose::Follow(room) = purpose {
+            Some(room)
+        } else {
+            None
+        };
         let mut packer = Packer { room, ..Packer::default() };
         let mut tenant = Tenant::default();
         let mut streams = Service::default();
@@ -85,7 +91,7 @@ impl<'a> Gathered<'a> {
                 packer.packed.repeats += sort_and_deduplicate(entries, start) as u64;
                 streams.streams.push((stream, entries.len()));
             }
-            match (!matches!(purpose, Purpose::Read))
+            match matches!(purpose, Purpose::Keep(_) | Purpose::Flush)
                 .then(|| Draft::settled(&streams, Room::SETTLED_EARLY))
                 .flatten()
             {

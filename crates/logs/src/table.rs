@@ -24,6 +24,7 @@ use crate::{
     compact::{count_repeats, merge},
     head::{Generation, Head},
     id_set::IdSetWriter,
+    pack::Purpose,
     page::PlainRoom,
     part::Part,
     reply,
@@ -113,14 +114,13 @@ impl LogTable {
     }
 
     /// Packs one generation batch by batch, and returns it as it then is.
-    async fn pack(&self, is_frozen: bool) -> Result<Generation> {
+    async fn pack(&self, is_frozen: bool, purpose: Purpose<'_>) -> Result<Generation> {
         let of: fn(&mut Head) -> &mut Generation =
             if is_frozen { |head| &mut head.frozen } else { |head| &mut head.live };
         loop {
             // This copy outlives the lock, and so frees the parts outside it.
             let before = of(&mut self.head.lock()).clone();
-            let Some((chunks, packed)) = before.pack_batch(is_frozen, &self.plain_room).await?
-            else {
+            let Some((chunks, packed)) = before.pack_batch(is_frozen, purpose).await? else {
                 return Ok(before);
             };
             let packed = Arc::new(packed);
@@ -186,11 +186,15 @@ impl Table for LogTable {
     }
 
     async fn tidy(&self) -> Result<()> {
-        self.pack(false).await.map(drop)
+        self.pack(false, Purpose::Keep(&self.plain_room)).await.map(drop)
+    }
+
+    async fn preheat(&self, _hints: &Bytes) -> Result<bool> {
+        self.pack(false, Purpose::Follow(&self.plain_room)).await.map(|_| false)
     }
 
     async fn flush(&self, sequence: u64, out: &FileWriter) -> Result<Vec<FileMeta>> {
-        let sources: Vec<_> = self.pack(true).await?.sources().collect();
+        let sources: Vec<_> = self.pack(true, Purpose::Flush).await?.sources().collect();
         let meta = FileMeta { sequence, ..FileMeta::default() };
         merge(
             &sources,
