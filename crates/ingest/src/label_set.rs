@@ -340,9 +340,13 @@ fn push_sanitized(name: &mut String, key: &str) {
         name.push_str("key_");
     }
     if key.is_ascii() {
-        let legal = key.bytes().map(|byte| if byte.is_ascii_alphanumeric() { byte } else { b'_' });
-        // SAFETY: every byte is ASCII.
-        return unsafe { name.as_mut_vec() }.extend(legal);
+        let start = name.len();
+        name.push_str(key);
+        // SAFETY: ASCII bytes are replaced by ASCII bytes.
+        for byte in unsafe { &mut name.as_mut_vec()[start..] } {
+            *byte = if byte.is_ascii_alphanumeric() { *byte } else { b'_' };
+        }
+        return;
     }
     name.extend(key.chars().map(|c| if c.is_alphanumeric() { c } else { '_' }));
 }

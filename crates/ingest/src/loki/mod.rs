@@ -113,6 +113,10 @@ fn parse_labels(written: &str, labels: &mut LabelSet) -> Option<u64> {
     let mut all_gaps = 0u64;
     let mut rest = written.trim().strip_prefix('{')?.strip_suffix('}')?.trim_start();
     while !rest.is_empty() {
+        if let Some((name, value)) = take_plain_label(&mut rest) {
+            push_metadata(labels, name, value).ok()?;
+            continue;
+        }
         let name = if rest.starts_with('"') {
             unquote(&mut rest)?.0
         } else {
@@ -130,6 +134,21 @@ fn parse_labels(written: &str, labels: &mut LabelSet) -> Option<u64> {
         }
     }
     Some(all_gaps)
+}
+
+/// Takes `name="value"` with the comma and space after it, if it is spelt just so and has no escape.
+#[inline]
+fn take_plain_label<'a>(rest: &mut &'a str) -> Option<(&'a str, &'a str)> {
+    let in_name = |byte: &u8| byte.is_ascii_alphanumeric() || *byte == b'_';
+    let (name, after) = rest.split_at(rest.as_bytes().iter().position(|byte| !in_name(byte))?);
+    let inside = after.strip_prefix("=\"").filter(|_| !name.is_empty())?;
+    let (value, after) = inside.split_at(memchr::memchr2(b'"', b'\\', inside.as_bytes())?);
+    *rest = match after.as_bytes() {
+        [b'"'] => "",
+        [b'"', b',', b' ', next, ..] if in_name(next) => &after[3..],
+        _ => return None,
+    };
+    Some((name, value))
 }
 
 /// Takes a string in Go's double-quoted syntax from the front of `rest`, with its gaps' hash.
@@ -156,6 +175,9 @@ mod tests {
         parse_labels(r#"{ b = "x\"\\\n\u00e9\xc3\xa9,}" ,"k8s.pod"="p", }"#, &mut labels).unwrap();
         let pairs: Vec<_> = labels.pack(Clash::LastWins).collect();
         assert_eq!(pairs, [("b", "x\"\\\néé,}"), ("k8s_pod", "p")]);
+        assert_eq!(parse_labels(r#"{c="", b="x y", a_1="\t", 2d="é"}"#, &mut labels), Some(0));
+        let pairs: Vec<_> = labels.pack(Clash::LastWins).collect();
+        assert_eq!(pairs, [("a_1", "\t"), ("b", "x y"), ("key_2d", "é")]);
         for bad in ["", "{a}", "{a=b}", r#"{a="b" c="d"}"#, r#"{a="\q"}"#, r#"{="b"}"#, r#"{a="b}"#]
         {
             assert_eq!(parse_labels(bad, &mut labels), None, "{bad}");
