@@ -361,21 +361,17 @@ impl Pool<'_> {
 
     fn take_new_rows(&mut self, floor: Timestamp, erased: &KeySet) -> Result<()> {
         self.services.catch_up(&self.all.catalog);
-        let mut last = None;
-        for row in &self.all.rows {
-            let Header { trace_id: id, start, .. } = Header::read(self.all.bytes(row));
-            if start < floor || erased.contains(row.key) {
-                continue;
-            }
-            let trace = match last {
-                Some((known, trace)) if known == id => trace,
-                _ => {
-                    last.insert((id, self.ids.number(&id).ok_or_else(|| damaged("a trace's id"))?))
-                        .1
-                }
-            };
-            let service = self.services.of(row.shared.resource);
-            self.waiting.push((u64::from(service) << 32 | u64::from(trace), *row));
+        let Rows { rows, buffers, .. } = &mut self.all;
+        let header = |row: &Row| Header::read(&buffers[row.buffer as usize][row.offset as usize..]);
+        rows.retain(|row| header(row).start >= floor && !erased.contains(row.key));
+        let pieces = rows.chunk_by(|a, b| header(a).trace_id == header(b).trace_id).collect_vec();
+        // In a loop of their own, these look-ups wait for memory side by side.
+        let traces = pieces.iter().map(|piece| self.ids.number(&header(&piece[0]).trace_id));
+        let traces = traces.collect_vec();
+        for (piece, trace) in pieces.into_iter().zip(traces) {
+            let trace = u64::from(trace.ok_or_else(|| damaged("a trace's id"))?);
+            let order = |row: &Row| u64::from(self.services.of(row.shared.resource)) << 32 | trace;
+            self.waiting.extend(piece.iter().map(|row| (order(row), *row)));
         }
         self.all.rows.clear();
         Ok(())

@@ -1,14 +1,16 @@
 //! Writes a head's records as one file: rows sorted by service, and indexes of traces and values.
 
+mod order;
 mod shares;
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use foldhash::HashSet;
 use treering_columns::{Effort, Encoder};
-use treering_core::{FileBuilder, FileMeta, Key, KeyRange, Result, Tenant, Timestamp, budget};
+use treering_core::{FileBuilder, FileMeta, Key, KeyRange, Result, Tenant, budget};
 use treering_files::FileWriter;
 
+use self::order::{BlockSize, Order};
 use crate::{
     Field,
     engine::most_file_spans,
@@ -16,7 +18,7 @@ use crate::{
     minutes::SeenMinutes,
     names::{Names, TenantNames},
     record::slots,
-    rows::{Catalog, Row, Rows, Shared},
+    rows::{Row, Rows},
     segment::{
         directory::{Directory, Outline, Section},
         row_block,
@@ -29,17 +31,8 @@ use crate::{
 
 /// A span is late if it starts this long before nearly all others of its flush.
 pub(crate) const LATE_NANOS: i64 = 120_000_000_000;
-const LATE_SHARE: usize = 20;
 /// What a span takes in the file, which is reserved so that it need not be moved as it grows.
 const USUAL_SPAN_BYTES: usize = 80;
-const TIME_SAMPLES: usize = 1000;
-const ROWS_PER_YIELD: usize = 16 << 10;
-/// A block ends with the first service past the least size, or else at the greatest.
-const LEAST_BLOCK_SPANS: usize = 512;
-const MAX_BLOCK_SPANS: usize = 1024;
-const MAX_BLOCK_BYTES: usize = 1 << 20;
-/// Each block repeats its origins, so it goes on until its rows outweigh the largest, or to here.
-const MAX_STRETCHED_BYTES: usize = 32 << 20;
 /// Smaller zones would index common values more often. A match is looked for in a whole zone.
 const ZONE_SPANS: usize = 4 << 10;
 /// The file is not kept for long, so its index may be large.
@@ -122,77 +115,29 @@ struct FlushWriter {
     minutes: SeenMinutes,
 }
 
-/// What a block takes before it is compressed.
-#[derive(Default)]
-struct BlockSize {
-    all: usize,
-    rows: usize,
-    largest_origin: usize,
-    layouts: HashSet<u32>,
-    origins: HashSet<u32>,
-}
-
-impl BlockSize {
-    #[inline]
-    fn add(&mut self, catalog: &Catalog, row: &Row) {
-        let Shared { resource, scope, layout } = row.shared;
-        self.rows += row.length as usize;
-        self.all += row.length as usize;
-        if self.layouts.insert(layout) {
-            self.all += catalog.layout(layout).len();
-        }
-        for origin in [resource, scope].into_iter().filter(|&id| self.origins.insert(id)) {
-            self.all += catalog.origin_bytes(origin);
-            self.largest_origin = self.largest_origin.max(catalog.origin_bytes(origin));
-        }
-    }
-}
-
 impl FlushWriter {
     async fn section(&mut self, tenant: Tenant, all: &Rows) -> (Section, TenantNames) {
         let mut services = Services::default();
         services.catch_up(&all.catalog);
-        // Lateness, service, and the order of arrival, which keeps a trace's spans together.
-        let cutoff = late_cutoff(all);
-        let mut order = Vec::with_capacity(all.rows.len());
-        for rows in all.rows.chunks(ROWS_PER_YIELD) {
-            for row in rows {
-                let is_late = all.span(row).header.start < cutoff;
-                let service = services.of(row.shared.resource);
-                order
-                    .push(u64::from(is_late) << 63 | u64::from(service) << 31 | order.len() as u64);
-            }
-            budget::give_way().await;
-        }
-        order.sort_unstable();
-        tokio::task::yield_now().await;
+        let Order { rows: ordered, first_late } = Order::of(all, &services).await;
 
         let mut section = Section { tenant, ..Section::default() };
         let mut outline = Outline::default();
         let mut indexer = Indexer::new(all);
         let mut zone_start = 0;
         let mut zone_spans = 0;
-        let mut rest = &order[..];
-        let mut rows = Vec::new();
+        let mut done = 0;
+        let mut size = BlockSize::new(&all.catalog);
         let mut named = BTreeSet::new();
-        while let Some(&first) = rest.first() {
-            let mut size = BlockSize::default();
-            rows.clear();
-            for (at, &next) in rest.iter().enumerate() {
-                let has_ended = at >= LEAST_BLOCK_SPANS && next >> 31 != rest[at - 1] >> 31;
-                let is_full = has_ended || at >= MAX_BLOCK_SPANS || size.all >= MAX_BLOCK_BYTES;
-                let is_worth_it =
-                    size.rows >= size.largest_origin || size.all >= MAX_STRETCHED_BYTES;
-                if is_full && is_worth_it || next >> 63 != first >> 63 {
-                    break;
-                }
-                size.add(&all.catalog, rows.push_mut(all.rows[next as usize & i32::MAX as usize]));
-            }
-            rest = &rest[rows.len()..];
-            all.prefetch(&rows);
+        while done < ordered.len() {
+            let is_late = done >= first_late;
+            let alike = &ordered[done..if is_late { ordered.len() } else { first_late }];
+            let rows = &alike[..size.of_next_block(&all.catalog, &services, alike)];
+            done += rows.len();
+            all.prefetch(rows);
             let mut last_key = None::<Key>;
             let mut last_name = None;
-            for row in &rows {
+            for row in rows {
                 let span = all.span(row);
                 let resource = row.shared.resource;
                 outline.add(services.of(resource), &span.header, span.is_error());
@@ -205,11 +150,11 @@ impl FlushWriter {
                     named.extend(last_name);
                 }
             }
-            let pieces = row_block::encode((all, &services), &rows, &mut self.encoder);
-            outline.end(pieces.map(|piece| self.file.push(&piece)), first >> 63 == 1, &mut section);
+            let pieces = row_block::encode((all, &services), rows, &mut self.encoder);
+            outline.end(pieces.map(|piece| self.file.push(&piece)), is_late, &mut section);
             self.block_count += 1;
             zone_spans += rows.len();
-            if zone_spans >= ZONE_SPANS || rest.is_empty() {
+            if zone_spans >= ZONE_SPANS || done == ordered.len() {
                 let end = section.blocks.len() as u32;
                 indexer.index.end_zone(zone_start..end);
                 zone_start = end;
@@ -235,15 +180,6 @@ impl FlushWriter {
         let fields = section.fields.iter().cloned().collect();
         (section, TenantNames { fields, services: services.collect(), values })
     }
-}
-
-fn late_cutoff(all: &Rows) -> Timestamp {
-    let rows = all.rows.iter().step_by(1 + all.rows.len() / TIME_SAMPLES);
-    let mut sample: Vec<_> = rows.map(|row| all.span(row).header.start).collect();
-    sample.sort_unstable();
-    sample
-        .get(sample.len() / LATE_SHARE)
-        .map_or(Timestamp::MIN, |time| time.plus_nanos(-LATE_NANOS))
 }
 
 /// Feeds rows to the index of values.

@@ -14,6 +14,7 @@ pub(crate) use answer::{Answer, Subject, Wanted, ask};
 use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::Mutex;
+use treering_columns::cursor::damaged;
 use treering_core::{FileList, FileMeta, Query, Result, Selection, TimeRange, wire};
 use treering_engine::{Bounds, Fate, Log, Outcome, Table, Together, View, mixed};
 use treering_files::FileWriter;
@@ -91,16 +92,17 @@ pub(crate) struct Head {
 /// Once in the log, a part must flush, so all of it is checked first. Gives its time.
 fn check(part: &Bytes, bounds: Bounds) -> Result<TimeRange> {
     let part = Part::open(part)?;
-    part.places().try_for_each(|(key, time)| bounds.check(key, time))?;
-    part.check()?;
-    Ok(part.time())
+    let mut time = TimeRange::EMPTY;
+    part.each_place(|key, start| {
+        time = time.hull(TimeRange::inclusive(start, start));
+        bounds.check(key, start)
+    })?;
+    if time == part.time { Ok(time) } else { Err(damaged("a part's times")) }
 }
 
 impl Head {
     fn push(&self, record: Bytes) -> Result<()> {
-        let part = Part::open(&record)?;
-        let spans = part.len();
-        let time = part.time();
+        let Part { spans, time, .. } = Part::open(&record)?;
         let mut chunks = self.chunks.lock();
         if !chunks.tail.last_mut().and_then(Arc::get_mut).is_some_and(Chunk::is_unread) {
             chunks.tail.push(Arc::default());

@@ -12,7 +12,9 @@ use crate::{
     values::Values,
 };
 
-const VERSION: u8 = 1;
+const VERSION: u8 = 2;
+/// This version lists each row's key and start before the rows, which have both again.
+const VERSION_WITH_PLACES: u8 = 1;
 const PLACE_BYTES: usize = 16;
 const UNSEEN: u32 = u32::MAX;
 
@@ -96,15 +98,12 @@ pub(crate) fn encode<'a>(
     rows: impl ExactSizeIterator<Item = &'a Row> + Clone,
 ) -> Bytes {
     let mut numbering = Numbering::of(&from.catalog, rows.clone());
-    let front_bytes = 16 + tenant.as_str().len() + PLACE_BYTES * rows.len();
-    let mut out = Vec::with_capacity(front_bytes + numbering.bytes());
+    let time = TimeRange::around(rows.clone().map(|row| Header::read(from.bytes(row)).start));
+    let mut out = Vec::with_capacity(32 + tenant.as_str().len() + numbering.bytes());
     out.push(VERSION);
     put_bytes(&mut out, tenant.as_str().as_bytes());
     put_varint(&mut out, rows.len() as u64);
-    for row in rows.clone() {
-        out.extend_from_slice(&row.key.0.to_le_bytes());
-        out.extend_from_slice(&Header::read(from.bytes(row)).start.0.to_le_bytes());
-    }
+    out.extend([time.start, time.end].map(|end| end.0.to_le_bytes()).as_flattened());
     numbering.put_lists(&mut out);
     rows.for_each(|row| numbering.put_row(row, from.bytes(row), &mut out));
     out.into()
@@ -124,53 +123,51 @@ pub(crate) fn join<'a>(parts: impl Iterator<Item = &'a Bytes>) -> Option<Bytes> 
     Some(encode(&Tenant::from_stored(tenant?), &all, all.rows.iter()))
 }
 
-/// A part whose front has been read. Keys and times come first, so checking them is cheap.
+/// A part whose front has been read.
 pub(crate) struct Part<'a> {
     whole: &'a Bytes,
     pub tenant: &'a str,
-    places: &'a [u8],
+    pub spans: usize,
+    /// Covers the starts.
+    pub time: TimeRange,
     rest: &'a [u8],
 }
 
 impl<'a> Part<'a> {
     pub fn open(whole: &'a Bytes) -> Result<Self> {
         let mut rest = &whole[..];
-        take_version(&mut rest, VERSION)?;
+        let has_places = rest.first() == Some(&VERSION_WITH_PLACES);
+        take_version(&mut rest, if has_places { VERSION_WITH_PLACES } else { VERSION })?;
         if u32::try_from(whole.len()).is_err() {
             return Err(damaged("a part of 4 GiB or more"));
         }
         let tenant = str::from_utf8(take_bytes(&mut rest)?).map_err(|_| damaged("a tenant"))?;
-        let count = take_count(&mut rest, whole.len())?;
-        let places = take(&mut rest, count * PLACE_BYTES)?;
-        Ok(Self { whole, tenant, places, rest })
+        let spans = take_count(&mut rest, whole.len())?;
+        let time_of = |bytes: &[u8; 8]| Timestamp(i64::from_le_bytes(*bytes));
+        let time = if has_places {
+            let words = take(&mut rest, spans * PLACE_BYTES)?.as_chunks().0;
+            TimeRange::around(words.iter().skip(1).step_by(2).map(time_of))
+        } else {
+            let ends = take(&mut rest, 16)?.as_chunks().0;
+            TimeRange { start: time_of(&ends[0]), end: time_of(&ends[1]) }
+        };
+        Ok(Self { whole, tenant, spans, time, rest })
     }
 
-    pub fn places(&self) -> impl Iterator<Item = (Key, Timestamp)> + use<'a> {
-        self.places.as_chunks::<PLACE_BYTES>().0.iter().map(|&place| {
-            let place = u128::from_le_bytes(place);
-            (Key(place as u64), Timestamp((place >> 64) as i64))
-        })
-    }
-
-    pub fn len(&self) -> usize {
-        self.places.len() / PLACE_BYTES
-    }
-
-    /// Covers the starts.
-    pub fn time(&self) -> TimeRange {
-        TimeRange::around(self.places().map(|(_, start)| start))
-    }
-
-    /// Checks that [`Self::read_into`] cannot fail.
-    pub fn check(&self) -> Result<()> {
+    /// Shows `visit` each row's key and start. If this succeeds, [`Self::read_into`] cannot fail.
+    pub fn each_place(&self, mut visit: impl FnMut(Key, Timestamp) -> Result<()>) -> Result<()> {
+        let seed = self.tenant_seed();
         let mut rest = self.rest;
         let lists = Lists::take(&mut rest)?;
-        for (_, time) in self.places() {
-            if Header::read(lists.take_span(&mut rest)?.1).start != time {
-                return Err(damaged("a span's start"));
-            }
+        for _ in 0..self.spans {
+            let Header { trace_id, start, .. } = Header::read(lists.take_span(&mut rest)?.1);
+            visit(Key::trace(seed, &trace_id), start)?;
         }
         Ok(())
+    }
+
+    fn tenant_seed(&self) -> u64 {
+        Tenant::from_stored(self.tenant).seed()
     }
 
     /// Adds the rows that pass `keep`, without copying them.
@@ -179,11 +176,14 @@ impl<'a> Part<'a> {
         out: &mut Rows,
         mut keep: impl FnMut(Key, Timestamp) -> bool,
     ) -> Result<()> {
+        let seed = self.tenant_seed();
         let mut rest = self.rest;
         let mut lists = Lists::take(&mut rest)?;
-        for (key, time) in self.places() {
+        for _ in 0..self.spans {
             let (numbers, span) = lists.take_span(&mut rest)?;
-            if keep(key, time) {
+            let Header { trace_id, start, .. } = Header::read(span);
+            let key = Key::trace(seed, &trace_id);
+            if keep(key, start) {
                 let shared = lists.shared(numbers, &mut out.catalog);
                 let end = self.whole.len() - rest.len();
                 out.push(key, shared, &self.whole[..end], end - span.len());
@@ -274,5 +274,42 @@ impl<'a> Lists<'a> {
             self.origins[number].2 = catalog.add_origin_values(layout, values);
         }
         self.origins[number].2
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Two spans with no values, of one layout and one origin, both empty.
+    fn rows(starts: [i64; 2]) -> Vec<u8> {
+        let mut rows = vec![1, 0, 1, 0, 0];
+        for (id, start) in (1..).zip(starts) {
+            rows.extend([0, 0, 0, HEADER_BYTES as u8]);
+            let start = Timestamp(start);
+            Header { trace_id: [id; 16], start, span_id: 1, ..Header::default() }.put(&mut rows);
+        }
+        rows
+    }
+
+    #[test]
+    fn a_record_that_lists_its_places_reads_like_one_that_does_not() {
+        let tenant = Tenant::from_stored("t");
+        let starts = [9, 4];
+        let keys = [1, 2].map(|id| Key::trace(tenant.seed(), &[id; 16]));
+        let mut old = vec![VERSION_WITH_PLACES, 1, b't', 2];
+        for (key, start) in keys.iter().zip(starts) {
+            old.extend([key.0.to_le_bytes(), i64::to_le_bytes(start)].as_flattened());
+        }
+        let old = Bytes::from([old, rows(starts)].concat());
+        let new = join([&old].into_iter()).unwrap();
+        assert!(new[0] == VERSION && new.ends_with(&rows(starts)));
+        for record in [old, new] {
+            let part = Part::open(&record).unwrap();
+            let mut all = Rows::default();
+            part.read_into(&mut all, |_, _| true).unwrap();
+            assert_eq!(part.time, TimeRange::inclusive(Timestamp(4), Timestamp(9)));
+            assert_eq!(Vec::from_iter(all.rows.iter().map(|row| row.key)), keys);
+        }
     }
 }

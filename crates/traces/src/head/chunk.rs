@@ -131,11 +131,13 @@ impl Chunk {
     pub fn records_with(&self, keys: impl Iterator<Item = Key>) -> impl Iterator<Item = &Bytes> {
         let index = self.keys.get_or_init(|| {
             let mut index = Vec::new();
-            // Each record was opened when it was applied.
-            for (position, part) in (0..).zip(self.records.iter().map(Part::open)) {
-                index.extend(
-                    part.iter().flat_map(Part::places).map(|(key, _)| key.0 << 32 | position),
-                );
+            // Each record was checked before it was logged.
+            for (position, record) in (0..).zip(&self.records) {
+                let post = |key: Key, _| {
+                    index.push(key.0 << 32 | position);
+                    Ok(())
+                };
+                _ = Part::open(record).and_then(|part| part.each_place(post));
             }
             index.dedup();
             index.sort_unstable();
