@@ -7,6 +7,7 @@ mod answer;
 mod chunk;
 mod dense;
 mod parsed;
+mod postings;
 
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -19,7 +20,10 @@ use treering_core::{FileList, FileMeta, Query, Result, Selection, TimeRange, wir
 use treering_engine::{Bounds, Fate, Log, Outcome, Table, Together, View, mixed};
 use treering_files::FileWriter;
 
-use self::chunk::{Chunk, ReadFields};
+use self::{
+    chunk::{Chunk, ReadFields},
+    dense::KnownOrigins,
+};
 use crate::{flush::flush, part::Part};
 
 /// The tail is packed at either size. If that lags, it is only joined, at a multiple of them.
@@ -87,6 +91,8 @@ pub(crate) struct Head {
     chunks: Mutex<Chunks>,
     /// Encoded [`ReadFields`], as of the last packing. To list them may wait for a reader.
     hints: Mutex<Option<Bytes>>,
+    /// Since the last flush.
+    origins: Mutex<Arc<KnownOrigins>>,
 }
 
 /// Once in the log, a part must flush, so all of it is checked first. Gives its time.
@@ -101,6 +107,13 @@ fn check(part: &Bytes, bounds: Bounds) -> Result<TimeRange> {
 }
 
 impl Head {
+    async fn pack(&self, old: &[Arc<Chunk>], fields: &ReadFields) -> Result<()> {
+        let origins = self.origins.lock().clone();
+        let new = Arc::new(Chunk::pack(old, fields, &origins).await?);
+        self.chunks.lock().replace(old, &new);
+        Ok(())
+    }
+
     fn push(&self, record: Bytes) -> Result<()> {
         let Part { spans, time, .. } = Part::open(&record)?;
         let mut chunks = self.chunks.lock();
@@ -150,8 +163,7 @@ impl Table for Head {
             // Packing costs more than the records' memory does, so it waits for a reader, whose
             // indexes would nearly double that.
             let Some(old) = self.chunks.lock().unpacked(Chunk::is_indexed) else { return Ok(()) };
-            let new = Arc::new(Chunk::pack(&old, &Chunk::read_fields(&old)).await?);
-            self.chunks.lock().replace(&old, &new);
+            self.pack(&old, &Chunk::read_fields(&old)).await?;
             let full = self.chunks.lock().full.clone();
             let fields = Chunk::read_fields(full.iter().rev().take(HINTED_CHUNKS));
             *self.hints.lock() = Some(wire::encode(&fields));
@@ -165,8 +177,7 @@ impl Table for Head {
     async fn preheat(&self, hints: &Bytes) -> Result<bool> {
         *self.hints.lock() = Some(hints.clone());
         let Some(old) = self.chunks.lock().unpacked(|_| true) else { return Ok(false) };
-        let new = Arc::new(Chunk::pack(&old, &wire::decode::<ReadFields>(hints)?).await?);
-        self.chunks.lock().replace(&old, &new);
+        self.pack(&old, &wire::decode(hints)?).await?;
         Ok(true)
     }
 
@@ -191,6 +202,7 @@ impl Table for Head {
         if flushed {
             // Freed after the lock is released.
             let frozen = std::mem::take(&mut self.chunks.lock().frozen);
+            let _origins = std::mem::take(&mut *self.origins.lock());
             self.hints.lock().take_if(|_| !frozen.iter().any(|chunk| chunk.is_indexed()));
         }
     }

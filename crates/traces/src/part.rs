@@ -7,6 +7,7 @@ use treering_columns::cursor::{
 use treering_core::{Key, Result, Tenant, TimeRange, Timestamp, varint};
 
 use crate::{
+    Column, Field,
     rows::{Catalog, HEADER_BYTES, Header, Row, Rows, Shared},
     value::take_sized,
     values::Values,
@@ -215,6 +216,46 @@ fn take_piece<'a>(input: &mut &'a [u8]) -> Result<&'a [u8]> {
 }
 
 impl<'a> Lists<'a> {
+    /// Each origin comes with its layout's number.
+    pub fn of(layouts: &'a Values, origins: impl Iterator<Item = (u32, &'a [u8])>) -> Self {
+        Self {
+            layouts: (0..layouts.len() as u32).map(|id| (layouts.bytes(id), UNSEEN)).collect(),
+            origins: origins.map(|(layout, values)| (layout as usize, values, UNSEEN)).collect(),
+        }
+    }
+
+    pub fn of_catalog(catalog: &'a Catalog) -> Self {
+        let origins = (0..catalog.origins.values.len() as u32).map(|id| catalog.origin_values(id));
+        Self::of(&catalog.layouts.values, origins)
+    }
+
+    pub fn layouts(&self) -> impl Iterator<Item = &'a [u8]> {
+        self.layouts.iter().map(|(layout, _)| *layout)
+    }
+
+    pub fn origin_count(&self) -> usize {
+        self.origins.len()
+    }
+
+    /// An origin's layout and values.
+    #[inline]
+    pub fn origin_values(&self, number: u32) -> (u32, &'a [u8]) {
+        let (layout, values, _) = self.origins[number as usize];
+        (layout as u32, values)
+    }
+
+    /// One field of so many rows, which have no headers.
+    pub fn column(&self, field: &Field, mut rows: &'a [u8], count: usize) -> Result<Column> {
+        let mut spans = Vec::with_capacity(count);
+        for _ in 0..count {
+            let ([resource, scope, layout], values) = self.take_row(&mut rows)?;
+            let shared =
+                Shared { resource: resource as u32, scope: scope as u32, layout: layout as u32 };
+            spans.push((shared, values));
+        }
+        Ok(Column::of(field, self, spans.into_iter()))
+    }
+
     pub fn take(input: &mut &'a [u8]) -> Result<Self> {
         let count = take_count(input, input.len())?;
         let mut layouts = Vec::with_capacity(count);

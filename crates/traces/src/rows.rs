@@ -69,11 +69,6 @@ impl Catalog {
         layout.len() + values.len()
     }
 
-    pub fn shrink_to_fit(&mut self) {
-        self.layouts.values.shrink_to_fit();
-        self.origins.values.shrink_to_fit();
-    }
-
     pub fn memory_bytes(&self) -> usize {
         self.layouts.values.memory_bytes() + self.origins.values.memory_bytes()
     }

@@ -9,6 +9,7 @@ use treering_core::{Charge, Error, Key, Result, TimeRange, Timestamp};
 use crate::{
     Field, Filter, TraceId,
     column::{Column, keep},
+    part::Lists,
     rows::{HEADER_BYTES, Header, PREFETCH_ROWS, Rows, Span},
     segment::trace_table::SpanIds,
 };
@@ -74,8 +75,8 @@ impl Default for Frame {
 }
 
 impl Frame {
-    /// The frame of all rows. `visit` is shown each one's values while they are at hand.
-    pub fn of(all: &Rows, mut visit: impl FnMut(&[u8])) -> Self {
+    /// The frame of all rows. `visit` is shown each, with its position, while it is at hand.
+    pub fn of(all: &Rows, mut visit: impl FnMut(usize, Span)) -> Self {
         let mut frame = Self::default();
         let count = all.rows.len();
         let mut ids = vec![[0; 8]; 2 * count];
@@ -84,7 +85,7 @@ impl Frame {
             if index.is_multiple_of(PREFETCH_ROWS) {
                 all.prefetch(&all.rows[index..count.min(index + PREFETCH_ROWS)]);
             }
-            let Span { header, values, .. } = all.span(row);
+            let span @ Span { header, .. } = all.span(row);
             match frame.traces.last_mut() {
                 Some(trace) if trace.id == header.trace_id => trace.rows.end += 1,
                 _ => {
@@ -97,7 +98,7 @@ impl Frame {
             frame.parents.push((count + index) as u32);
             frame.starts.push(header.start.0);
             frame.ends.push(header.end);
-            visit(values);
+            visit(index, span);
         }
         frame.find_time();
         Self { ids: ids.into_flattened().into(), ..frame }
@@ -291,13 +292,7 @@ pub(crate) struct RowSource {
 
 impl RowSource {
     pub fn new(all: Rows) -> Self {
-        Self { frame: Frame::of(&all, |_| ()), all, charge: Charge::default() }
-    }
-
-    pub fn new_column(&self, field: &Field) -> Column {
-        let all = &self.all;
-        let spans = all.rows.iter().map(|row| (row.shared, &all.bytes(row)[HEADER_BYTES..]));
-        Column::of(field, &all.catalog, spans)
+        Self { frame: Frame::of(&all, |_, _| ()), all, charge: Charge::default() }
     }
 }
 
@@ -307,7 +302,9 @@ impl Source for RowSource {
     }
 
     fn column(&self, field: &Field) -> Result<Arc<Column>> {
-        Ok(Arc::new(self.new_column(field)))
+        let all = &self.all;
+        let spans = all.rows.iter().map(|row| (row.shared, &all.bytes(row)[HEADER_BYTES..]));
+        Ok(Arc::new(Column::of(field, &Lists::of_catalog(&all.catalog), spans)))
     }
 
     fn is_whole(&self) -> bool {

@@ -88,12 +88,6 @@ impl Values {
         self.bytes.clear();
     }
 
-    pub(crate) fn shrink_to_fit(&mut self) {
-        self.kinds.shrink_to_fit();
-        self.ends.shrink_to_fit();
-        self.bytes.shrink_to_fit();
-    }
-
     pub(crate) fn memory_bytes(&self) -> usize {
         size_of::<Self>() + self.bytes.len() + 5 * self.ends.len()
     }

@@ -5,8 +5,9 @@ use std::ops::Range;
 use super::{Column, MAX_ORIGIN_VALUES, NO_VALUE};
 use crate::{
     Field,
+    part::Lists,
     record::{Items, slots},
-    rows::{Catalog, Shared},
+    rows::Shared,
     value::{Type, take_sized},
     values::Interner,
 };
@@ -20,21 +21,21 @@ struct Cell {
     item: u32,
 }
 
-/// The field's cells in each layout of a catalog.
+/// The field's cells in each layout.
 struct Cells {
     all: Vec<Cell>,
     by_layout: Vec<Range<usize>>,
 }
 
 impl Cells {
-    fn of(field: &Field, catalog: &Catalog) -> Self {
+    fn of(field: &Field, lists: &Lists) -> Self {
         let most = if field.place.in_origin() { MAX_ORIGIN_VALUES } else { usize::MAX };
         let mut all = Vec::new();
-        let by_layout = (0..catalog.layouts.values.len() as u32).map(|layout| {
+        let by_layout = lists.layouts().map(|layout| {
             let start = all.len();
             let mut items = Items::default();
             let mut skipped = 0;
-            for slot in slots(catalog.layout(layout)) {
+            for slot in slots(layout) {
                 let item = items.ordinal_of(slot.place);
                 if slot.place != field.place || slot.key != field.key.as_bytes() {
                     skipped += 1;
@@ -82,16 +83,16 @@ impl Coder {
 }
 
 impl Column {
-    /// The column of some spans, each given as its ids in `catalog` and its values.
+    /// The column of some spans, each given as its numbers in `lists` and its values.
     pub(crate) fn of<'a>(
         field: &Field,
-        catalog: &Catalog,
+        lists: &Lists,
         spans: impl ExactSizeIterator<Item = (Shared, &'a [u8])>,
     ) -> Self {
         let stored = field.of_any_span();
         let field = stored.as_ref().unwrap_or(field);
         let place = field.place;
-        let cells = Cells::of(field, catalog);
+        let cells = Cells::of(field, lists);
         if cells.all.is_empty() {
             return Self::default();
         }
@@ -107,10 +108,10 @@ impl Column {
                 cell.map_or(NO_VALUE, |&cell| coder.take(cell, &mut values))
             };
             column.codes = if place.in_origin() {
-                let mut by_origin = vec![None; catalog.origins.values.len()];
+                let mut by_origin = vec![None; lists.origin_count()];
                 let codes = spans.map(|(shared, _)| origin_of(shared)).map(|origin| {
                     *by_origin[origin as usize].get_or_insert_with(|| {
-                        let (layout, values) = catalog.origin_values(origin);
+                        let (layout, values) = lists.origin_values(origin);
                         code_of(layout, values)
                     })
                 });
@@ -122,8 +123,7 @@ impl Column {
             return if column.values.is_empty() { Self::default() } else { column };
         }
         // For each origin, where its codes first stood.
-        let mut by_origin =
-            vec![None; if place.in_origin() { catalog.origins.values.len() } else { 0 }];
+        let mut by_origin = vec![None; if place.in_origin() { lists.origin_count() } else { 0 }];
         column.ends.reserve(spans.len());
         for (shared, values) in spans {
             let start = column.codes.len();
@@ -132,7 +132,7 @@ impl Column {
                 column.codes.extend_from_within(from..to);
             } else {
                 let (layout, mut values) = match known {
-                    Some(_) => catalog.origin_values(origin_of(shared)),
+                    Some(_) => lists.origin_values(origin_of(shared)),
                     None => (shared.layout, values),
                 };
                 for &cell in cells.in_layout(layout) {

@@ -13,7 +13,11 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use treering_core::{Key, Result, TimeRange, budget};
 
-use super::parsed::Parsed;
+use super::{
+    dense::{Dense, KnownOrigins},
+    parsed::Parsed,
+    postings::posted,
+};
 use crate::{Field, part::Part, rows::Rows, source::Source};
 
 const RECORD_BYTES: usize = 64;
@@ -95,14 +99,19 @@ impl Chunk {
     }
 
     /// The spans of chunks that are not packed, in their dense form, with the columns that readers will want.
-    pub async fn pack(chunks: &[Arc<Self>], fields: &ReadFields) -> Result<Self> {
+    pub async fn pack(
+        chunks: &[Arc<Self>],
+        fields: &ReadFields,
+        known: &KnownOrigins,
+    ) -> Result<Self> {
         let joined = Self::join(chunks);
         let mut tenants = BTreeMap::new();
         joined.read_into(&mut tenants).await?;
         let mut all = Self { spans: joined.spans, time: joined.time, ..Self::default() };
         for (tenant, rows) in tenants {
             let fields = Vec::from_iter(fields.get(tenant).into_iter().flatten().cloned());
-            let packed = Parsed::packed(rows, &fields, all.index_bytes.clone()).await?;
+            let packed =
+                Parsed::packed(Dense::new(rows, known), &fields, all.index_bytes.clone()).await?;
             all.packed.insert(tenant.into(), Arc::new(packed));
         }
         Ok(all)
@@ -173,12 +182,4 @@ impl Chunk {
         all.insert(tenant.into(), parsed.clone());
         Ok(parsed)
     }
-}
-
-/// The low halves of the sorted `postings` whose high half is the low half of `hash`.
-pub(super) fn posted(postings: &[u64], hash: u64) -> impl Iterator<Item = u32> {
-    let rest = &postings[postings.partition_point(|&posting| posting < hash << 32)..];
-    rest.iter()
-        .take_while(move |&&posting| (posting >> 32) as u32 == hash as u32)
-        .map(|&posting| posting as u32)
 }

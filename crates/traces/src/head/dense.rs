@@ -1,93 +1,122 @@
-//! Spans of a chunk in key order, with each layout and origin once, and ids and times only in the frame.
+//! Spans of a chunk in key order, with ids and times only in the frame, and each origin once in a table.
 //!
-//! That is about as small as compressed blocks, each of which would repeat its origins. A new column,
-//! a look-up and a flush then have nothing to undo: `journal/passes-over-lines-and-spans.md`.
+//! That is smaller than their records, and a new column, a look-up or a flush has nothing to
+//! decompress: `journal/passes-over-lines-and-spans.md`.
+
+use std::sync::Arc;
+
+use hashbrown::HashSet;
+use parking_lot::Mutex;
+use treering_columns::cursor::{put_bytes, put_varint};
+use treering_core::Result;
 
 use crate::{
-    Column, Field,
-    rows::{Catalog, HEADER_BYTES, Rows, Shared},
+    Column, Field, Values,
+    part::Lists,
+    rows::{HEADER_BYTES, Rows, Shared},
     source::Frame,
 };
 
+/// A look-up passes over fewer rows than this.
+const MARKED_ROWS: usize = 16;
 /// Expanded spans are put in buffers of so many, whose offsets fit 32 bits however large the spans are.
 const BUFFER_SPANS: usize = 256;
-const UNSEEN: u32 = u32::MAX;
+/// What a row's three numbers and its length usually take.
+const NUMBER_BYTES: usize = 6;
+/// What an origin takes beside its values, in its allocation and in [`KnownOrigins`].
+const ORIGIN_BYTES: usize = 40;
+
+/// The values of the resources and scopes in a table's packed chunks. Most pods are in many of them.
+#[derive(Default)]
+pub(super) struct KnownOrigins(Mutex<HashSet<Arc<[u8]>>>);
 
 pub(super) struct Dense {
     pub frame: Frame,
-    pub catalog: Catalog,
-    shared: Vec<Shared>,
-    /// Where each span's values start, and where the last one's end.
-    starts: Vec<usize>,
-    values: Vec<u8>,
+    pub layouts: Values,
+    /// Each with its layout.
+    origins: Vec<(u32, Arc<[u8]>)>,
+    /// Of the origins that no earlier chunk had.
+    new_origin_bytes: usize,
+    /// As in a part, but without their headers.
+    rows: Vec<u8>,
+    /// Where one row in [`MARKED_ROWS`] starts.
+    marks: Vec<usize>,
 }
 
 impl Dense {
     /// Keeps nothing of the rows' buffers.
-    pub fn new(mut all: Rows) -> Self {
+    pub fn new(mut all: Rows, known: &KnownOrigins) -> Self {
         all.rows.sort_by_key(|row| row.key);
-        let value_bytes = all.rows.iter().map(|row| row.length as usize - HEADER_BYTES).sum();
-        let mut values = Vec::with_capacity(value_bytes);
-        let mut starts = Vec::with_capacity(all.rows.len() + 1);
-        starts.push(0);
-        let mut frame = Frame::of(&all, |span_values| {
-            values.extend_from_slice(span_values);
-            starts.push(values.len());
+        let sizes = all.rows.iter().map(|row| row.length as usize - HEADER_BYTES + NUMBER_BYTES);
+        let mut rows = Vec::with_capacity(sizes.sum());
+        let mut marks = Vec::with_capacity(all.rows.len().div_ceil(MARKED_ROWS));
+        let mut frame = Frame::of(&all, |row, span| {
+            marks.extend(row.is_multiple_of(MARKED_ROWS).then_some(rows.len()));
+            let Shared { resource, scope, layout } = span.shared;
+            [resource, scope, layout].into_iter().for_each(|id| put_varint(&mut rows, id.into()));
+            put_bytes(&mut rows, span.values);
         });
         frame.traces.shrink_to_fit();
-        all.catalog.shrink_to_fit();
-        let shared = all.rows.iter().map(|row| row.shared).collect();
-        Self { frame, catalog: all.catalog, shared, starts, values }
+        rows.shrink_to_fit();
+
+        let mut known = known.0.lock();
+        let mut new_origin_bytes = 0;
+        let origins = (0..all.catalog.origins.values.len() as u32).map(|id| {
+            let (layout, values) = all.catalog.origin_values(id);
+            let kept = known.get_or_insert_with(values, |values| {
+                new_origin_bytes += values.len() + ORIGIN_BYTES;
+                values.into()
+            });
+            (layout, kept.clone())
+        });
+        let origins = origins.collect();
+        Self { frame, layouts: all.catalog.layouts.values, origins, new_origin_bytes, rows, marks }
     }
 
     /// Without the frame.
     pub fn memory_bytes(&self) -> usize {
-        let lists = size_of_val(&self.shared[..]) + size_of_val(&self.starts[..]);
-        self.catalog.memory_bytes() + lists + self.values.len()
+        let lists = size_of_val(&self.origins[..]) + size_of_val(&self.marks[..]);
+        self.layouts.memory_bytes() + self.new_origin_bytes + lists + self.rows.len()
     }
 
-    #[inline]
-    fn values_of(&self, row: usize) -> &[u8] {
-        &self.values[self.starts[row]..self.starts[row + 1]]
+    fn lists(&self) -> Lists<'_> {
+        Lists::of(&self.layouts, self.origins.iter().map(|(layout, values)| (*layout, &values[..])))
     }
 
-    pub fn column(&self, field: &Field) -> Column {
-        let spans = self.shared.iter().enumerate();
-        Column::of(field, &self.catalog, spans.map(|(row, &shared)| (shared, self.values_of(row))))
+    pub fn column(&self, field: &Field) -> Result<Column> {
+        self.lists().column(field, &self.rows, self.frame.len())
     }
 
     /// Adds the spans at `rows`, which rise, to `out`.
-    pub fn expand(&self, rows: &[u32], out: &mut Rows) {
-        let mut layouts = vec![UNSEEN; self.catalog.layouts.values.len()];
-        let mut origins = vec![UNSEEN; self.catalog.origins.values.len()];
-        let mut layout = |id: u32, catalog: &mut Catalog| match &mut layouts[id as usize] {
-            new @ &mut UNSEEN => {
-                *new = catalog.add_layout(self.catalog.layout(id));
-                *new
-            }
-            known => *known,
-        };
+    pub fn expand(&self, rows: &[u32], out: &mut Rows) -> Result<()> {
+        if rows.is_empty() {
+            return Ok(());
+        }
+        let mut lists = self.lists();
+        let mut input = &self.rows[..];
+        let mut unread = 0;
+        let mean_bytes = HEADER_BYTES + self.rows.len() / self.frame.len();
         out.rows.reserve(rows.len());
         for rows in rows.chunks(BUFFER_SPANS) {
-            let bytes = rows.iter().map(|&row| HEADER_BYTES + self.values_of(row as usize).len());
-            let mut buffer = Vec::with_capacity(bytes.sum());
+            let mut buffer = Vec::with_capacity(rows.len() * mean_bytes * 9 / 8);
             for (trace, row) in self.frame.with_traces(rows) {
-                let shared = self.shared[row as usize];
-                let [resource, scope] = [shared.resource, shared.scope].map(|id| {
-                    if origins[id as usize] == UNSEEN {
-                        let (origin_layout, values) = self.catalog.origin_values(id);
-                        let origin_layout = layout(origin_layout, &mut out.catalog);
-                        origins[id as usize] = out.catalog.add_origin_values(origin_layout, values);
-                    }
-                    origins[id as usize]
-                });
-                let layout = layout(shared.layout, &mut out.catalog);
+                let mark = row as usize / MARKED_ROWS;
+                if unread < mark * MARKED_ROWS {
+                    unread = mark * MARKED_ROWS;
+                    input = &self.rows[self.marks[mark]..];
+                }
+                for _ in std::mem::replace(&mut unread, row as usize + 1)..row as usize {
+                    lists.take_row(&mut input)?;
+                }
+                let (numbers, values) = lists.take_row(&mut input)?;
                 let offset = buffer.len();
                 self.frame.header(trace, row).put(&mut buffer);
-                buffer.extend_from_slice(self.values_of(row as usize));
-                out.push(trace.key, Shared { resource, scope, layout }, &buffer, offset);
+                buffer.extend_from_slice(values);
+                let shared = lists.shared(numbers, &mut out.catalog);
+                out.push(trace.key, shared, &buffer, offset);
             }
             out.buffers.push(buffer.into());
         }
+        Ok(())
     }
 }

@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use treering_core::{KeyRange, Result, budget};
 use treering_files::Weigh;
 
-use super::{chunk::posted, dense::Dense};
+use super::{dense::Dense, postings::Postings};
 use crate::{
     Column, Field, Filter, Place, Test, Value,
     record::{Slot, slots},
@@ -26,8 +26,7 @@ const FIELD_BYTES: usize = 80;
 
 struct Indexed {
     column: Arc<Column>,
-    /// Each token's low half above each row that has it, in order.
-    postings: OnceLock<Vec<u64>>,
+    postings: OnceLock<Postings>,
 }
 
 enum Body {
@@ -52,15 +51,19 @@ impl Parsed {
     }
 
     fn with_body(body: Body, chunk_bytes: Arc<AtomicUsize>) -> Self {
-        let (catalog, frame, body_bytes) = match &body {
+        let (layouts, frame, body_bytes) = match &body {
             Body::Rows(source) => {
                 let Rows { catalog, rows, .. } = &source.all;
-                (catalog, &source.frame, catalog.memory_bytes() + size_of_val(&rows[..]))
+                (
+                    &catalog.layouts.values,
+                    &source.frame,
+                    catalog.memory_bytes() + size_of_val(&rows[..]),
+                )
             }
-            Body::Packed(dense) => (&dense.catalog, &dense.frame, dense.memory_bytes()),
+            Body::Packed(dense) => (&dense.layouts, &dense.frame, dense.memory_bytes()),
         };
         let mut fields = foldhash::HashMap::default();
-        let layouts = (0..catalog.layouts.values.len() as u32).map(|id| catalog.layout(id));
+        let layouts = (0..layouts.len() as u32).map(|id| layouts.bytes(id));
         for Slot { place, key, .. } in layouts.flat_map(slots) {
             let field = || Field::new(place, String::from_utf8_lossy(key));
             fields.entry(Tokens::of(place, key)).or_insert_with(field);
@@ -79,14 +82,13 @@ impl Parsed {
         Self { body, longest_nanos, keys, fields, columns: Mutex::default(), chunk_bytes }
     }
 
-    /// Keeps nothing of the rows' buffers. The columns of `fields` are read while the spans are in the
-    /// processor's cache.
+    /// The columns of `fields` are read while the spans are in the processor's cache.
     pub async fn packed(
-        rows: Rows,
+        dense: Dense,
         fields: &[Field],
         chunk_bytes: Arc<AtomicUsize>,
     ) -> Result<Self> {
-        let parsed = Self::with_body(Body::Packed(Dense::new(rows).into()), chunk_bytes);
+        let parsed = Self::with_body(Body::Packed(dense.into()), chunk_bytes);
         for field in fields {
             budget::give_way().await;
             parsed.indexed(field)?;
@@ -102,7 +104,7 @@ impl Parsed {
     fn new_column(&self, field: &Field) -> Result<Arc<Column>> {
         match &self.body {
             Body::Rows(source) => source.column(field),
-            Body::Packed(dense) => Ok(Arc::new(dense.column(field))),
+            Body::Packed(dense) => dense.column(field).map(Arc::new),
         }
     }
 
@@ -163,26 +165,11 @@ impl Parsed {
         }
         let Some(indexed) = self.indexed(field)? else { return Ok(false) };
         let postings = indexed.postings.get_or_init(|| {
-            let column = &indexed.column;
-            let mut postings = Vec::new();
-            for row in 0..self.frame().len() {
-                for &code in column.codes(row) {
-                    let kind = column.values.kind(code);
-                    let bytes = column.values.bytes(code);
-                    if skips_zero && bytes.is_empty() {
-                        continue;
-                    }
-                    tokens.of_value(kind, bytes, |token| {
-                        postings.push(token.hash << 32 | row as u64)
-                    });
-                }
-            }
-            postings.sort_unstable();
-            postings.shrink_to_fit();
-            self.chunk_bytes.fetch_add(size_of_val(&postings[..]), Relaxed);
+            let postings = Postings::of(&indexed.column, self.frame().len(), tokens, skips_zero);
+            self.chunk_bytes.fetch_add(postings.memory_bytes(), Relaxed);
             postings
         });
-        rows.extend(wanted.iter().flat_map(|token| posted(postings, token.hash)));
+        wanted.iter().for_each(|token| postings.look_up(token.hash, rows));
         Ok(true)
     }
 
@@ -219,9 +206,8 @@ impl Source for Parsed {
 
     fn expand(&self, rows: &[u32], out: &mut Rows) -> Result<()> {
         match &self.body {
-            Body::Rows(source) => source.all.copy(rows, out),
+            Body::Rows(source) => source.expand(rows, out),
             Body::Packed(dense) => dense.expand(rows, out),
         }
-        Ok(())
     }
 }

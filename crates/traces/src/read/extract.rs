@@ -193,7 +193,7 @@ impl Extract {
                     && SPARSE_SHARE * rows.len() > front.frame.len()
                 {
                     scanned =
-                        ScannedRows { stored, block, front, values, parsed: Default::default() };
+                        ScannedRows { stored, block, front, values, plain: Default::default() };
                     &scanned
                 } else {
                     let mut all = Rows::default();

@@ -177,6 +177,11 @@ pub(crate) fn expand(frame: &Frame, mut values: &[u8], rows: &[u32], out: &mut R
     Ok(())
 }
 
+/// One field of all a block's spans, given its values after [`decode_bytes`].
+pub(crate) fn column(field: &Field, mut plain: &[u8], count: usize) -> Result<Column> {
+    Lists::take(&mut plain)?.column(field, plain, count)
+}
+
 impl Weigh for Front {
     fn weight_bytes(&self) -> usize {
         self.frame.memory_bytes() + self.services.weight_bytes() + self.statuses.weight_bytes()

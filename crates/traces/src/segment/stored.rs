@@ -12,14 +12,14 @@ use super::{
     block::{Block, BlockSource},
     dictionary::Dictionary,
     directory::{BlockEntry, Directory, Section},
-    row_block::{Front, expand},
+    row_block::{self, Front, expand},
     trace_table::TraceReader,
 };
 use crate::{
     Column, Field, Filter, Place, Test, Values,
     rows::Rows,
     service::ODD_SERVICE,
-    source::{Frame, RowSource, Source},
+    source::{Frame, Source},
     summary::{FLUSHED, FORMAT_1_SEGMENT, SEGMENT},
 };
 
@@ -272,14 +272,14 @@ impl Decoded {
     }
 }
 
-/// A block of rows with its values, whose columns are kept in the cache. All its rows are parsed
+/// A block of rows with its values, whose columns are kept in the cache. It is decompressed
 /// for the first column that is not there.
 pub(crate) struct ScannedRows<'a> {
     pub stored: &'a Stored,
     pub block: u32,
     pub front: &'a Front,
     pub values: &'a [u8],
-    pub parsed: OnceLock<Result<RowSource>>,
+    pub plain: OnceLock<Result<Vec<u8>>>,
 }
 
 impl Source for ScannedRows<'_> {
@@ -288,7 +288,7 @@ impl Source for ScannedRows<'_> {
     }
 
     fn column(&self, field: &Field) -> Result<Arc<Column>> {
-        let Self { stored, block, front, values, parsed } = self;
+        let Self { stored, block, front, values, plain } = self;
         if stored.is_in_front(*block, field) {
             return front.column(field);
         }
@@ -300,12 +300,9 @@ impl Source for ScannedRows<'_> {
         if let Some(column) = files.derived(file, extent, id as u32) {
             return Ok(column);
         }
-        let parsed = parsed.get_or_init(|| {
-            let mut all = Rows::default();
-            let rows = Vec::from_iter(0..front.frame.len() as u32);
-            expand(&front.frame, values, &rows, &mut all).map(|()| RowSource::new(all))
-        });
-        let column = parsed.as_ref().map_err(Clone::clone)?.new_column(field);
+        let plain = plain.get_or_init(|| decode_bytes(&mut &values[..]));
+        let plain = plain.as_ref().map_err(Clone::clone)?;
+        let column = row_block::column(field, plain, front.frame.len())?;
         Ok(files.keep_derived(file, extent, id as u32, column))
     }
 }
