@@ -84,4 +84,4 @@ The same 16 nodes and 40 busy loops, in this order. All took 26 queries a second
 | Shedding, which undercounts answers' CPU | 17.0 | 3.4 s | 55% | 2.3 |
 | Admission | 25.6 | 4.4 s | 0.7% | 0 |
 
-**Still unexplained:** in that overload followers were asked to stand in 24 times for each answer, and seldom did. They may have had lines themselves, or not have been warm. No counter tells which.
+**Still unexplained:** in that overload followers were asked to stand in 24 times for each answer, and seldom did. They may have had lines themselves, or not have been warm. No counter told which. [Room by pace](room-by-pace.md) goes on from here.

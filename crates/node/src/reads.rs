@@ -12,7 +12,7 @@ use treering_engine::{Databases, Scope, Snapshot};
 use treering_files::Cache;
 use treering_map::{Lease, Map, MemberId, Placement, timers::READ_DEADLINE};
 
-use super::Node;
+use super::{Node, reader::Reader};
 
 /// The generation from which maps have all that a query must see.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -21,6 +21,8 @@ pub struct Basis(u64);
 /// The databases, on a node whose map has reached a query's [`Basis`].
 pub struct Reading {
     node: Node,
+    /// Those that its task was to read.
+    keys: KeySet,
     /// The owners are busy, so followers are asked for unflushed records first.
     pub spares_owners: bool,
 }
@@ -92,11 +94,12 @@ impl Node {
         }
     }
 
-    pub async fn reading(&self, Basis(generation): Basis) -> Result<Reading> {
+    /// Begins a task on some `keys`. This mostly waits, and computes next to nothing.
+    pub async fn reading(&self, Basis(generation): Basis, keys: &KeySet) -> Result<Reading> {
         let reached = self.0.cx.view.poll_until(|seen| seen.map.generation >= generation);
         within(READ_DEADLINE, "the map that the querier has", reached).await?;
-        self.0.writer.note_arrival();
-        Ok(Reading { node: self.clone(), spares_owners: false })
+        self.0.writer.begin_task(keys).await;
+        Ok(Reading { node: self.clone(), keys: keys.clone(), spares_owners: false })
     }
 }
 
@@ -106,16 +109,24 @@ impl Reading {
     pub fn basis(&self) -> Basis {
         Basis(self.node.map().changed)
     }
+
+    /// A read beyond the task's keys has had no proof.
+    fn reader_of(&self, keys: &KeySet) -> &Reader {
+        if keys.intersect(&self.keys) != *keys {
+            self.node.0.writer.note_arrival();
+        }
+        &self.node.0.reader
+    }
 }
 
 #[async_trait]
 impl Databases for Reading {
     async fn snapshots(&self, query: &Query, selection: Selection) -> Result<Vec<Snapshot>> {
-        self.node.0.reader.snapshots(query, selection, self.spares_owners).await
+        self.reader_of(&selection.keys).snapshots(query, selection, self.spares_owners).await
     }
 
     async fn changes(&self, query: &Query, scope: &Scope) -> Result<Option<Survey>> {
-        self.node.0.reader.changes(query, scope).await.map(Some)
+        self.reader_of(&scope.keys).changes(query, scope).await.map(Some)
     }
 
     fn cache(&self) -> Option<Cache> {
@@ -128,16 +139,15 @@ impl Databases for Node {
     async fn snapshots(&self, query: &Query, selection: Selection) -> Result<Vec<Snapshot>> {
         let selection = &selection;
         let read = |basis| async move {
-            self.reading(basis).await?.snapshots(query, selection.clone()).await
+            self.reading(basis, &selection.keys).await?.snapshots(query, selection.clone()).await
         };
         self.read(query, read).await
     }
 
     async fn changes(&self, query: &Query, scope: &Scope) -> Result<Option<Survey>> {
-        self.read(
-            query,
-            |basis| async move { self.reading(basis).await?.changes(query, scope).await },
-        )
+        self.read(query, |basis| async move {
+            self.reading(basis, &scope.keys).await?.changes(query, scope).await
+        })
         .await
     }
 }

@@ -222,9 +222,11 @@ impl Job {
 
     async fn run_here(&self, share: Share) -> Result<Reply> {
         let Self { here, query, .. } = self;
+        let assignment = self.assignment(&share);
+        let reading = here.reading(&assignment).await?;
         self.held(
             &share.keys,
-            query.spawn(here.clone().run(query.clone(), self.assignment(&share))).await?,
+            query.spawn(here.clone().run(query.clone(), reading, assignment)).await?,
         )
     }
 

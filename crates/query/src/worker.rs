@@ -81,10 +81,12 @@ impl Worker {
             }
             Request::SpareRoom(keys, signal) => self.has_spare_room(&keys, signal, rank).await,
             Request::Task(assignment) => {
+                // Not yet on an account, where this wait would cost the task one more turn on a core.
+                let reading = self.reading(&assignment).await?;
                 let budget = self.budget.clone();
                 let account = budget.query(rank);
                 account.expect(least_cost(assignment.workers));
-                let reply = account.run(self.serve(*assignment)).await?;
+                let reply = account.run(self.serve(reading, *assignment)).await?;
                 return Ok(budget.hold_until_sent(reply));
             }
         };
@@ -93,7 +95,7 @@ impl Worker {
     }
 
     /// Runs a task that another node sent, on the current account.
-    async fn serve(self, assignment: Assignment) -> Bytes {
+    async fn serve(self, reading: Reading, assignment: Assignment) -> Bytes {
         let budget = self.budget.clone();
         let tenant = assignment.tenant.clone();
         let query = Query::new(tenant.clone(), assignment.limits)
@@ -107,7 +109,7 @@ impl Worker {
             count_cpu("cancelled_task", cpu_seconds(&query) - used_before.as_secs_f64());
         });
         // Its querier cancels it, unless that is cut off or paused.
-        let result = query.until_deadline(self.run(query.clone(), assignment)).await;
+        let result = query.until_deadline(self.run(query.clone(), reading, assignment)).await;
         // It may notice that and fail before it is dropped, and nobody waits for that reply.
         if !Account::current().is_some_and(|account| account.is_refused()) {
             ScopeGuard::into_inner(cancelled);
@@ -117,7 +119,19 @@ impl Worker {
         encode_reply(result.flatten(), query.stats(), budget.credit())
     }
 
-    pub(super) async fn run(self, query: Query, assignment: Assignment) -> Result<Bytes> {
+    /// It must come before the task can join another's run, which then has the task's map and proof too.
+    pub(super) async fn reading(&self, assignment: &Assignment) -> Result<Reading> {
+        let mut reading = self.node.reading(assignment.basis, &assignment.keys).await?;
+        reading.spares_owners = assignment.is_moved;
+        Ok(reading)
+    }
+
+    pub(super) async fn run(
+        self,
+        query: Query,
+        reading: Reading,
+        assignment: Assignment,
+    ) -> Result<Bytes> {
         let node = self.node.clone();
         let keys = assignment.keys.clone();
         let before = query.used_by_now();
@@ -125,17 +139,19 @@ impl Worker {
         let used = || query.used_by_now() - before;
         let has_queued = self.budget.credit().waiting > 0;
         defer!(node.note_query_cost(&query.stats().databases, &keys, used(), has_queued));
-        let task = self.compute(&query, assignment);
+        let task = self.compute(&query, reading, assignment);
         match Account::current() {
             Some(account) => account.in_kept_room(task).await,
             None => task.await,
         }
     }
 
-    async fn compute(self, query: &Query, assignment: Assignment) -> Result<Bytes> {
-        // Before the task can join another's run, which then has that map too.
-        let mut reading = self.node.reading(assignment.basis).await?;
-        reading.spares_owners = assignment.is_moved;
+    async fn compute(
+        self,
+        query: &Query,
+        reading: Reading,
+        assignment: Assignment,
+    ) -> Result<Bytes> {
         let surroundings = Arc::new(Surroundings { worker: self, reading, assignment });
         let Surroundings { worker, assignment, .. } = &*surroundings;
         let mut restarts = 0;

@@ -72,7 +72,7 @@ pub async fn snapshots(
     spares_owners: bool,
 ) -> Result<Vec<Snapshot>> {
     let read = |basis| async move {
-        let mut reading = node.reading(basis).await?;
+        let mut reading = node.reading(basis, &selection.keys).await?;
         reading.spares_owners = spares_owners;
         reading.snapshots(query, selection.clone()).await
     };

@@ -199,7 +199,7 @@ fn a_helper_with_an_old_map_reads_all_that_its_worker_has_seen() {
         let helping = helper.node().unwrap();
         let begin = async move {
             let basis = node.read(&Query::default(), async |basis| Ok(basis)).await.unwrap();
-            node.reading(basis).await.unwrap()
+            node.reading(basis, &KeySet::all()).await.unwrap()
         };
         let reading = worker.run(begin).await.unwrap();
         clients.avoided.lock().insert(helper.machine);
@@ -211,7 +211,7 @@ fn a_helper_with_an_old_map_reads_all_that_its_worker_has_seen() {
         let basis = reading.basis();
         helper.resume();
         let help = helper.run(async move {
-            let reading = helping.reading(basis).await?;
+            let reading = helping.reading(basis, &wanted.keys).await?;
             let snapshots = reading.snapshots(&Query::default(), wanted.clone()).await?;
             try_join_all(snapshots.iter().map(|snapshot| toy::read(snapshot, &wanted))).await
         });

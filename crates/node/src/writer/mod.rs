@@ -75,6 +75,8 @@ pub(crate) struct Writer {
     delays: Mutex<Lapses>,
     /// How many tasks and calls have come to read, from one. See [`Self::note_arrival`].
     arrivals: std::sync::atomic::AtomicU64,
+    /// How many of those a read of any database needs a proof for.
+    owed_arrivals: std::sync::atomic::AtomicU64,
     pub demand: Demand,
     pub spilled: Demand,
     pub followers: Arc<Followers>,
@@ -87,6 +89,7 @@ impl Writer {
         let shared = Arc::new(Shared::new(cx.clone()));
         Self {
             arrivals: 1.into(),
+            owed_arrivals: 1.into(),
             demand: Demand::default(),
             spilled: Demand::default(),
             followers: Arc::new(Followers::new(shared.clone())),

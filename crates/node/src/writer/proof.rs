@@ -5,8 +5,9 @@
 //! Failing that, it stores a slot, which a standby that serves would have sealed out. If the store
 //! takes no writes either, it reads its manifest, which such a standby would have claimed.
 //!
-//! One proof serves all the reads of every task and call that had arrived when it began. A read needs a
-//! new one if *any* has arrived since, because tasks share their runs and scans.
+//! One proof serves all the reads of every task and call that had arrived when it began. Tasks share their
+//! runs and scans, so a read needs a proof for *every* task that has begun on its keys. A task therefore waits
+//! for its proof before it begins, and its reads, however many, then seldom wait again.
 
 use std::{
     collections::BTreeSet,
@@ -15,13 +16,13 @@ use std::{
     time::Duration,
 };
 
-use futures::future::join;
-use tokio::time::sleep;
+use futures::future::{join, join_all};
+use tokio::time::{sleep, timeout};
 use treering_context::{
     Context,
     rounds::{Rounds, Spacing},
 };
-use treering_core::{DatabaseId, Result};
+use treering_core::{DatabaseId, KeySet, Result};
 use treering_database::{Database, manifest::Stored};
 use treering_map::{
     Holding, Lease, Map, MemberId, Token,
@@ -138,18 +139,43 @@ impl Writer {
         self.cx.call(address, &Request::Vouch(leases), PING_TIMEOUT).await.unwrap_or_default()
     }
 
-    /// Notes that a task or a call has come, whose reads must see all that is acknowledged by now.
+    /// Notes that a call has come, whose reads of any database must see all that is acknowledged by now.
     pub fn note_arrival(&self) {
-        self.arrivals.fetch_add(1, SeqCst);
+        let arrival = self.arrivals.fetch_add(1, SeqCst) + 1;
+        self.owed_arrivals.fetch_max(arrival, SeqCst);
+    }
+
+    /// Notes that a task has come, whose reads of these `keys` must see all that is acknowledged by now.
+    /// It waits a little for the standbys' words, since without them the task would make others' reads wait.
+    pub async fn begin_task(&self, keys: &KeySet) {
+        let arrival = self.arrivals.fetch_add(1, SeqCst) + 1;
+        let map = self.cx.view.map();
+        // Any proof of a tenure that does not serve yet will begin after now.
+        let mut tenures = self.all_tenures();
+        tenures.retain(|tenure| {
+            let placement = map.database(tenure.target.database);
+            tenure.database().is_some() && placement.is_none_or(|it| keys.overlaps(it.bounds.keys))
+        });
+        let vouched = tenures.iter().map(async |tenure| {
+            map.database(tenure.target.database).filter(|placement| placement.is_current(&map))?;
+            tenure.database()?.confirmed().await.ok()?;
+            let proven = self.until_vouched(tenure, arrival).await.ok()?;
+            Some(tenure.proven_arrivals.fetch_max(proven, SeqCst))
+        });
+        _ = timeout(WORD_WITHIN, join_all(Vec::from_iter(vouched))).await;
+        for tenure in &tenures {
+            tenure.owed_arrivals.fetch_max(arrival, SeqCst);
+        }
     }
 
     /// Ends once it is certain that no standby on this node's map, or an earlier one, had served before
-    /// the last [arrival](Self::note_arrival).
+    /// the last [call](Self::note_arrival) came, or any [task](Self::begin_task) that has begun on its keys.
     pub(super) async fn prove(&self, tenure: &Tenure, database: &Database) -> Result<()> {
-        let arrivals = self.arrivals.load(SeqCst);
-        if tenure.proven_arrivals.load(SeqCst) >= arrivals {
+        let owed = self.owed_arrivals.load(SeqCst).max(tenure.owed_arrivals.load(SeqCst));
+        if tenure.proven_arrivals.load(SeqCst) >= owed {
             return Ok(());
         }
+        let arrivals = self.arrivals.load(SeqCst);
         let slot = async {
             sleep(WORD_WITHIN).await;
             tracing::debug!(database = %tenure.target.database, "a read waits for a slot");

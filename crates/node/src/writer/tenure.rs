@@ -50,6 +50,8 @@ pub(super) struct Tenure {
     pub vouched_at: parking_lot::Mutex<Duration>,
     /// How many of the node's arrivals had come when its latest proof began.
     pub proven_arrivals: std::sync::atomic::AtomicU64,
+    /// How many of them its reads need a proof for, because of tasks on its keys.
+    pub owed_arrivals: std::sync::atomic::AtomicU64,
     /// Whether the manifest still had this token.
     pub manifest_checks: Rounds<bool>,
     /// The database, which holds its memory until it has closed.
@@ -68,6 +70,7 @@ impl Tenure {
             fenced: Default::default(),
             vouched_at: Default::default(),
             proven_arrivals: Default::default(),
+            owed_arrivals: Default::default(),
             manifest_checks: Default::default(),
             opened: Default::default(),
         }
