@@ -65,6 +65,15 @@ impl Accumulator {
         self.add_from(0, values);
     }
 
+    /// Adds a column of sums, each of so many values. It must itself be a sum.
+    pub fn add_sums(&mut self, sums: &[f64], values_in_each: u64) {
+        debug_assert_eq!(self.aggregation, Aggregation::Sum);
+        self.add(sums);
+        for (count, &sum) in self.counts.iter_mut().zip(sums) {
+            *count += u64::from(!is_absent(sum)) * (values_in_each - 1);
+        }
+    }
+
     /// Adds one value to one step.
     #[inline]
     pub fn add_at(&mut self, step: usize, value: f64) {

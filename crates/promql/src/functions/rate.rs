@@ -74,48 +74,102 @@ impl Change {
         }
         None
     }
+
+    /// Adds to a column the changes of a sum of series that never fall, as if none were near zero.
+    pub fn add_column_of_sum(
+        self,
+        sums: Samples<'_>,
+        (ends, width): (Grid, i64),
+        frames: &mut Frames,
+        out: &mut [f64],
+    ) {
+        for (frame, out) in frames.of(self, sums, ends, width).iter().zip(out) {
+            let change = sums.floats[frame.last] - sums.floats[frame.first];
+            *out =
+                if frame.first == frame.last { ABSENT } else { *out + change * frame.reach.whole };
+        }
+    }
+
+    /// Adds what [`Self::add_column_of_sum`] overstates for one of those series, negated.
+    #[inline]
+    pub fn add_losses_near_zero(
+        self,
+        samples: Samples<'_>,
+        (ends, width): (Grid, i64),
+        frames: &mut Frames,
+        out: &mut [f64],
+    ) {
+        let floats = samples.floats;
+        // A reach is at most 1.1 gaps, so a window is near zero only if it starts below twice the largest rise.
+        if floats[0] >= 2.0 * (floats[floats.len() - 1] - floats[0]) {
+            return;
+        }
+        let rises = floats.array_windows().map(|[before, now]| now - before);
+        let largest_rise =
+            rises.fold(0.0, |largest, rise| if rise > largest { rise } else { largest });
+        let near_zero = floats.partition_point(|&value| value < 2.0 * largest_rise);
+        if near_zero == 0 {
+            return;
+        }
+        for (frame, out) in frames.of(self, samples, ends, width).iter().zip(out) {
+            if frame.first >= near_zero {
+                break;
+            } else if frame.first != frame.last {
+                let first = floats[frame.first];
+                let change = floats[frame.last] - first;
+                *out += change * (frame.reach.factor(self, first, change) - frame.reach.whole);
+            }
+        }
+    }
 }
 
 /// Finds the changes of many series that never fall from the ends of a window, with no other sample.
 pub struct RisingRates {
     kind: Change,
     ends: Box<Ends>,
+    factors: Vec<f64>,
     rates: Vec<f64>,
 }
 
 impl RisingRates {
     pub fn new(kind: Change) -> Self {
-        Self { kind, ends: Box::default(), rates: Vec::new() }
+        Self { kind, ends: Box::default(), factors: Vec::new(), rates: Vec::new() }
     }
 
     /// Gives each series' labels' number, and its value in `(end - width, end]`, which may be absent.
     /// The values have the very bits that [`Change::column`] would give.
     pub fn at(&mut self, series: &Rising<'_>, end: i64, width: i32) -> (&[u32], &[f64]) {
-        let count = series.find_ends(end - i64::from(width), end, &mut self.ends);
+        series.find_ends(end - i64::from(width), end, &mut self.ends);
         let kind = self.kind;
         let ends = &*self.ends;
-        let reach = |at: usize| {
-            let sampled = width.wrapping_sub(ends.before_ms[at]).wrapping_sub(ends.after_ms[at]);
-            let millis =
-                [ends.before_ms[at].into(), sampled.into(), ends.after_ms[at].into(), width.into()];
-            Reach::of(kind, millis, ends.gaps[at].into())
+        let reach = |frame: usize| {
+            let before = ends.before_ms[frame];
+            let after = ends.after_ms[frame];
+            let sampled = width.wrapping_sub(before).wrapping_sub(after);
+            let millis = [before.into(), sampled.into(), after.into(), width.into()];
+            Reach::of(kind, millis, ends.gaps[frame].into())
         };
-        self.rates.resize(count.min(ends.gaps.len()), 0.0);
-        // This loop has no branch, and so divides for several series at once.
-        for (at, rate) in self.rates.iter_mut().enumerate() {
-            *rate = ends.change[at] * reach(at).whole;
+        self.factors.resize(ends.frame_count.min(ends.gaps.len()), 0.0);
+        // This loop has no branch, and so divides for several frames at once.
+        for (frame, factor) in self.factors.iter_mut().enumerate() {
+            *factor = reach(frame).whole;
         }
+        self.rates.resize(ends.series_count.min(ends.first.len()), 0.0);
         for (at, rate) in self.rates.iter_mut().enumerate() {
+            let frame = usize::from(ends.frames[at]);
+            let gaps = ends.gaps[frame];
             let first = ends.first[at];
             let change = ends.change[at];
-            if ends.gaps[at] == 0 {
-                *rate = ABSENT;
-            } else if first * f64::from(ends.gaps[at]) < 3.0 * change {
+            *rate = if gaps == 0 {
+                ABSENT
+            } else if first * f64::from(gaps) < 3.0 * change {
                 // A reach is at most 1.1 gaps, so only these can be near zero.
-                *rate = change * reach(at).factor(kind, first, change);
-            }
+                change * reach(frame).factor(kind, first, change)
+            } else {
+                change * self.factors[frame]
+            };
         }
-        (&ends.labels_numbers[..count], &self.rates)
+        (&ends.labels_numbers[..self.rates.len()], &self.rates)
     }
 }
 

@@ -10,7 +10,7 @@ use treering_core::{LabelsRef, METRIC_NAME, Query, Result, TimeRange, budget, wi
 use treering_engine::Shard;
 use treering_metrics::{self as metrics, Needs, Part, Rising};
 
-use super::{Context, Reduce, Scan, replicas, rising::Tally};
+use super::{Context, Reduce, Scan, bundles::Bundles, replicas, rising::Tally};
 use crate::{notes::Notes, values::Values};
 
 /// Enough parts to keep the cores busy.
@@ -43,6 +43,7 @@ struct Seat<'a> {
     reduce: Reduce,
     context: Context,
     values: Values,
+    bundles: Option<Bundles>,
     /// The position in `reduce` of the group that a number of labels belongs to.
     known: Vec<Option<(u32, u32)>>,
     /// No other part has groups to share with it.
@@ -110,6 +111,11 @@ impl Job {
             let Some(series) = reader.next_besides(take).await? else { break };
             for seat in &mut seats {
                 let group = seat.known_group(series.labels_number);
+                if let Some((bundles, group)) = seat.bundles.as_mut().zip(group)
+                    && bundles.take(&series, group, &mut seat.reduce)?
+                {
+                    continue;
+                }
                 seat.context.has_checked_labels = seat.is_alone && group.is_some();
                 let Seat { member: Member { scan, .. }, values, context, .. } = seat;
                 if !series.others.is_empty() {
@@ -129,6 +135,9 @@ impl Job {
                     seat.reduce.shrink(query).await?;
                 }
             }
+        }
+        for Seat { bundles, reduce, .. } in &mut seats {
+            bundles.iter_mut().for_each(|bundles| bundles.empty_into(reduce));
         }
         for (tally, seat) in tallies.into_iter().zip(&mut seats) {
             tally.finish(query, &part, &mut seat.reduce, &mut seat.context.notes)?;
@@ -151,6 +160,7 @@ impl Member {
             reduce,
             context,
             values: Values::default(),
+            bundles: Bundles::new(query, &self.scan, &self.empty),
             known: vec![None; known_groups(part)],
             is_alone,
         }
@@ -186,7 +196,9 @@ impl Seat<'_> {
 
     /// Takes in the column that was made of a series whose group is not known.
     fn add(&mut self, query: &Query, labels: LabelsRef<'_>, number: u32) -> Result<()> {
-        let Self { member, reduce, context: Context { notes, .. }, values, known, is_alone } = self;
+        let Self {
+            member, reduce, context: Context { notes, .. }, values, known, is_alone, ..
+        } = self;
         let place = number as usize & (known.len() - 1);
         match reduce.overflow(&labels).filter(|_| !*is_alone) {
             None => {

@@ -1,6 +1,7 @@
 //! The half of a query that runs beside the data, and the messages that reach it.
 
 mod budget;
+mod bundles;
 mod cardinality;
 mod copy;
 mod edges;

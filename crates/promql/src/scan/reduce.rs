@@ -143,6 +143,11 @@ impl Reduce {
         Ok(())
     }
 
+    /// Takes in the sums of so many series' rates, for a group that has had another such series.
+    pub fn add_sums_at(&mut self, group: usize, sums: &[f64], series: u64) {
+        self.groups.at(group).floats.add_sums(sums, series);
+    }
+
     /// Takes in the aggregate of some series of rates that have these labels.
     pub fn add_rates(
         &mut self,

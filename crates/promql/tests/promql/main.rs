@@ -7,6 +7,7 @@ mod generated;
 mod kept;
 mod mixins;
 mod pairs;
+mod scraped_together;
 mod script;
 mod shared_scans;
 mod standing;

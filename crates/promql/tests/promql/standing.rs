@@ -124,7 +124,7 @@ impl World {
     }
 }
 
-fn points(data: Data) -> BTreeMap<(Labels, i64), f64> {
+pub fn points(data: Data) -> BTreeMap<(Labels, i64), f64> {
     let all = match data {
         Data::Vector(all) => {
             Vec::from_iter(all.into_iter().map(|(labels, value)| (labels, vec![(0, value)])))

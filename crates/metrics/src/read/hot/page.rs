@@ -4,6 +4,8 @@
 //! are scraped as often, so their newest samples lie in the same row or the next, as do the first
 //! samples of a window. With a list for each series, each of those was a cache miss of its own.
 
+use std::ops::Range;
+
 use crate::{STALE_NAN, is_stale};
 
 /// No power of two, or the rows of one series would all fall into one set of the processor's cache.
@@ -93,7 +95,58 @@ pub struct Column<'a> {
     ring: Ring,
 }
 
+/// Where a series has the samples on either side of a window's start and end. Another series that has
+/// the same times in the same rows has the same samples within that window.
+pub struct Edges {
+    oldest_row: u32,
+    len: u32,
+    /// The first cell of each row, in order. Where there is no sample outside, the one inside stands twice.
+    rows: [usize; 4],
+    times: [Offset; 4],
+}
+
+impl Edges {
+    /// No series has these.
+    pub const NONE: Self = Self { oldest_row: u32::MAX, len: 0, rows: [0; 4], times: [0; 4] };
+
+    /// Of the first and the last sample within the window.
+    #[inline(always)]
+    pub fn inner_times(&self) -> [Offset; 2] {
+        [self.times[1], self.times[2]]
+    }
+}
+
 impl Column<'_> {
+    /// The edges of a window that has these `samples`.
+    #[inline(always)]
+    pub fn edges(&self, Range { start, end }: Range<usize>) -> Edges {
+        if start >= end {
+            return Edges::NONE;
+        }
+        let Ring { oldest_row, len, .. } = self.ring;
+        let row = |sample| self.cell(sample) - self.series;
+        let rows =
+            [row(start.saturating_sub(1)), row(start), row(end - 1), row(end.min(self.len() - 1))];
+        let time = |edge: usize| self.page.times[rows[edge] + self.series];
+        Edges { oldest_row, len, rows, times: [time(0), time(1), time(2), time(3)] }
+    }
+
+    #[inline(always)]
+    pub fn has(&self, edges: &Edges) -> bool {
+        let agrees =
+            |edge: usize| self.page.times[edges.rows[edge] + self.series] == edges.times[edge];
+        self.ring.oldest_row == edges.oldest_row
+            && self.ring.len == edges.len
+            && agrees(0) & agrees(1) & agrees(2) & agrees(3)
+    }
+
+    /// The first and the last value within a window whose edges it [has](Self::has), or else zeros.
+    #[inline(always)]
+    pub fn inner_values(&self, edges: &Edges) -> [f64; 2] {
+        let value = |edge: usize| self.page.values.get(edges.rows[edge] + self.series);
+        if edges.len == 0 { [0.0; 2] } else { [value(1), value(2)] }
+    }
+
     #[inline(always)]
     pub fn len(&self) -> usize {
         self.ring.len as usize

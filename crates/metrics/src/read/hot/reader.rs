@@ -6,7 +6,7 @@ use treering_core::{LabelsRef, Query};
 
 use super::{
     decoded::Shared,
-    page::{Column, Offset, PAGE_SERIES, Page},
+    page::{Column, Edges, Offset, PAGE_SERIES, Page},
 };
 use crate::{
     read::{Series, part::never_falls},
@@ -35,13 +35,20 @@ pub type TakeRising<'a, 'b> = Option<&'a mut (dyn FnMut(&Rising<'_>) + Send + 'b
 
 /// The first and the last sample that each of some [`Rising`] series has in one window. The
 /// lists are apart so that arithmetic on them is vectorised.
+///
+/// Neighbours that were scraped together have their samples at the same times, and share a *frame*.
 pub struct Ends {
-    /// One less than the number of samples. With 0 there may be none, and the times and values say nothing.
+    /// How much of the lists by series is filled, and of those by frame.
+    pub series_count: usize,
+    pub frame_count: usize,
+    /// By frame: one less than the number of samples. With 0 there may be none, and the times and values say nothing.
     pub gaps: [i32; PAGE_SERIES],
-    /// From the window's start to the first sample.
+    /// By frame: from the window's start to the first sample.
     pub before_ms: [i32; PAGE_SERIES],
-    /// From the last sample to the window's end.
+    /// By frame: from the last sample to the window's end.
     pub after_ms: [i32; PAGE_SERIES],
+    /// By series, as are the rest.
+    pub frames: [u8; PAGE_SERIES],
     pub first: [f64; PAGE_SERIES],
     pub change: [f64; PAGE_SERIES],
     /// Series of one part that have the same number have the same labels.
@@ -52,9 +59,12 @@ pub struct Ends {
 impl Default for Ends {
     fn default() -> Self {
         Self {
+            series_count: 0,
+            frame_count: 0,
             gaps: [0; _],
             before_ms: [0; _],
             after_ms: [0; _],
+            frames: [0; _],
             first: [0.0; _],
             change: [0.0; _],
             labels_numbers: [0; _],
@@ -85,30 +95,35 @@ impl Hint {
 }
 
 impl Rising<'_> {
-    /// Finds the ends of the window `(start_ms, end_ms]`, which lies within the query's time. Returns
-    /// the number of series, which is how much of each list it has filled.
-    pub fn find_ends(&self, start_ms: i64, end_ms: i64, ends: &mut Ends) -> usize {
+    /// Finds the ends of the window `(start_ms, end_ms]`, which lies within the query's time.
+    pub fn find_ends(&self, start_ms: i64, end_ms: i64, ends: &mut Ends) {
         let HotPart { shared, window, .. } = self.part;
         let start = shared.offset(start_ms);
         let end = shared.offset(end_ms);
         let retained_after = start.max(shared.offset(window.first - 1));
         let mut hint = ends.hint;
+        let mut edges = Edges::NONE;
+        let mut frame_count = 0;
         for (at, &series) in (0..PAGE_SERIES).zip(self.series) {
             let column = self.page.column(series);
-            let samples = hint.find(column, retained_after, end);
-            ends.gaps[at] = samples.len().saturating_sub(1) as i32;
-            ends.labels_numbers[at] = column.labels_number();
-            if ends.gaps[at] > 0 {
-                let (first_time, first) = column.sample(samples.start);
-                let (last_time, last) = column.sample(samples.end - 1);
-                ends.before_ms[at] = first_time - start;
-                ends.after_ms[at] = end - last_time;
-                ends.first[at] = first;
-                ends.change[at] = last - first;
+            if !column.has(&edges) {
+                let samples = hint.find(column, retained_after, end);
+                ends.gaps[frame_count] = samples.len().saturating_sub(1) as i32;
+                edges = column.edges(samples);
+                let [first_time, last_time] = edges.inner_times();
+                ends.before_ms[frame_count] = first_time.wrapping_sub(start);
+                ends.after_ms[frame_count] = end.wrapping_sub(last_time);
+                frame_count += 1;
             }
+            let [first, last] = column.inner_values(&edges);
+            ends.frames[at] = (frame_count - 1) as u8;
+            ends.labels_numbers[at] = column.labels_number();
+            ends.first[at] = first;
+            ends.change[at] = last - first;
         }
         ends.hint = hint;
-        self.series.len()
+        ends.frame_count = frame_count;
+        ends.series_count = self.series.len();
     }
 }
 
