@@ -62,12 +62,15 @@ impl Bundles {
         })
     }
 
+    pub fn steps(&self) -> usize {
+        self.windows.0.len
+    }
+
     /// Takes a series of one of the groups of `reduce`, unless it returns false.
     #[inline]
     pub fn take(&mut self, series: &Series<'_>, group: usize, reduce: &mut Reduce) -> Result<bool> {
-        let steps = self.windows.0.len;
         let Series { times, values, .. } = *series;
-        let suits = steps > times.len()
+        let suits = self.steps() > times.len()
             && series.never_falls
             && series.skipped.is_empty()
             && series.histograms.is_empty()
@@ -94,7 +97,7 @@ impl Bundles {
     }
 
     fn open_bundle(&mut self, group: usize) -> Result<usize> {
-        let steps = self.windows.0.len;
+        let steps = self.steps();
         if self.open == self.bundles.len() {
             // It has fewer samples than steps.
             self.charge.add(2 * steps * size_of::<f64>())?;

@@ -114,6 +114,7 @@ impl Job {
                 if let Some((bundles, group)) = seat.bundles.as_mut().zip(group)
                     && bundles.take(&series, group, &mut seat.reduce)?
                 {
+                    seat.context.budget.pace(bundles.steps()).await?;
                     continue;
                 }
                 seat.context.has_checked_labels = seat.is_alone && group.is_some();
