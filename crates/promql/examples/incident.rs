@@ -71,17 +71,15 @@ impl Pod {
                 (label, value),
             ])
         };
-        // A shard has a quarter of each pod's series.
-        let is_here = |number: &u64| mix(seed, 100 + number).is_multiple_of(4);
-        let requests = (0..24).filter(is_here).map(|number| {
+        // A shard has all the series of a quarter of the pods.
+        let is_here = mix(seed, 100).is_multiple_of(4);
+        let requests = (0..24).filter(|_| is_here).map(|number| {
             labels("requests_total", "code", (200 + number % 4 * 100).to_string(), number / 4)
         });
-        let buckets =
-            (0..72).filter(|number| job < FAILING_SERVICES && is_here(number)).map(|number| {
-                let bound =
-                    if number % 12 == 11 { "+Inf".into() } else { (number % 12).to_string() };
-                labels("wait_bucket", "le", bound, number / 12)
-            });
+        let buckets = (0..72).filter(|_| job < FAILING_SERVICES && is_here).map(|number| {
+            let bound = if number % 12 == 11 { "+Inf".into() } else { (number % 12).to_string() };
+            labels("wait_bucket", "le", bound, number / 12)
+        });
         Self { seed, born_ms, series: requests.chain(buckets).collect() }
     }
 
