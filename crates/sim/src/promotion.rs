@@ -428,6 +428,39 @@ fn nor_on_the_word_that_the_standby_gave_for_earlier_reads() {
     }
 }
 
+/// A later task may share an earlier one's run, and so its reads.
+#[test]
+fn a_tasks_reads_need_no_more_words_until_another_has_begun_without_one() {
+    simulate(async {
+        let cluster = trio(0).await;
+        let owner = &cluster.world.hosts()[OWNER];
+        cluster.world.store.faults.lock().unwritable = Some("map");
+        sleep(seconds(2)).await;
+        let begin = async || {
+            let node = cluster.node(OWNER);
+            let reading = async move {
+                let basis = node.read(&Query::default(), async |basis| Ok(basis)).await.unwrap();
+                Arc::new(node.reading(basis, &KeySet::all()).await.unwrap())
+            };
+            owner.run(reading).await.unwrap()
+        };
+        let earlier = begin().await;
+        let is_read_at_once = async || {
+            let earlier = earlier.clone();
+            let read = async move {
+                let all = selection(Signal::Logs, KeySet::all(), TimeRange::ALL);
+                let query = Query::default();
+                timeout(Duration::from_millis(20), earlier.snapshots(&query, all)).await.is_ok()
+            };
+            owner.run(read).await.unwrap()
+        };
+        cluster.promote_unnoticed().await;
+        assert!(is_read_at_once().await);
+        begin().await;
+        assert!(!is_read_at_once().await);
+    });
+}
+
 #[test]
 fn nor_if_it_has_never_heard_of_that_standby() {
     needs(Safeguard::Generation, async |seed| {
