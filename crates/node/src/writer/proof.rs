@@ -16,7 +16,10 @@ use std::{
     time::Duration,
 };
 
-use futures::future::{join, join_all};
+use futures::{
+    FutureExt,
+    future::{join, join_all},
+};
 use tokio::time::{sleep, timeout};
 use treering_context::{
     Context,
@@ -63,6 +66,12 @@ impl Tenure {
     pub fn unfenced(&self, map: &Map) -> Option<Token> {
         let dismissed = map.holding(self.target.database)?.dismissed();
         dismissed.filter(|&token| token > self.target.token && dismissed > self.fenced())
+    }
+
+    /// What is left of [`WORD_WITHIN`], counted from the first wait since the standby's last word.
+    fn patience_for_word(&self, cx: &Context) -> Duration {
+        let now = cx.now();
+        (*self.word_awaited_since.lock().get_or_insert(now) + WORD_WITHIN).saturating_sub(now)
     }
 
     /// Shows that no standby which is dismissed on `map` has served, or ever will. `before` is from a map
@@ -158,11 +167,12 @@ impl Writer {
         });
         let vouched = tenures.iter().map(async |tenure| {
             map.database(tenure.target.database).filter(|placement| placement.is_current(&map))?;
-            tenure.database()?.confirmed().await.ok()?;
-            let proven = self.until_vouched(tenure, arrival).await.ok()?;
+            tenure.database()?.confirmed().now_or_never()?.ok()?;
+            let word = self.until_vouched(tenure, arrival);
+            let proven = timeout(tenure.patience_for_word(&self.cx), word).await.ok()?.ok()?;
             Some(tenure.proven_arrivals.fetch_max(proven, SeqCst))
         });
-        _ = timeout(WORD_WITHIN, join_all(Vec::from_iter(vouched))).await;
+        join_all(Vec::from_iter(vouched)).await;
         for tenure in &tenures {
             tenure.owed_arrivals.fetch_max(arrival, SeqCst);
         }
@@ -177,7 +187,7 @@ impl Writer {
         }
         let arrivals = self.arrivals.load(SeqCst);
         let slot = async {
-            sleep(WORD_WITHIN).await;
+            sleep(tenure.patience_for_word(&self.cx)).await;
             tracing::debug!(database = %tenure.target.database, "a read waits for a slot");
             // A query may read several times in a row, and must not wait for a tick each time. But a
             // standby that is only busy must cost no PUTs.
@@ -229,6 +239,7 @@ impl Writer {
                 biased;
                 Some(served) = vouched => {
                     *tenure.vouched_at.lock() = self.cx.now();
+                    *tenure.word_awaited_since.lock() = None;
                     // A task that came meanwhile may know of a later standby.
                     return Ok(if view.map().holding(database) == holding { served } else { arrivals });
                 }

@@ -48,6 +48,8 @@ pub(super) struct Tenure {
     fenced: Watched<Option<Token>>,
     /// When its standby last gave its word.
     pub vouched_at: parking_lot::Mutex<Duration>,
+    /// When a read first waited for a word after that.
+    pub word_awaited_since: parking_lot::Mutex<Option<Duration>>,
     /// How many of the node's arrivals had come when its latest proof began.
     pub proven_arrivals: std::sync::atomic::AtomicU64,
     /// How many of them its reads need a proof for, because of tasks on its keys.
@@ -69,6 +71,7 @@ impl Tenure {
             is_idle: Default::default(),
             fenced: Default::default(),
             vouched_at: Default::default(),
+            word_awaited_since: Default::default(),
             proven_arrivals: Default::default(),
             owed_arrivals: Default::default(),
             manifest_checks: Default::default(),
