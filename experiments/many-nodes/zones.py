@@ -20,6 +20,7 @@ def main():
     parser.add_argument("--nodes", type=int, default=12)
     parser.add_argument("--scale", type=float, default=0.4)
     parser.add_argument("--node-flag", action="append", default=[])
+    parser.add_argument("--named", action="store_true", help="agents name their zones")
     args = parser.parse_args()
 
     def flags(node):
@@ -35,6 +36,7 @@ def main():
         )
         words += f" --phase steady={SETTLED}s..{END}s --json {args.folder}/figures.json"
         words += time.strftime(" --start %Y-%m-%dT%H:%M:%SZ", time.gmtime(start))
+        words += " --zones 3" * args.named
         bench = cluster.spawn("bench", "bench", *words.split())
         time.sleep(start + SETTLED - time.time())
         before = counts(cluster)

@@ -73,6 +73,9 @@ def parse_arguments() -> argparse.Namespace:
         "--backfill", type=int, default=0, help="seconds before --start in which to send those"
     )
     parser.add_argument("--bench", help="another binary for the stores and generators")
+    parser.add_argument(
+        "--zones", type=int, default=1, help="deals the writers and the agents in turn to so many"
+    )
     parser.add_argument("--serve-flags", type=shlex.split, default="--memory 12GiB")
     parser.add_argument("--bench-flags", type=shlex.split, default="")
     parser.add_argument(
@@ -165,6 +168,8 @@ class Machine:
             "--listen",
             self.listen,
         ]
+        if arguments.zones > 1:
+            command += ["--zone", "abcd"[index % arguments.zones]]
         node = self.start(
             [*command, "--advertise", arguments.me, "--allow-anonymous", *arguments.serve_flags],
             variables,
@@ -238,6 +243,8 @@ class Machine:
             "--meet": arguments.generators[0],
             "--record": str(arguments.folder / "record.jsonl"),
         }
+        if arguments.zones > 1:
+            flags["--zones"] = str(arguments.zones)
         if not arguments.gentle:
             read_backs = max(
                 0.01, READ_BACKS_A_SECOND * float(arguments.scale) / len(arguments.generators)

@@ -5,7 +5,11 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::{MatchOp, Matcher, Tenant};
 
+/// Names the zone of the agent that sends a series or stream, whose writer can then be in that zone too.
+pub const ZONE_LABEL: &str = "treering_zone";
+
 pub(crate) const SALT_BITS: u32 = 2;
+pub(crate) const SALT_SHIFT: u32 = 64 - SALT_BITS;
 pub(crate) const SPREAD_BITS: u32 = 32;
 pub(crate) const SALT_MASK: u64 = !(u64::MAX >> SALT_BITS);
 pub(crate) const SPREAD_MASK: u64 = (1 << SPREAD_BITS) - 1;
@@ -25,6 +29,21 @@ impl Key {
         Self(labels_hash & labels_mask | name_hash & !labels_mask)
     }
 
+    /// This key in the quarter of the zone that a record's [`ZONE_LABEL`] names, if that is not empty.
+    #[inline]
+    #[must_use]
+    pub fn in_zone(self, zone: &str) -> Self {
+        match zone {
+            "" => self,
+            _ => Self(u64::from(Quarter::of_zone(zone).0) << SALT_SHIFT | self.0 & !SALT_MASK),
+        }
+    }
+
+    #[inline]
+    pub fn quarter(self) -> Quarter {
+        Quarter((self.0 >> SALT_SHIFT) as u8)
+    }
+
     /// The keys that differ from it only in their last 32 bits, and so are of the same name.
     pub fn of_same_name(self) -> KeyRange {
         KeyRange::new(Self(self.0 & !SPREAD_MASK), Self(self.0 | SPREAD_MASK))
@@ -34,6 +53,18 @@ impl Key {
     #[inline]
     pub fn trace(tenant_seed: u64, trace_id: &[u8; 16]) -> Self {
         Self(xxh3_64_with_seed(trace_id, tenant_seed))
+    }
+}
+
+/// The keys that have one salt.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Quarter(u8);
+
+impl Quarter {
+    /// Clouds number a region's zones by a last letter or digit, so four in a row get a quarter each.
+    #[inline]
+    pub fn of_zone(zone: &str) -> Self {
+        Self(zone.bytes().last().unwrap_or(0) % (1 << SALT_BITS))
     }
 }
 
@@ -82,7 +113,7 @@ impl KeySet {
     pub fn named(tenant: &Tenant, name: &str) -> Self {
         (0..1 << SALT_BITS)
             .map(|salt: u64| {
-                let first = Key::named(tenant.seed(), name, salt << (64 - SALT_BITS));
+                let first = Key::named(tenant.seed(), name, salt << SALT_SHIFT);
                 KeyRange::new(first, Key(first.0 | SPREAD_MASK))
             })
             .collect()

@@ -7,6 +7,8 @@
 //! | --- | --- |
 //! | `ByName` | 2 of the labels' hash, 30 of the name's |
 //! | `ByJob` | 2 of the target's, 30 of the name's, of which the job's *class* flips up to the first 4 |
+//!
+//! Under either, a [`ZONE_LABEL`] decides the first two bits.
 
 use std::{collections::BTreeSet, fmt, str::FromStr};
 
@@ -15,13 +17,12 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::{
     Key, KeySet, METRIC_NAME, Matcher, Tenant,
-    key::{SALT_BITS, SALT_MASK, SPREAD_BITS, SPREAD_MASK, named_values},
+    key::{SALT_BITS, SALT_MASK, SALT_SHIFT, SPREAD_BITS, SPREAD_MASK, ZONE_LABEL, named_values},
 };
 
 pub const JOB_LABEL: &str = "job";
 
 const MOST_CLASS_BITS: u32 = 4;
-const SALT_SHIFT: u32 = 64 - SALT_BITS;
 const CLASS_SHIFT: u32 = SALT_SHIFT - MOST_CLASS_BITS;
 const CLASS_MASK: u64 = ((1 << MOST_CLASS_BITS) - 1) << CLASS_SHIFT;
 
@@ -42,6 +43,7 @@ pub struct KeyLabels<'a> {
     job: &'a str,
     instance: &'a str,
     pod: &'a str,
+    zone: &'a str,
 }
 
 impl<'a> KeyLabels<'a> {
@@ -53,6 +55,7 @@ impl<'a> KeyLabels<'a> {
             "instance" => self.instance = value,
             // One exporter may speak for all the pods of a cluster.
             "pod" => self.pod = value,
+            ZONE_LABEL => self.zone = value,
             _ => {}
         }
     }
@@ -80,7 +83,7 @@ impl KeyScheme {
     #[inline]
     pub fn series_key(self, tenant_seed: u64, labels: &KeyLabels<'_>, labels_hash: u64) -> Key {
         if self == Self::ByName {
-            return Key::named(tenant_seed, labels.name, labels_hash);
+            return Key::named(tenant_seed, labels.name, labels_hash).in_zone(labels.zone);
         }
         let target_hash = labels.target_hash().unwrap_or(labels_hash);
         // No selector can name a missing job, so such series spread as widely as their name allows.
@@ -89,7 +92,7 @@ impl KeyScheme {
             job => job_hash(tenant_seed, job),
         };
         let family = unsalted_family(tenant_seed, labels.name, job_hash);
-        Key(target_hash & SALT_MASK | family | labels_hash & SPREAD_MASK)
+        Key(target_hash & SALT_MASK | family | labels_hash & SPREAD_MASK).in_zone(labels.zone)
     }
 
     /// The keys of the series that a selector can match.
@@ -216,6 +219,21 @@ mod tests {
             let sibling = family(&format!("__name__=wait_bucket instance=i job=j le={number}"));
             let other = family(&format!("__name__=wait_bucket instance={number} job={number}"));
             assert_eq!([sibling ^ first, (other ^ first) & KeyScheme::NAME_BITS_OF_FAMILY], [0; 2]);
+        }
+    }
+
+    #[test]
+    fn a_zone_decides_the_quarter_and_selectors_still_cover_it() {
+        let zones = ["eu-west-1d", "eu-west-1a", "eu-west-1b", "eu-west-1c"];
+        for (scheme, _) in KeyScheme::NAMES {
+            for (quarter, zone) in (0..).zip(zones) {
+                for pod in 0..20 {
+                    let key =
+                        key(scheme, &format!("__name__=a_sum job=j pod={pod} {ZONE_LABEL}={zone}"));
+                    assert_eq!(key.0 >> SALT_SHIFT, quarter);
+                    assert!(keys(scheme, "a_sum", "j").contains(key));
+                }
+            }
         }
     }
 

@@ -45,7 +45,7 @@ pub use file::{
     CHECKSUM_BYTES, Extent, FileBuilder, FileList, FileMeta, open_block, strip_checksum,
 };
 pub use joint::{Joint, WeakJoint};
-pub use key::{Key, KeyRange, KeySet};
+pub use key::{Key, KeyRange, KeySet, Quarter, ZONE_LABEL};
 pub use key_scheme::{JOB_LABEL, KeyLabels, KeyScheme};
 pub use labels::{CLASH_SUFFIX, Labels, LabelsRef, METRIC_NAME, MetadataNames, SERVICE_NAME};
 pub use matcher::{MatchOp, Matcher, parse_selectors};

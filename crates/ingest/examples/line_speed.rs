@@ -89,7 +89,8 @@ async fn main() -> Result<()> {
                 let window_ns = from_ns..from_ns + SECOND_NS;
                 let encoding = if edit.is_some() { Encoding::OtlpLogs } else { Encoding::LokiPush };
                 for plain in
-                    (Batch { sources, window_ns, request_records: 2000 }).encode(&world, encoding)
+                    (Batch { sources: sources.step_by(1), window_ns, request_records: 2000 })
+                        .encode(&world, encoding)
                 {
                     let (path, body) = match edit {
                         Some(edit) => ("/v1/logs", edited(&plain.body, edit, second)),

@@ -70,7 +70,9 @@ async fn main() -> Result<()> {
         for first in (0..pods).step_by(agent_pods) {
             let sources = first..pods.min(first + agent_pods);
             let window_ns = from_ns..from_ns + interval_ns;
-            for plain in (Batch { sources, window_ns, request_records }).encode(&world, encoding) {
+            for plain in (Batch { sources: sources.step_by(1), window_ns, request_records })
+                .encode(&world, encoding)
+            {
                 let body =
                     snap::raw::Encoder::new().compress_vec(&plain.body).expect("it is small");
                 let request = Request::post("/api/v1/write")

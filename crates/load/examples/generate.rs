@@ -25,7 +25,7 @@ fn main() -> std::io::Result<()> {
         for first in (0..sources).step_by(step) {
             let window_ns = start_ns..start_ns + 6 * SECOND_NS;
             let batch = Batch {
-                sources: first..sources.min(first + step),
+                sources: (first..sources.min(first + step)).step_by(1),
                 window_ns,
                 request_records: 2000,
             };

@@ -28,6 +28,7 @@ pub struct Pool {
     pub client: Client,
     members: Vec<Member>,
     turn: AtomicUsize,
+    turns_by_zone: [AtomicUsize; 4],
 }
 
 pub struct Member {
@@ -76,7 +77,12 @@ impl Pool {
             fell_silent: Notify::new(),
         };
         let members = urls.iter().map(member).collect();
-        Ok(Arc::new(Self { client, members, turn: AtomicUsize::new(0) }))
+        Ok(Arc::new(Self {
+            client,
+            members,
+            turn: AtomicUsize::new(0),
+            turns_by_zone: Default::default(),
+        }))
     }
 
     /// The next healthy address, or just the next if none is.
@@ -86,6 +92,15 @@ impl Pool {
         // Other threads take turns too, so this one's may all miss.
         let in_turn = self.members.iter().map(|_| take_turn()).find(is_healthy);
         in_turn.or_else(|| self.members.iter().find(is_healthy)).unwrap_or_else(take_turn)
+    }
+
+    /// The next healthy address of one of so many `zones`, to which the addresses are dealt in turn, or else any.
+    pub fn next_in(&self, zone: usize, zones: usize) -> &Member {
+        let all = self.members.iter().skip(zone).step_by(zones);
+        let healthy = all.filter(|member| member.healthy.load(Relaxed));
+        let count = healthy.clone().count().max(1);
+        let turn = self.turns_by_zone[zone].fetch_add(1, Relaxed);
+        healthy.clone().nth(turn % count).unwrap_or_else(|| self.next())
     }
 
     pub fn urls(&self) -> impl Iterator<Item = &str> {

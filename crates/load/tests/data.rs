@@ -24,7 +24,8 @@ fn world() -> World {
 fn encode(world: &World, encoding: Encoding, window_ns: Range<i64>) -> Vec<Request> {
     let sources =
         if encoding == Encoding::OtlpTraces { world.lane_count() } else { world.slot_count() };
-    Batch { sources: 0..sources, window_ns, request_records: 500 }.encode(world, encoding)
+    Batch { sources: (0..sources).step_by(1), window_ns, request_records: 500 }
+        .encode(world, encoding)
 }
 
 fn records(world: &World, encoding: Encoding, window: Range<i64>) -> usize {

@@ -8,7 +8,7 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 use treering_columns::token_hash;
-use treering_core::{Key, KeyRange, Labels, LabelsRef, SERVICE_NAME, Tenant};
+use treering_core::{Key, KeyRange, Labels, LabelsRef, SERVICE_NAME, Tenant, ZONE_LABEL};
 use xxhash_rust::xxh3::xxh3_128_with_seed;
 
 /// The layout of [`Key::named`].
@@ -33,8 +33,16 @@ impl StreamId {
     #[inline]
     pub fn new(tenant_seed: u64, labels: &LabelsRef<'_>) -> Self {
         let hash = label_hash(tenant_seed, labels);
-        let service = labels.get(SERVICE_NAME).unwrap_or_default();
-        let key = Key::named(tenant_seed, service, hash[0]);
+        let mut service = "";
+        let mut zone = "";
+        for (name, value) in labels.clone() {
+            match name {
+                SERVICE_NAME => service = value,
+                ZONE_LABEL => zone = value,
+                _ => {}
+            }
+        }
+        let key = Key::named(tenant_seed, service, hash[0]).in_zone(zone);
         Self { order: key.0.rotate_left(SALT_BITS), hash }
     }
 

@@ -55,6 +55,8 @@ pub struct Heartbeat {
     pub query_cores: Vec<(DatabaseId, f32)>,
     /// How many nodes like it its present work calls for.
     pub demand: f32,
+    /// The share of its senders' samples and lines whose keys lie in its zone's quarter, once it can tell.
+    pub local_share: Option<f32>,
     pub flags: Settings,
     pub leases: Vec<LeaseReport>,
     /// Dormant databases that records are waiting for.

@@ -7,6 +7,7 @@ mod demand;
 mod followers;
 mod gateway;
 mod lifecycle;
+mod locality;
 mod membership;
 mod news;
 mod owners;

@@ -57,6 +57,7 @@ pub(crate) struct Membership {
     state: Mutex<State>,
     pub pings: Arc<Mutex<Pings>>,
     pub capacity: Arc<Capacity>,
+    pub locality: crate::locality::Locality,
 }
 
 impl Membership {
@@ -64,6 +65,7 @@ impl Membership {
         let state =
             State { cpu_read_at: cx.now(), cpu_time: cx.env.clock.cpu_time(), ..State::default() };
         Self {
+            locality: crate::locality::Locality::new(cx.config.zone.as_deref()),
             cx,
             writer,
             state: Mutex::new(state),
@@ -286,6 +288,7 @@ impl Candidate for Membership {
             warm_replicas: self.writer.followers.warm_replicas(),
             query_cores: self.writer.demand.cores(self.cx.now()),
             demand: (lately_busy / USUAL_CPU_SHARE).max(memory / USUAL_MEMORY_SHARE) as f32,
+            local_share: self.locality.share(),
             flags: config.settings(),
             leases: self.writer.lease_reports(),
             wake: Vec::new(),

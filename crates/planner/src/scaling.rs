@@ -3,7 +3,7 @@
 use std::{ops::RangeInclusive, time::Duration};
 
 use treering_core::{Key, Timestamp, nanos};
-use treering_map::{Epoch, MAX_RANGES, Map, Scaling, ranges_for, timers::HORIZON_STEP};
+use treering_map::{Epoch, MAX_RANGES, Map, Member, Scaling, ranges_for, timers::HORIZON_STEP};
 
 use super::{
     placement::{Loads, Streak, usual_owners},
@@ -37,6 +37,8 @@ const LIGHT_DEMAND: f32 = 0.4;
 /// An epoch with a bloated database is replaced by one of the same size. Seldom, because the
 /// series may all be active, and each epoch adds requests to long queries.
 const RENEW_AFTER: Duration = Duration::from_secs(6 * 3600);
+
+const LOOPBACKS: [&str; 3] = ["//127.", "//localhost", "//[::1]"];
 
 /// An epoch that is due.
 pub(super) struct Due {
@@ -78,7 +80,9 @@ impl Scaler {
             self.wanted = wanted;
             self.since = now;
         }
-        let Some(last) = map.epochs.last() else { return Some(Due::with(wanted)) };
+        let Some(last) = map.epochs.last() else {
+            return Some(Due::with(wanted.max(least_first_ranges(map))));
+        };
         if !map.is_founded() {
             return None;
         }
@@ -171,6 +175,20 @@ impl Scaler {
             && demand < OVERLOADED_DEMAND;
         self.uneven.has_lasted(is_uneven, RECUT_AFTER, now)
             | self.outgrown.has_lasted(has_outgrown, OUTGROWN_AFTER, now)
+    }
+}
+
+/// A lone founder may be only the first of several, which could take no work from it until a cutover.
+/// So it founds a cluster for three, unless no other machine can reach it.
+fn least_first_ranges(map: &Map) -> u32 {
+    let is_reachable =
+        |member: &Member| !LOOPBACKS.iter().any(|host| member.address.contains(host));
+    let is_lone = map.members.values().filter(|member| member.roles.writer).count() <= 1;
+    let has_spares = map.ranges_per_writer > 1;
+    if is_lone && has_spares && map.members.values().any(is_reachable) {
+        ranges_for(3, map.ranges_per_writer)
+    } else {
+        1
     }
 }
 

@@ -197,21 +197,21 @@ fn uneven_ranges_are_dealt_by_their_load_and_then_stay() {
 }
 
 #[test]
-fn a_lone_node_has_one_range_and_backup_ones_come_with_a_lasting_growth() {
+fn a_lone_node_ends_with_one_range_and_backup_ones_come_with_a_lasting_growth() {
     simulate(async {
         let cluster = Cluster::usual(5, 1).await;
         sleep(seconds(700)).await;
-        assert_eq!(cluster.ranges(), [1]);
+        assert_eq!(cluster.ranges(), [12, 1]);
         cluster.world.add_machines(2);
         sleep(seconds(200)).await;
         cluster.world.add_machines(6);
         sleep(seconds(800)).await;
-        assert_eq!((cluster.ranges(), cluster.spread().0), (vec![1, 12], 9));
+        assert_eq!((cluster.ranges(), cluster.spread().0), (vec![12, 1, 12], 9));
         sleep(seconds(120)).await;
-        assert_eq!(cluster.ranges(), [1, 12, 36]);
+        assert_eq!(cluster.ranges(), [12, 1, 12, 36]);
         cluster.world.hosts()[3..].iter().for_each(|host| host.kill());
         sleep(seconds(450)).await;
-        assert_eq!(cluster.ranges(), [1, 12, 36, 12]);
+        assert_eq!(cluster.ranges(), [12, 1, 12, 36, 12]);
     });
 }
 
@@ -282,12 +282,11 @@ fn a_large_names_ranges_mostly_stay_together_as_writers_join_and_leave() {
 }
 
 #[test]
-#[should_panic = "one writer has all the load"]
-fn known_issue_writers_that_start_just_after_the_first_take_work_within_20_s() {
+fn writers_that_start_just_after_the_first_take_work_within_20_s() {
     simulate(async {
         let cluster = Cluster::usual(1, 1).await;
         cluster.world.add_machines(5);
         sleep(seconds(20)).await;
-        assert!(cluster.spread().0 > 1, "one writer has all the load");
+        assert_eq!(cluster.spread().0, 6);
     });
 }

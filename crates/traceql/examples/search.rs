@@ -36,7 +36,11 @@ async fn fill(local: &Local, world: &World, wanted_spans: usize) -> Result<i64> 
     let mut flushed = 0;
     while spans < wanted_spans {
         let window_ns = second * SECOND_NS..(second + 1) * SECOND_NS;
-        let batch = Batch { sources: 0..world.lane_count(), window_ns, request_records: 8_000 };
+        let batch = Batch {
+            sources: (0..world.lane_count()).step_by(1),
+            window_ns,
+            request_records: 8_000,
+        };
         for request in batch.encode(world, Encoding::OtlpTraces) {
             spans += request.records;
             let (batch, _) = SpanBatch::decode(Tenant::default(), request.body.into())?;

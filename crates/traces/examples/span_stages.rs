@@ -46,7 +46,8 @@ async fn main() -> Result<()> {
     let mut part_bytes = 0;
     for second in 0..flushes * flush_seconds {
         let window_ns = START_NS + second * SECOND_NS..START_NS + (second + 1) * SECOND_NS;
-        let batch = Batch { sources: 0..world.lane_count(), window_ns, request_records: 512 };
+        let batch =
+            Batch { sources: (0..world.lane_count()).step_by(1), window_ns, request_records: 512 };
         for request in batch.encode(&world, Encoding::OtlpTraces) {
             spans += request.records;
             sent_bytes += request.body.len();

@@ -23,7 +23,7 @@ use crate::{
 };
 
 /// The resource attributes that become stream labels. All else is structured metadata.
-pub(crate) const STREAM_ATTRIBUTES: [&str; 18] = [
+pub(crate) const STREAM_ATTRIBUTES: [&str; 19] = [
     "service.name",
     "service.namespace",
     "service.instance.id",
@@ -42,6 +42,7 @@ pub(crate) const STREAM_ATTRIBUTES: [&str; 18] = [
     "k8s.daemonset.name",
     "k8s.cronjob.name",
     "k8s.job.name",
+    "treering.zone",
 ];
 
 struct Reader<'a, 'b> {

@@ -151,6 +151,10 @@ pub struct Args {
     /// The share of pods that send small requests of their own [default: 0; with --shape wide, 0.1]
     #[arg(long, value_name = "SHARE", help_heading = "Sending")]
     pub small_senders: Option<f64>,
+    /// Deal the addresses and the agents in turn to zones a, b and so on. Each agent writes to its own zone, and names
+    /// that in remote write and Loki's push
+    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u8).range(1..=4), help_heading = "Sending")]
+    pub zones: u8,
     /// The share of requests that are sent again, as if their acknowledgment had been lost
     #[arg(long, value_name = "SHARE", default_value_t = 0.0, help_heading = "Sending")]
     pub resend: f64,
@@ -388,7 +392,12 @@ impl Args {
         let start_ns =
             self.start.map_or(default_start_ns / SECOND_NS, jiff::Timestamp::as_second) * SECOND_NS;
         let deploy_ns = self.deploy_at.map(|after| start_ns + after.as_nanos() as i64);
-        let mut spec = Spec { seed: self.seed, deploy_ns, ..self.shape.spec(self.scale, start_ns) };
+        let mut spec = Spec {
+            seed: self.seed,
+            deploy_ns,
+            zones: self.zones.into(),
+            ..self.shape.spec(self.scale, start_ns)
+        };
         if let [samples, lines, spans] = self.backfill[..] {
             let duration_s = self.duration.as_secs() as f64;
             let interval_ms = (spec.pods * SERIES_PER_POD) as f64 * duration_s * 1000.0 / samples;

@@ -299,6 +299,7 @@ impl World {
             ("pod", &pod.name),
             ("route", series.route),
             ("service", &service.name),
+            (super::ZONE_LABEL, pod.zone),
         ];
         labels.into_iter().filter(|(_, value)| !value.is_empty())
     }

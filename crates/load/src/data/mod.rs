@@ -21,7 +21,7 @@ pub use metrics::{BUCKET_BOUNDS, Kind, SERIES_PER_POD, Scrape, Series};
 pub use random::Random;
 pub use spans::Value;
 pub use traces::{Operation, Span};
-pub use world::{Pod, Service, Spec, Surge, World};
+pub use world::{Pod, Service, Spec, Surge, World, ZONE_LABEL};
 
 #[derive(
     Clone,

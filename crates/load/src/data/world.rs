@@ -9,6 +9,8 @@ use super::words::{METHODS, NOUNS, REGIONS, ROLES, address};
 use super::{Cadence, Random, SECOND_NS, SERIES_PER_POD, Signal, put};
 
 pub(super) const ROUTES_PER_SERVICE: usize = 6;
+pub const ZONE_LABEL: &str = "treering_zone";
+const ZONES: [&str; 4] = ["a", "b", "c", "d"];
 const PODS_PER_SERVICE: usize = 15;
 const PODS_PER_NODE: usize = 30;
 const PODS_PER_CLUSTER: usize = 2250;
@@ -42,6 +44,8 @@ pub struct Spec {
     pub surge: Option<Surge>,
     /// How many services an incident is about.
     pub failing_services: usize,
+    /// Pods and lanes are dealt to so many zones. If there are several, series and streams name theirs.
+    pub zones: usize,
 }
 
 /// New pods and lanes join until there are `factor` times as many.
@@ -72,6 +76,7 @@ impl Spec {
             deploy_ns: None,
             surge: None,
             failing_services: FAILING_SERVICES,
+            zones: 1,
         }
     }
 
@@ -178,6 +183,8 @@ pub struct Pod {
     pub node: String,
     pub cluster: String,
     pub region: &'static str,
+    /// Empty if there is only one.
+    pub zone: &'static str,
     pub life_ns: Range<i64>,
     pub(crate) seed: u64,
 }
@@ -401,6 +408,8 @@ impl World {
         pod.name.extend((0..5).map(|_| char::from(random.pick(NAME_LETTERS))));
         put!(&mut pod.instance, "{}:8080", address(10 << 24 | random.below(1 << 24)));
 
+        let zones = self.spec.zones;
+        pod.zone = if zones > 1 { ZONES[slot % self.spec.pods % zones] } else { "" };
         let clusters = self.cluster_count();
         let cluster = self.cluster_of(slot);
         pod.region = REGIONS[cluster as usize % REGIONS.len()];

@@ -8,7 +8,7 @@ use http_body_util::BodyExt;
 use opentelemetry_proto::tonic::collector::trace::v1::ExportTraceServiceResponse;
 use prost::Message;
 
-use super::{Protocol, Sender};
+use super::{Agent, Protocol, Sender};
 use crate::data::Random;
 use crate::target::for_tenant;
 
@@ -46,13 +46,13 @@ impl Sender {
     /// Returns whether every record was acknowledged.
     pub(super) async fn deliver(
         &self,
-        tenant: Option<&str>,
+        agent: &Agent,
         body: Bytes,
         records: u64,
         due_ns: i64,
     ) -> bool {
         let began_ns = self.clock.now_ns();
-        let mut delivery = self.until_answered(tenant, &body, records, due_ns).await;
+        let mut delivery = self.until_answered(agent, &body, records, due_ns).await;
         self.count(due_ns, |flow| {
             flow.latencies.record(self.clock.since(due_ns));
             if delivery.is_healthy {
@@ -62,7 +62,7 @@ impl Sender {
         });
         let mut random = Random::new(due_ns as u64).at(body.len() as u64);
         if delivery.lost == 0 && random.chance(self.plan.resend) {
-            delivery = self.until_answered(tenant, &body, records, due_ns).await;
+            delivery = self.until_answered(agent, &body, records, due_ns).await;
         }
         self.count(self.clock.now_ns(), |flow| {
             flow.acknowledged += records - delivery.lost;
@@ -76,16 +76,18 @@ impl Sender {
 
     async fn until_answered(
         &self,
-        tenant: Option<&str>,
+        agent: &Agent,
         body: &Bytes,
         records: u64,
         due_ns: i64,
     ) -> Delivery {
         let mut backoff = FIRST_BACKOFF;
         let pool = &self.plan.pool;
+        let spec = &agent.world.spec;
+        let tenant = spec.tenant.as_deref();
         let mut is_healthy = true;
         let (lost, problem) = loop {
-            let member = pool.next();
+            let member = pool.next_in(agent.zone, spec.zones);
             self.count(self.clock.now_ns(), |flow| flow.sent_bytes += body.len() as u64);
             let attempt = self.attempt(&member.url, tenant, body.clone(), records);
             let outcome = member.unless_silent(attempt).await;

@@ -25,7 +25,7 @@ use crate::target::{Pool, Product};
 use crate::wire::{Batch, Scratch};
 use pack::Packer;
 pub use protocol::Protocol;
-use schedule::Schedule;
+use schedule::{Agent, Schedule};
 pub use schedule::{Pace, Part};
 pub use tally::{Flow, Latencies, Tally};
 
@@ -131,8 +131,7 @@ impl Sender {
         let schedule = &self.schedule.agents[agent];
         let end_ns = self.plan.end_ns;
         let batches = || schedule.batches(end_ns);
-        let rounds =
-            futures::stream::iter(batches()).map(|batch| self.send_batch(&schedule.world, batch));
+        let rounds = futures::stream::iter(batches()).map(|batch| self.send_batch(schedule, batch));
         let mut rounds = rounds.buffered(self.schedule.rounds_in_flight);
         for Batch { window_ns, .. } in batches() {
             self.due_ns[agent].store(window_ns.end, Relaxed);
@@ -143,7 +142,8 @@ impl Sender {
     }
 
     /// On schedule, a batch is due when its window ends. A generator that starts late is behind, and that is latency too.
-    async fn send_batch(&self, world: &Arc<World>, batch: Batch) {
+    async fn send_batch(&self, agent: &Agent, batch: Batch) {
+        let world = &agent.world;
         let scheduled_ns = (self.plan.pace == Pace::OnSchedule).then_some(batch.window_ns.end);
         let free_ns = self.clock.now_ns();
         let start_ns = batch.window_ns.start;
@@ -159,9 +159,8 @@ impl Sender {
         let due_ns = scheduled_ns.unwrap_or(self.clock.now_ns());
         self.clock.sleep_until(due_ns).await;
         self.count(due_ns, |flow| flow.own_delays.record(self.clock.since(could_go_ns)));
-        let tenant = world.spec.tenant.as_deref();
         let deliveries =
-            requests.into_iter().map(|(body, records)| self.deliver(tenant, body, records, due_ns));
+            requests.into_iter().map(|(body, records)| self.deliver(agent, body, records, due_ns));
         if futures::future::join_all(deliveries).await.contains(&false) {
             self.dropped_ns.fetch_min(start_ns, Relaxed);
         }

@@ -1,5 +1,6 @@
 //! Shares a signal's pods or lanes among agents, and cuts each agent's time into batches of the wanted size.
 
+use std::iter::StepBy;
 use std::ops::Range;
 use std::str::FromStr;
 use std::sync::Arc;
@@ -67,7 +68,8 @@ impl FromStr for Part {
 
 pub struct Agent {
     pub world: Arc<World>,
-    sources: Range<usize>,
+    sources: StepBy<Range<usize>>,
+    pub zone: usize,
     /// When its first window ends, after the start. Agents are staggered, so that the load is even.
     phase_ns: i64,
     window_ns: i64,
@@ -141,14 +143,16 @@ impl Agent {
             if plan.pace == Pace::OnSchedule { window_ns / SEND_DEADLINE_NS } else { 1 };
         let source_records = per_second * window_ns as f64 / 1e9 / usual as f64;
         let per_agent = ((batch_records / source_records).round() as usize)
-            .clamp(1, usual.div_ceil(fewest.max(for_deadline as usize)));
+            .clamp(1, usual.div_ceil(fewest.max(for_deadline as usize * spec.zones)));
 
         let shared = |sources: Range<usize>| {
             let last_ns = window_ns / usual as i64 * ((sources.end - 1) % usual) as i64;
             let phase_ns = (spec.phase_ns + last_ns) % window_ns + AFTER_SCRAPE_NS;
             let world = world.clone();
             let request_records = plan.request_records;
-            Self { world, sources, phase_ns, window_ns, request_records }
+            let zone = sources.start % usual % spec.zones;
+            let sources = sources.step_by(spec.zones);
+            Self { world, sources, zone, phase_ns, window_ns, request_records }
         };
         let alone = |source: usize| {
             let agent = shared(source..source + 1);
@@ -167,11 +171,12 @@ impl Agent {
         let mut agents = Vec::new();
         // A surge's sources come in further blocks of the usual size, which repeat the first block's phases.
         for block in (0..all).step_by(usual) {
-            for first in (0..usual).step_by(per_agent) {
-                let end = usual.min(first + per_agent);
+            for first in (0..usual).step_by(per_agent * spec.zones) {
+                let end = usual.min(first + per_agent * spec.zones);
                 let rest = end.min(first + alone_before(end) - alone_before(first));
                 agents.extend((block + first..block + rest).map(alone));
-                agents.extend((rest < end).then(|| shared(block + rest..block + end)));
+                let of_zone = |first: usize| shared(block + first..block + end);
+                agents.extend((rest..end).take(spec.zones).map(of_zone));
             }
         }
         agents

@@ -2,14 +2,15 @@
 
 use super::protobuf::Fields;
 use super::{Batch, Requests};
-use crate::data::{Line, SECOND_NS, World};
+use crate::data::{Line, SECOND_NS, World, ZONE_LABEL};
 
 pub fn encode(world: &World, batch: &Batch, requests: &mut Requests) {
     let mut line = Line::default();
     let mut selector = String::new();
     batch.encode_streams(world, requests, |body, pod, slot, numbers| {
         selector.clear();
-        for (name, value) in world.stream_labels(pod) {
+        let zone = (!pod.zone.is_empty()).then_some((ZONE_LABEL, pod.zone));
+        for (name, value) in world.stream_labels(pod).into_iter().chain(zone) {
             selector.extend([
                 if selector.is_empty() { "{" } else { ", " },
                 name,

@@ -5,6 +5,7 @@ mod otlp;
 mod protobuf;
 mod remote_write;
 
+use std::iter::StepBy;
 use std::ops::Range;
 
 use crate::data::{Pod, Scrape, Span, World};
@@ -25,7 +26,7 @@ pub enum Encoding {
 #[derive(Clone, Debug)]
 pub struct Batch {
     /// Slots, or lanes for traces.
-    pub sources: Range<usize>,
+    pub sources: StepBy<Range<usize>>,
     /// A trace belongs to the window of its root's start.
     pub window_ns: Range<i64>,
     /// A request ends at about this many records.

@@ -5,7 +5,7 @@ use prost::encoding::encode_varint;
 
 use super::protobuf::Fields;
 use super::{Batch, Requests};
-use crate::data::{Random, SERIES_PER_POD, Scrape, World};
+use crate::data::{Random, SERIES_PER_POD, Scrape, World, ZONE_LABEL};
 
 /// Prometheus deals series to its shards by hash, so a request holds only part of each scrape.
 const MOST_SHARDS: usize = 16;
@@ -106,6 +106,7 @@ impl Version for Version1 {
         label(namespace_node, "node", &pod.node);
         label(pod_name, "pod", &pod.name);
         label(service_name, "service", &service.name);
+        label(service_name, ZONE_LABEL, pod.zone);
         for index in indexes {
             let series_kind = world.series(pod.service, index);
             body.long_message(1, |series| {

@@ -296,6 +296,9 @@ impl Gateway {
     }
 
     fn note_load(&self, batch: &dyn Batch, parts: &[Part<'_>]) {
+        if batch.signal() != Signal::Traces && !batch.tenant().is_internal() {
+            self.membership.locality.note(batch.places());
+        }
         let mut sampler = self.sampler.lock();
         let places = batch.places();
         let now = self.cx.now();

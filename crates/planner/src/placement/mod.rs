@@ -14,6 +14,7 @@ mod relief;
 mod replicas;
 mod standbys;
 mod trend;
+mod zones;
 
 use std::{
     collections::{BTreeMap, BTreeSet},

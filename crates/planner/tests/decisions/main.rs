@@ -5,6 +5,7 @@ mod health;
 mod overload;
 mod placement;
 mod settling;
+mod zones;
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -137,6 +138,7 @@ impl Bench {
             leases: held.map(report).collect(),
             wake: Vec::new(),
             waiting_record: None,
+            local_share: None,
         }
     }
 
