@@ -10,6 +10,8 @@ pub struct Config {
     /// What other nodes give their [`crate::Transport`] to reach this one. No two share one.
     pub address: String,
     pub roles: Roles,
+    /// Other machines can reach it, so it leaves them ranges if it founds a cluster alone.
+    pub may_get_peers: bool,
     pub zone: Option<String>,
     /// The zone whose writers should own the databases.
     pub active_zone: Option<String>,
@@ -66,6 +68,7 @@ impl Config {
         Self {
             address: address.into(),
             roles: Roles::ALL,
+            may_get_peers: false,
             zone: None,
             active_zone: None,
             least_staged_bytes: None,

@@ -57,6 +57,8 @@ pub struct Heartbeat {
     pub demand: f32,
     /// The share of its senders' samples and lines whose keys lie in its zone's quarter, once it can tell.
     pub local_share: Option<f32>,
+    /// Other machines can reach it.
+    pub may_get_peers: bool,
     pub flags: Settings,
     pub leases: Vec<LeaseReport>,
     /// Dormant databases that records are waiting for.

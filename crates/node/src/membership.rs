@@ -289,6 +289,7 @@ impl Candidate for Membership {
             query_cores: self.writer.demand.cores(self.cx.now()),
             demand: (lately_busy / USUAL_CPU_SHARE).max(memory / USUAL_MEMORY_SHARE) as f32,
             local_share: self.locality.share(),
+            may_get_peers: config.may_get_peers,
             flags: config.settings(),
             leases: self.writer.lease_reports(),
             wake: Vec::new(),

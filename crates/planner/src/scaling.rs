@@ -3,7 +3,7 @@
 use std::{ops::RangeInclusive, time::Duration};
 
 use treering_core::{Key, Timestamp, nanos};
-use treering_map::{Epoch, MAX_RANGES, Map, Member, Scaling, ranges_for, timers::HORIZON_STEP};
+use treering_map::{Epoch, MAX_RANGES, Map, Scaling, ranges_for, timers::HORIZON_STEP};
 
 use super::{
     placement::{Loads, Streak, usual_owners},
@@ -38,7 +38,8 @@ const LIGHT_DEMAND: f32 = 0.4;
 /// series may all be active, and each epoch adds requests to long queries.
 const RENEW_AFTER: Duration = Duration::from_secs(6 * 3600);
 
-const LOOPBACKS: [&str; 3] = ["//127.", "//localhost", "//[::1]"];
+/// A lone node that may get peers founds a cluster for so many writers.
+const SMALL_CLUSTER: u32 = 3;
 
 /// An epoch that is due.
 pub(super) struct Due {
@@ -81,7 +82,14 @@ impl Scaler {
             self.since = now;
         }
         let Some(last) = map.epochs.last() else {
-            return Some(Due::with(wanted.max(least_first_ranges(map))));
+            // A lone founder may be only the first of several, which could take no work from it until a cutover.
+            let is_early =
+                writers <= 1 && roster.peers.values().any(|peer| peer.last.may_get_peers);
+            return Some(Due::with(if is_early {
+                ranges_for(SMALL_CLUSTER, each)
+            } else {
+                wanted
+            }));
         };
         if !map.is_founded() {
             return None;
@@ -175,20 +183,6 @@ impl Scaler {
             && demand < OVERLOADED_DEMAND;
         self.uneven.has_lasted(is_uneven, RECUT_AFTER, now)
             | self.outgrown.has_lasted(has_outgrown, OUTGROWN_AFTER, now)
-    }
-}
-
-/// A lone founder may be only the first of several, which could take no work from it until a cutover.
-/// So it founds a cluster for three, unless no other machine can reach it.
-fn least_first_ranges(map: &Map) -> u32 {
-    let is_reachable =
-        |member: &Member| !LOOPBACKS.iter().any(|host| member.address.contains(host));
-    let is_lone = map.members.values().filter(|member| member.roles.writer).count() <= 1;
-    let has_spares = map.ranges_per_writer > 1;
-    if is_lone && has_spares && map.members.values().any(is_reachable) {
-        ranges_for(3, map.ranges_per_writer)
-    } else {
-        1
     }
 }
 

@@ -197,21 +197,21 @@ fn uneven_ranges_are_dealt_by_their_load_and_then_stay() {
 }
 
 #[test]
-fn a_lone_node_ends_with_one_range_and_backup_ones_come_with_a_lasting_growth() {
+fn a_lone_node_has_one_range_and_backup_ones_come_with_a_lasting_growth() {
     simulate(async {
         let cluster = Cluster::usual(5, 1).await;
         sleep(seconds(700)).await;
-        assert_eq!(cluster.ranges(), [12, 1]);
+        assert_eq!(cluster.ranges(), [1]);
         cluster.world.add_machines(2);
         sleep(seconds(200)).await;
         cluster.world.add_machines(6);
         sleep(seconds(800)).await;
-        assert_eq!((cluster.ranges(), cluster.spread().0), (vec![12, 1, 12], 9));
+        assert_eq!((cluster.ranges(), cluster.spread().0), (vec![1, 12], 9));
         sleep(seconds(120)).await;
-        assert_eq!(cluster.ranges(), [12, 1, 12, 36]);
+        assert_eq!(cluster.ranges(), [1, 12, 36]);
         cluster.world.hosts()[3..].iter().for_each(|host| host.kill());
         sleep(seconds(450)).await;
-        assert_eq!(cluster.ranges(), [12, 1, 12, 36, 12]);
+        assert_eq!(cluster.ranges(), [1, 12, 36, 12]);
     });
 }
 
@@ -284,9 +284,23 @@ fn a_large_names_ranges_mostly_stay_together_as_writers_join_and_leave() {
 #[test]
 fn writers_that_start_just_after_the_first_take_work_within_20_s() {
     simulate(async {
-        let cluster = Cluster::usual(1, 1).await;
+        let cluster = first_of_several().await;
         cluster.world.add_machines(5);
         sleep(seconds(20)).await;
         assert_eq!(cluster.spread().0, 6);
     });
+}
+
+#[test]
+fn a_founder_whose_peers_never_come_ends_with_one_range() {
+    simulate(async {
+        let cluster = first_of_several().await;
+        sleep(seconds(450)).await;
+        assert_eq!(cluster.ranges(), [12, 1]);
+    });
+}
+
+async fn first_of_several() -> Cluster {
+    let config = Config { may_get_peers: true, ranges_per_writer: Some(4), ..Config::new("") };
+    Cluster::start(1, 1, config).await
 }

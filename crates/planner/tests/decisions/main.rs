@@ -139,6 +139,7 @@ impl Bench {
             wake: Vec::new(),
             waiting_record: None,
             local_share: None,
+            may_get_peers: false,
         }
     }
 

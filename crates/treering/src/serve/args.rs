@@ -285,6 +285,7 @@ impl Args {
         let compactions = self.cores().div_ceil(2).min(4).min(affordable_compactions);
         Ok(treering_context::Config {
             roles: self.roles(),
+            may_get_peers: !bound.ip().is_loopback(),
             zone: self.zone.clone(),
             active_zone: self.active_zone.clone(),
             least_staged_bytes: self.cross_zone_via_bucket.then_some(BYTES_WORTH_A_PUT),
