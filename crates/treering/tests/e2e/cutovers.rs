@@ -5,7 +5,7 @@ use treering_core::{Batch, KeyScheme, Labels, Matcher, Stats, Tenant};
 use treering_metrics::SampleBatch;
 
 use crate::{
-    harness::{Cluster, HTTP, eventually, now_millis, only_value, promql, treering},
+    harness::{Cluster, HTTP, counter, eventually, now_millis, only_value, promql, treering},
     senders::{deliver, remote_write, series},
 };
 
@@ -26,16 +26,60 @@ fn pods_of_one_family() -> Vec<String> {
     (0..usize::MAX).map(|pod| pod.to_string()).filter(is_in_it).take(SERIES).collect()
 }
 
-fn cold_read(cluster: &Cluster, millis: i64) -> Stats {
+fn cold_read(cluster: &Cluster, query: &str, millis: i64) -> Stats {
     for node in &cluster.nodes {
         let emptied = HTTP.post(format!("{}/admin/empty-caches", node.url)).send();
         emptied.unwrap().error_for_status().unwrap();
     }
     let time = (millis as f64 / 1000.0).to_string();
     let request = HTTP.get(format!("{}/api/v1/query", cluster.url(0)));
-    let request = request.query(&[("query", SUM), ("time", &time)]).header("x-treering-stats", 1);
+    let request = request.query(&[("query", query), ("time", &time)]).header("x-treering-stats", 1);
     let response = request.send().unwrap().error_for_status().unwrap();
     serde_json::from_slice(response.headers()["x-treering-stats"].as_bytes()).unwrap()
+}
+
+/// Waits for a new epoch to begin, and returns its status and its start in milliseconds.
+fn cut_over(url: &str, ranges: &str) -> (Value, i64) {
+    treering(&["scale", ranges, "--url", url]);
+    let status = || -> Value {
+        serde_json::from_str(&treering(&["status", "--json", "--url", url])).unwrap()
+    };
+    let epoch = status()["epochs"].as_array_mut().unwrap().pop().unwrap();
+    let cutover = epoch["start"].as_i64().unwrap() / 1_000_000;
+    eventually("the cutover", || {
+        (status()["time"].as_i64().unwrap() / 1_000_000 > cutover).then_some(())
+    });
+    (epoch, cutover)
+}
+
+#[test]
+fn a_jobs_files_are_read_once_after_a_cutover_has_cut_its_histogram_anew() {
+    let cluster =
+        Cluster::start(4, &[("TREERING_MAX_FUTURE", "10s"), ("TREERING_FLUSH_INTERVAL", "2s")]);
+    let url = cluster.url(0);
+    let millis = now_millis();
+    let one = |pod: usize| {
+        let labels = [
+            ("__name__", "large_bucket"),
+            ("job", &(pod % 200).to_string()),
+            ("pod", &pod.to_string()),
+        ];
+        series(&labels, &[(millis, 1.0)])
+    };
+    assert_eq!(deliver(remote_write(url, (0..SERIES).map(one).collect())).0, 204);
+    let (_, cutover) = cut_over(url, "24");
+    eventually("every flush", || {
+        let unflushed =
+            cluster.nodes.iter().map(|node| counter(&node.url, "treering_unflushed_bytes"));
+        (unflushed.sum::<u64>() == 0).then_some(())
+    });
+    let bytes_at = |millis| {
+        let queries =
+            (0..5).map(|job| format!("sum(sum_over_time(large_bucket{{job='{job}'}}[5m]))"));
+        queries.map(|query| cold_read(&cluster, &query, millis).bytes_fetched).sum::<u64>()
+    };
+    let [after, before] = [cutover + 1, cutover - 1].map(bytes_at);
+    assert!(after < 2 * before, "{before} bytes before the cutover, and {after} after it");
 }
 
 #[test]
@@ -52,17 +96,11 @@ fn a_metric_that_a_cutover_has_spread_is_summed_whole() {
         }
     };
     scrape(now_millis());
-    treering(&["scale", "8", "--url", url]);
-    let status = || -> Value {
-        serde_json::from_str(&treering(&["status", "--json", "--url", url])).unwrap()
-    };
-    let epoch = status()["epochs"].as_array_mut().unwrap().pop().unwrap();
+    let (epoch, cutover) = cut_over(url, "8");
     assert_eq!(epoch["databases"][7]["first_key"].as_u64().unwrap() >> 62, 0, "{epoch}");
-    let cutover = epoch["start"].as_i64().unwrap() / 1_000_000;
-    eventually("the cutover", || {
-        (status()["time"].as_i64().unwrap() / 1_000_000 > cutover).then_some(())
+    eventually("a flush", || {
+        (cold_read(&cluster, SUM, cutover - 1).bytes_fetched > 0).then_some(())
     });
-    eventually("a flush", || (cold_read(&cluster, cutover - 1).bytes_fetched > 0).then_some(()));
 
     // The selector turns hot while both epochs are written.
     for round in 1..=2 {
