@@ -135,11 +135,11 @@ class Cluster:
             self.processes.append(subprocess.Popen(command, env=variables, stdout=log, stderr=log))
         return self.processes[-1]
 
-    def init(self, epochs):
+    def init(self, epochs, *flags):
         def flag(start, ranges):
             return time.strftime(f"--history=%Y-%m-%dT%H:%M:%SZ={ranges}", time.gmtime(start))
 
-        assert self.spawn("init", "init", *(flag(*epoch) for epoch in epochs)).wait() == 0
+        assert self.spawn("init", "init", *flags, *(flag(*epoch) for epoch in epochs)).wait() == 0
 
     def port(self, node):
         return self.args.port + 20 + node

@@ -1,4 +1,4 @@
-"""Nodes in three zones, each with senders of its own: what crosses zones."""
+"""Nodes in three zones, each with senders of its own: what crosses zones, and what the load costs."""
 
 import re
 import time
@@ -12,7 +12,8 @@ MONTH = 30 * 86400
 def counts(cluster):
     pages = (call(cluster.port(node), "GET", "/metrics")[1].decode() for node in cluster.nodes)
     crossed = re.findall(r"^treering_cross_zone_bytes_total (\S+)", "".join(pages), re.MULTILINE)
-    return {"crossed": sum(map(float, crossed)), **cluster.stats()}
+    cpu = sum(map(cluster.cpu_seconds, cluster.nodes))
+    return {"crossed": sum(map(float, crossed)), "cpu": cpu, **cluster.stats()}
 
 
 def main():
@@ -21,13 +22,15 @@ def main():
     parser.add_argument("--scale", type=float, default=0.4)
     parser.add_argument("--node-flag", action="append", default=[])
     parser.add_argument("--named", action="store_true", help="agents name their zones")
+    parser.add_argument("--keys", default="by-job")
+    parser.add_argument("--bench-flags", default="")
     args = parser.parse_args()
 
     def flags(node):
         return [*f"--memory 3GiB --cores 2 --zone {'abc'[node % 3]}".split(), *args.node_flag]
 
     with Cluster(args) as cluster:
-        cluster.init([(time.time() - 3600, 4 * args.nodes)])
+        cluster.init([(time.time() - 3600, 4 * args.nodes)], "--keys", args.keys)
         cluster.start(range(args.nodes), flags)
         start = int(time.time()) + 6
         urls = ",".join(f"http://127.0.0.1:{cluster.port(node)}" for node in cluster.nodes)
@@ -36,7 +39,7 @@ def main():
         )
         words += f" --phase steady={SETTLED}s..{END}s --json {args.folder}/figures.json"
         words += time.strftime(" --start %Y-%m-%dT%H:%M:%SZ", time.gmtime(start))
-        words += " --zones 3" * args.named
+        words += f" --phase cold=0s..{SETTLED}s {args.bench_flags}" + " --zones 3" * args.named
         bench = cluster.spawn("bench", "bench", *words.split())
         time.sleep(start + SETTLED - time.time())
         before = counts(cluster)
@@ -45,7 +48,8 @@ def main():
         dollars = rates["crossed"] / args.scale * MONTH * 0.02e-9
         cluster.say(
             f"{rates['crossed'] / 1e6:.1f} MB a second cross zones, or ${dollars:.0f} a month at full "
-            f"size; {rates['put']:.0f} PUTs and {rates['get']:.0f} GETs a second; "
+            f"size; {rates['cpu']:.2f} cores, after {before['cpu']:.0f} CPU seconds of the cold start; "
+            f"{rates['put']:.0f} PUTs and {rates['get']:.0f} GETs a second; "
             f"the benchmark exits with {bench.wait()}, and bench.log has its figures"
         )
 
