@@ -45,6 +45,11 @@ def main():
         before = counts(cluster)
         time.sleep(END - SETTLED)
         rates = {k: (v - before[k]) / (END - SETTLED) for k, v in counts(cluster).items()}
+        databases = cluster.status(0)["epochs"][-1]["databases"]
+        loads = [database["usage"]["load_bytes_per_second"] for database in databases]
+        cluster.say(
+            f"the busiest range has {max(loads) * len(loads) / sum(loads):.2f} times the mean"
+        )
         dollars = rates["crossed"] / args.scale * MONTH * 0.02e-9
         cluster.say(
             f"{rates['crossed'] / 1e6:.1f} MB a second cross zones, or ${dollars:.0f} a month at full "
