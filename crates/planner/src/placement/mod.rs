@@ -147,8 +147,8 @@ impl Placer {
         let is_at_rest = round.now >= self.moves.last_started_at + AT_REST_AFTER;
         let gain = if is_at_rest { GAIN_AT_REST } else { GAIN };
         let mut supplied = BTreeSet::from_iter(destinations);
-        for (range, member) in allocator::allocate(&self.nodes(map, index, round), &databases, gain)
-        {
+        let nodes = self.nodes(map, index, round);
+        for (range, member) in zones::allocate(map, round.roster, index, &nodes, &databases, gain) {
             let Placement { id, holding, .. } = map.placement(index, range);
             let is_first = supplied.insert(member);
             if let Place::Movable(owner) = databases[range].place {

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use treering_core::{Key, Quarter};
 use treering_map::{Epoch, Map, MemberId};
 
-use super::allocator::{Database, Node, Place};
+use super::allocator::{self, Database, Node, Place};
 use crate::Roster;
 
 /// A zone takes its quarter back if that leaves it under the first multiple of the mean level, and gives
@@ -17,15 +17,17 @@ const KEEPS_BELOW: f64 = 1.3;
 type Nodes = BTreeMap<MemberId, Node>;
 type Deal = Vec<(usize, MemberId)>;
 
-/// Has `allocate` deal each zone's quarter among its own writers, and then the other ranges among all.
+/// Has the allocator deal each zone's quarter among its own writers, and then the other ranges among all.
 pub(super) fn allocate(
     map: &Map,
     roster: &Roster,
-    epoch: &Epoch,
+    index: usize,
     nodes: &Nodes,
     databases: &[Database],
-    allocate: impl Fn(&Nodes, &[Database]) -> Deal,
+    gain: f64,
 ) -> Deal {
+    let epoch = &map.epochs[index];
+    let allocate = |nodes: &Nodes, all: &[Database]| allocator::allocate(nodes, all, gain);
     let mut by_quarter = BTreeMap::<_, Nodes>::new();
     for (&id, &node) in nodes {
         if let Some(zone) = &map.members[&id].zone {
