@@ -10,6 +10,8 @@ The aims were 5 µs, and one range that takes 2.7M new series as fast as eight d
 **The floor.** By estimate, a series must be hashed three times (0.15 µs), and written to 275 bytes of fresh memory in two tables (0.4 µs, mostly page faults). Its request must be decompressed and decoded (0.3 µs).
 That is about 1 µs, and its first flush adds about half as much.
 
+[A later entry](table-lock.md) found that these figures hold only for few ranges, and changed the symbols and the lock again.
+
 ## How it was measured
 
 `cargo run --release -p treering-metrics --example new_series -- 13500 3 1` sends 2.7M new series through the encoder, one table on three threads, and a standby's table. It has no network and no compression.
