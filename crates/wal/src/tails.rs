@@ -15,8 +15,8 @@ use treering_core::{Joint, Result, WeakJoint};
 use treering_map::layout;
 
 use super::{
-    LogId, Slot, end,
-    scan::{UNANNOUNCED_SLOTS, last_slot},
+    LogId, MAX_SLOTS_IN_FLIGHT, Slot, end,
+    scan::{UNANNOUNCED_SLOTS, is_seal, last_slot},
     slot::{self, Directory, Footer, SEAL_BYTES},
 };
 
@@ -119,13 +119,18 @@ fn join<T: Clone>(
 
 async fn seal(bucket: Bucket, log: LogId, next: u64) -> Sealed {
     let folder = log.folder();
+    let fill_at = |slot| fill(&bucket, layout::slot(&folder, slot));
+    let usual = next..next + UNANNOUNCED_SLOTS + 1;
+    let mut places = FuturesOrdered::from_iter(usual.clone().map(fill_at));
     let unannounced = async {
-        let paths = (next..=next + UNANNOUNCED_SLOTS).map(|slot| layout::slot(&folder, slot));
-        let mut places = FuturesOrdered::from_iter(paths.map(|path| fill(&bucket, path)));
         let mut slots = Vec::new();
         while let Some(place) = places.try_next().await? {
             let Some(slot) = place else { return Ok(Some(slots)) };
             slots.push(slot);
+            // A writer that is only slow has a slot under way for each tick that its PUTs take.
+            if slots.len() as u64 == UNANNOUNCED_SLOTS {
+                places.extend((usual.end..).take(MAX_SLOTS_IN_FLIGHT).map(fill_at));
+            }
         }
         Ok(None)
     };
@@ -137,12 +142,27 @@ async fn seal(bucket: Bucket, log: LogId, next: u64) -> Sealed {
         bucket.list_after(&folder, after.as_ref()),
         end::read(&bucket, log)
     )?;
-    let last = last_slot(&listed);
-    Ok(slots.filter(|slots| {
-        let seal = next + slots.len() as u64;
-        last.is_some_and(|last| last < seal)
-            && noted.is_none_or(|read| read.is_ok_and(|end| end.footer.slot < seal))
-    }))
+    let Some((slots, last)) = slots.zip(last_slot(&listed)) else { return Ok(None) };
+    let seal = next + slots.len() as u64;
+    if last == seal || !noted.is_none_or(|read| read.is_ok_and(|end| end.footer.slot < seal)) {
+        return Ok(None);
+    }
+    // A slot may have overtaken the one whose place the seal has. The log ends there unless it was sent
+    // after that one had been stored.
+    for number in seal + 1..=last {
+        let is_listed = listed
+            .iter()
+            .any(|object| !is_seal(object) && layout::parse_slot(&object.location) == Some(number));
+        let has_overtaken = |slot: &Bytes| {
+            Footer::of_whole(slot, log, number).is_ok_and(|footer| footer.stored_below <= seal)
+        };
+        match places.try_next().await? {
+            Some(Some(slot)) if has_overtaken(&slot) => {}
+            Some(None) if !is_listed => {}
+            _ => return Ok(None),
+        }
+    }
+    Ok(Some(slots))
 }
 
 /// Puts a seal in a place, or else gives the slot that is there.
@@ -182,7 +202,7 @@ mod tests {
         }
     }
 
-    async fn store(bucket: &Bucket, slot: u64) {
+    async fn store(bucket: &Bucket, slot: u64, stored_below: u64) {
         let mut chunks = Vec::new();
         let mut directory = Directory::default();
         for range in 0..2 {
@@ -196,7 +216,7 @@ mod tests {
         let footer = Footer {
             log: LOG,
             slot,
-            stored_below: 0,
+            stored_below,
             needed_from: 0,
             newest,
             directories,
@@ -207,13 +227,31 @@ mod tests {
         bucket.put_if_absent(&path, chunks.into_iter().collect()).await.unwrap();
     }
 
+    /// How many slots from 2 on a seal finds, in a log of these slots, each with what it knew to be stored.
+    async fn found_by_seal(slots: impl IntoIterator<Item = (u64, u64)>) -> Option<usize> {
+        let bucket = Bucket::data(Arc::new(InMemory::new()));
+        for (slot, stored_below) in slots {
+            store(&bucket, slot, stored_below).await;
+        }
+        seal(bucket, LOG, 2).await.unwrap().map(|slots| slots.len())
+    }
+
+    #[tokio::test]
+    async fn a_slow_writers_log_is_sealed_with_no_scan_unless_it_has_lost_a_slot() {
+        let stored = || (0..8).map(|slot| (slot, 0));
+        assert_eq!(found_by_seal(stored()).await, Some(6));
+        assert_eq!(found_by_seal(stored().chain([(10, 8)])).await, Some(6), "it has overtaken two");
+        assert_eq!(found_by_seal(stored().chain([(10, 9)])).await, None, "slot 8 is lost");
+        assert_eq!(found_by_seal(stored().chain([(20, 0)])).await, None);
+    }
+
     #[tokio::test]
     async fn a_database_that_lags_behind_the_others_fetches_only_its_own_sections_of_large_slots() {
         let bucket = Bucket::data(Arc::new(InMemory::new()));
         let tail = Tail::default();
         let kept = KEPT_SLOTS as u64;
         for number in 0..2 * kept {
-            store(&bucket, number).await;
+            store(&bucket, number, 0).await;
         }
         for range in 0..2 {
             for number in 0..2 * kept {
