@@ -23,3 +23,21 @@ Three writers became 12 under 2% of Larkspur and 20 queries a second, with a flu
 
 Those files were small, and the two rules were not measured apart. The cache's limits were not what held it back at that size, and are unchanged.
 A node with no disk copies nothing, and no node copies a file over an eighth of its memory cache.
+
+## Copies were the cost of a failover
+
+The first option above was the right one after all. In a run at full size, queries waited 4 to 7 s after each of three failovers, with 2.0 to 2.35 cores idle on the standby just before.
+
+| The promoted node's first 5 s, over the 10 before, in cores | Kill | Slow machine | Pause |
+| --- | --- | --- | --- |
+| Idle time lost | 1.8 | 1.4 | 1.4 |
+| Queries | +0.4 | +0.05 | +0.4 |
+| Flushes and packing | +0.4 | +0.5 | +0.2 |
+| Transfers, without the network's own share | +0.3 | +0.4 | +0.3 |
+| Received, in MB/s | 27 to 83 | 27 to 86 | 27 to 137 |
+
+Being cold cost its queries only 4 to 6 CPU-seconds in all. They were slow because the copying of five minutes of files and a flush took the cores, and the copies went before them on the link.
+When 36 writers left, the 12 that stayed received up to 220 MB/s for 25 s, and gave their queries under half a core.
+
+So a standby now copies its owner's large files as they appear, which is 125 MB/s in the whole cluster at the peak and 30 when calm. All copies ahead are paced, wait for spare cores, and run in the lowest class.
+A promoted table also keeps its last owner's step of flushes: a random one made it due at once about as often as not. The price is that a node's disk holds a second node's recent files. These three were not measured apart.

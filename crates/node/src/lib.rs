@@ -153,7 +153,7 @@ impl Node {
                 Lane::Flush,
                 recent_files::keep_wanting(writer.clone(), membership.capacity.clone()),
             );
-            cx.spawn(Lane::Flush, cx.env.cache.clone().keep_copying());
+            cx.spawn(Lane::Compaction, cx.env.cache.clone().keep_copying());
         }
         cx.spawn(Lane::Flush, gateway.keep_seeding());
         cx.spawn(Lane::Flush, keep_unpinning(writer.shared.clone()));

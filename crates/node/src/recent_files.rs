@@ -1,7 +1,8 @@
-//! Sees that a node has the recent files of the databases that it serves, or is about to.
+//! Sees that a node has the recent files of the databases that it serves, or may have to at any moment.
 //!
-//! Rules read nearly all recent samples within seconds. Lines and spans are ten times as many bytes, of which
-//! queries read a small part, so those are copied ahead only on cores that would be idle.
+//! A node that has just taken a database over needs its cores for the backlog. So files are copied beforehand, at a
+//! steady pace and on cores that would be idle. Only samples that are being served do not wait, since rules read
+//! nearly all of them within seconds. `journal/whole-file-copies.md` has the costs.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -19,82 +20,115 @@ use crate::{capacity::Capacity, writer::Writer};
 /// Rules and most panels read no further back. Older files are copied once queries have missed them.
 const RECENT: Duration = Duration::from_secs(300);
 const LOOK_EVERY: Duration = Duration::from_millis(250);
-/// Lines and spans are copied ahead while the node has had this share of its cores to spare for a second.
-const SPARE_TO_COPY: f32 = 0.5;
+/// Files are copied ahead while the node has had this share of its cores to spare for a second.
+const SPARE_TO_COPY: f32 = 0.4;
+/// Their pace for each core, which takes a twentieth of it on a virtual network.
+const BYTES_PER_SECOND: f32 = 8e6;
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Duty {
+    StandsBy,
+    /// The node owns the database, or has loaded it to take it over or to answer queries.
+    Serves,
+}
 
 /// One database's files, as of the manifest that was last looked at.
-#[derive(Default)]
 struct Known {
     version: u64,
+    duty: Duty,
     by_name: BTreeMap<String, FileMeta>,
-    /// The end and the name of each file of lines or spans that waits for spare cores.
+    /// The end and the name of each file that waits for its turn.
     waiting: BTreeSet<(Timestamp, String)>,
 }
 
 pub(crate) async fn keep_wanting(writer: Arc<Writer>, capacity: Arc<Capacity>) {
     let cx = &writer.shared.cx;
+    let cores = cx.config.cores.max(1) as f32;
     let mut known = BTreeMap::<DatabaseId, Known>::new();
+    let mut next_copy_at = cx.now();
     loop {
         sleep(LOOK_EVERY).await;
         let since = cx.view.map().time.plus_nanos(-nanos(RECENT));
         let mut before = std::mem::take(&mut known);
-        for (id, manifest) in served(&writer) {
-            let mut database = before.remove(&id).unwrap_or_default();
-            if database.version < manifest.version {
-                database.take_in(&cx.files(id), &manifest, since);
-            }
-            database
-                .waiting
-                .retain(|(end, name)| *end > since && database.by_name.contains_key(name));
+        for (id, (duty, manifest)) in duties(&writer) {
+            let mut database = match before.remove(&id) {
+                Some(last) if last.version >= manifest.version && last.duty == duty => last,
+                last => Known::new(&cx.files(id), &manifest, duty, last, since),
+            };
+            database.waiting.retain(|(end, _)| *end > since);
             known.insert(id, database);
         }
-        let has_spare = capacity.spare(cx.config.cores.max(1) as f32, 1) >= SPARE_TO_COPY;
-        while has_spare
-            && cx.env.cache.has_room_to_copy()
-            && let Some((&id, database)) =
-                known.iter_mut().max_by(|(_, a), (_, b)| a.waiting.last().cmp(&b.waiting.last()))
-            && let Some((_, name)) = database.waiting.pop_last()
+        next_copy_at = next_copy_at.max(cx.now());
+        while next_copy_at < cx.now() + LOOK_EVERY
+            && capacity.spare(cores, 1) >= SPARE_TO_COPY
+            && let Some((id, file)) = take_next(&mut known)
         {
-            cx.files(id).want_copy(&database.by_name[&name]);
+            next_copy_at += Duration::from_secs_f32(file.size as f32 / (BYTES_PER_SECOND * cores));
+            cx.files(id).want_copy(&file);
         }
     }
+}
+
+/// The newest file that waits, and first of the databases that are served.
+fn take_next(known: &mut BTreeMap<DatabaseId, Known>) -> Option<(DatabaseId, FileMeta)> {
+    let rank = |database: &Known| Some((database.duty, database.waiting.last()?.0));
+    let (&id, database) = known.iter_mut().max_by_key(|(_, database)| rank(database))?;
+    let (_, name) = database.waiting.pop_last()?;
+    Some((id, database.by_name[&name].clone()))
 }
 
 impl Known {
-    /// Wants the new files that end after `since`, and forgets those that have been replaced.
-    fn take_in(&mut self, files: &Files, manifest: &Manifest, since: Timestamp) {
-        let mut old = std::mem::take(&mut self.by_name);
+    /// Wants the files that end after `since`, and forgets those that have been replaced since the `last` look.
+    fn new(
+        files: &Files,
+        manifest: &Manifest,
+        duty: Duty,
+        last: Option<Self>,
+        since: Timestamp,
+    ) -> Self {
+        let has_same_duty = last.as_ref().is_some_and(|last| last.duty == duty);
+        let (mut old, was_waiting) =
+            last.map(|last| (last.by_name, last.waiting)).unwrap_or_default();
+        let mut by_name = BTreeMap::new();
+        let mut waiting = BTreeSet::new();
         for signal in Signal::ALL {
             for file in manifest.table(signal).files.list().iter() {
-                let is_new = old.remove(&file.name).is_none() && file.time.end > since;
-                if is_new && signal == Signal::Metrics {
-                    files.want_copy(file);
-                } else if is_new && files.lacks_copy(file) {
-                    self.waiting.insert((file.time.end, file.name.clone()));
+                by_name.insert(file.name.clone(), file.clone());
+                let was_known = old.remove(&file.name).is_some() && has_same_duty;
+                if file.time.end <= since {
+                    continue;
                 }
-                self.by_name.insert(file.name.clone(), file.clone());
+                let place = (file.time.end, file.name.clone());
+                if was_known && !was_waiting.contains(&place) || !files.lacks_copy(file) {
+                    continue;
+                }
+                match duty {
+                    Duty::Serves if signal == Signal::Metrics => files.want_copy(file),
+                    Duty::StandsBy if Files::is_copied_at_first_miss(file) => {}
+                    _ => _ = waiting.insert(place),
+                }
             }
         }
         old.values().for_each(|replaced| files.forget(replaced));
-        self.version = manifest.version;
+        Self { version: manifest.version, duty, by_name, waiting }
     }
 }
 
-/// The databases that it owns, and those that it has loaded to take over or to answer queries. A standby
-/// that nobody asks copies nothing, since that would cost more than all its misses after a failover.
-fn served(writer: &Writer) -> Vec<(DatabaseId, Arc<Manifest>)> {
+/// The databases that this node owns or has loaded.
+fn duties(writer: &Writer) -> BTreeMap<DatabaseId, (Duty, Arc<Manifest>)> {
     let cx = &writer.shared.cx;
     let map = cx.view.map();
     let queried = BTreeSet::from_iter(writer.demand.cores(cx.now()).into_iter().map(|(id, _)| id));
-    let followed = map.awake().filter(|database| {
-        let is_replica = map.replicas.get(&database.id).is_some_and(|all| all.contains(&cx.id));
-        is_replica || database.holding.next_owner() == Some(cx.id) || queried.contains(&database.id)
+    let followed = map.awake().filter_map(|database| {
+        let id = database.id;
+        let manifest = writer.followers.get(id)?.warm_manifest()?;
+        let is_replica = map.replicas.get(&id).is_some_and(|all| all.contains(&cx.id));
+        let serves =
+            is_replica || database.holding.next_owner() == Some(cx.id) || queried.contains(&id);
+        Some((id, (if serves { Duty::Serves } else { Duty::StandsBy }, manifest)))
     });
-    let followed = followed.filter_map(|database| {
-        Some((database.id, writer.followers.get(database.id)?.warm_manifest()?))
-    });
-    let mut served = BTreeMap::from_iter(followed);
     let owned = writer.open_databases().into_iter();
-    served.extend(owned.map(|(target, database)| (target.database, database.manifest())));
-    served.into_iter().collect()
+    let owned =
+        owned.map(|(target, database)| (target.database, (Duty::Serves, database.manifest())));
+    followed.chain(owned).collect()
 }

@@ -84,6 +84,10 @@ impl Database {
         let flush_bytes = self.cx.config.flush_bytes;
         // An epoch's databases fill alike, and their uploads, if in step, would delay every log.
         let mut due_bytes = flush_bytes - self.cx.random() % (flush_bytes / 2 + 1);
+        // A table that was followed keeps its last owner's step. Its node has the takeover's backlog to work off.
+        if self.state.read(|state| state.tables[index].is_inherited) {
+            due_bytes = flush_bytes;
+        }
         loop {
             let flush_at = self.state.find(|state| state.tables[index].flush_at).await;
             let is_urgent = |state: &State| {

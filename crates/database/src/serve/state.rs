@@ -55,6 +55,8 @@ pub(crate) struct TableState {
     pub last_freeze: Option<Freeze>,
     /// The table was frozen as a follower, and its last owner never committed that flush.
     pub has_inherited_freeze: bool,
+    /// The table began with records that it had followed, and that were not due for a flush at once.
+    pub is_inherited: bool,
     pub last_write: Duration,
     /// The table has had no write for `quiet_after`.
     pub is_quiet: bool,
@@ -89,6 +91,7 @@ impl State {
                 frozen_bytes: frozen_bytes.unwrap_or_default(),
                 last_freeze,
                 has_inherited_freeze: frozen.is_some(),
+                is_inherited: *bytes > 0 && !flush_at.is_zero(),
                 applied_bytes: *bytes,
                 flush_at: (*bytes > 0).then_some(flush_at),
                 last_write: now,

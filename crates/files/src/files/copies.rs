@@ -38,6 +38,11 @@ impl Files {
         !is_own && fits && cache.shelf().is_some_and(|shelf| !shelf.has(self.identity(file)))
     }
 
+    /// Whether a file is so small that the first query to miss it has it copied.
+    pub fn is_copied_at_first_miss(file: &FileMeta) -> bool {
+        file.size <= BYTES_PER_CALL
+    }
+
     /// Has a file copied soon, if this node lacks it.
     pub fn want_copy(&self, file: &FileMeta) {
         if !self.lacks_copy(file) {
@@ -70,7 +75,7 @@ impl Files {
         let files = self.clone();
         let path = self.path(file);
         let size = file.size;
-        let from_nearest = (size <= BYTES_PER_CALL).then(|| self.fetch(file, 0..size));
+        let from_nearest = Self::is_copied_at_first_miss(file).then(|| self.fetch(file, 0..size));
         let get = async move {
             match from_nearest {
                 Some(fetch) => fetch.await,
@@ -86,11 +91,6 @@ impl Files {
 }
 
 impl Cache {
-    /// Whether a file that is wanted now would be among the next to be copied.
-    pub fn has_room_to_copy(&self) -> bool {
-        self.copies().wanted.lock().len() < AT_ONCE as usize
-    }
-
     /// Copies the files that are wanted, the newest first. It never returns.
     pub async fn keep_copying(self) {
         let Copies { wanted, news } = self.copies();
