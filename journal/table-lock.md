@@ -29,7 +29,7 @@ The second to fourth rows were timed on shared cores, without link-time optimiza
 
 ## Together
 
-Release builds took turns on a quiet machine of 32 cores, three times. The new one also has [spare blocks](spare-blocks.md), the key by job, and the other changes up to c0258355.
+Release builds took turns on a quiet machine of 32 cores, three times. The new one also has [spare blocks](spare-blocks.md), which have since gone, the key by job, and the other changes up to c0258355.
 The clusters are those of [`experiments/cold-start`](../experiments/cold-start/README.md), for 10 s, with no audit. They have the old key unless the row says otherwise.
 
 | | 9011a1da | New |
@@ -58,6 +58,11 @@ The example `new_series` ran on four threads, with each build's default key.
 The likely reason is that waking a thread takes as long as a part's turn. Spinning before the sleep was not tried.
 
 A profile of a new series' turn is flat: admitting 78 ns, the survey 67, staging 56, starting a chain and indexing it 89, counting against the limit 120, and the record 53.
+
+## At full size
+
+One run of 0b9bef3a had the first two changes, the key by job and priority for writes, on other machines. The mean write's time in `table` fell from 540 ms to 22 in the ramp, from 523 to 3 at the peak, and from 634 to 198 in the cold start.
+**The cold start's p99 was still 6.9 s,** against 24 before and an aim of 1. Clearing fresh pages took 13% of the machines' busy time then, and zstd 10%.
 
 ## Not built
 
