@@ -95,7 +95,7 @@ def main() -> None:
         figures = json.loads(figures_path.read_text())
     print("acks", figures["measured: all writes"]["ack_ms"], end=". ")
     if dashboards := figures.get("measured: dashboards"):
-        print("queries", dashboards["ms"], dashboards["failed"], "failed", end=". ")
+        print("queries", dashboards["ms"], dashboards.get("failed", 0), "failed", end=". ")
     report(threads, {name: value - before.get(name, 0) for name, value in after.items()})
 
 
