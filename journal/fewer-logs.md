@@ -58,3 +58,20 @@ One run each of the full incident on separate machines, with the same build and 
 
 CPU and queries were about equal, and the further PUTs cost about $500 a month. Staying up comes first, so all writers now own up to 48, and half from 96 on.
 The argument for half went by mean CPU, of which owners had enough to spare. It overlooked bursts.
+
+## Hosted logs, looked at again
+
+Twelve logs at 200 ms cost $778 a month. Three logs at 100 ms would cost $389, if nine writers sent their admitted, compressed sections to the three that host them. **It was designed, and not built.**
+
+| Part | Design |
+| --- | --- |
+| Appending | A guest's `Stream` is remote. Its appends are numbered for each database, and it never resends one. After a broken connection it asks for a release, and replays to it |
+| Fencing | As today. The host's conditional PUT decides, and a successor asks the host for a release, or seals its log. The host asks the guests' standbys for the second proof |
+| Trimming | Guests tell the host what their manifests no longer need |
+| Leaving a host | A guest has to change logs under one token, in a surge or when its host is lost. So the manifest needs several sources for one token, and a follower's position needs a log's number. That is the part to model first |
+
+The reason is the gate. On separate machines at steady load, the slowest PUT of a request took 206 to 236 ms on average, where the store's own delay explains 186. So a slot of 1.8 MB already takes 20 to 50 ms on the link. A host's would have 3.5 MB,
+after a further hop and a second wait to join it. By arithmetic that uses most of the 100 ms that the shorter tick gains. And a surge triples a host's 35 MB a second in and out, on links of about 110, in the very seconds in which
+its guests would have to move. While the incident misses its gate with twelve logs, that could only be a switch that stays off.
+
+Four writers of 12 cores make the same saving with no code: 20 PUTs a second, or $259. But each slot then has 5 MB, and a lost node is a quarter of the cluster. FOUR

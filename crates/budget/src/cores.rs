@@ -8,18 +8,17 @@ use std::{
     cell::Cell,
     io,
     sync::{
-        Arc,
+        Arc, MutexGuard,
         atomic::{AtomicBool, Ordering::SeqCst},
     },
     thread::{self, Thread, ThreadId},
     time::{Duration, Instant},
 };
 
-use parking_lot::{Mutex, MutexGuard};
 use rustix::time::{ClockId, clock_gettime};
 
 use crate::{
-    Account, Budget, Class, Credit, Rank, Refusal, WriteThreads,
+    Account, Budget, Class, Credit, Lock, Rank, Refusal, WriteThreads,
     queue::Queue,
     room::{Kind, Order, Room},
     task::Runnable,
@@ -50,7 +49,7 @@ pub(crate) struct Cores {
     count: usize,
     write_threads: WriteThreads,
     has_waiting: AtomicBool,
-    state: Mutex<State>,
+    state: Lock<State>,
 }
 
 /// No account may be dropped while this is locked.
@@ -112,8 +111,8 @@ pub struct CpuTime {
 struct Worker {
     thread: Thread,
     priority: Priority,
-    next: Mutex<Option<Runnable>>,
-    chore: Mutex<Option<fn()>>,
+    next: Lock<Option<Runnable>>,
+    chore: Lock<Option<fn()>>,
 }
 
 impl Cores {

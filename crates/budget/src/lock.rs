@@ -30,3 +30,9 @@ impl<T> Lock<T> {
         }
     }
 }
+
+impl<T> From<T> for Lock<T> {
+    fn from(value: T) -> Self {
+        Self::new(value)
+    }
+}

@@ -6,9 +6,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use parking_lot::Mutex;
-
-use crate::Account;
+use crate::{Account, Lock};
 
 /// Writes come in bursts at each tick of the log, and are averaged over about this long.
 const AVERAGE_OVER: Duration = Duration::from_millis(100);
@@ -19,7 +17,7 @@ thread_local! {
 
 /// Cheap to clone.
 #[derive(Clone, Debug, Default)]
-pub struct WriteThreads(Arc<Mutex<Load>>, Arc<OnceLock<Account>>);
+pub struct WriteThreads(Arc<Lock<Load>>, Arc<OnceLock<Account>>);
 
 #[derive(Debug, Default)]
 struct Load {

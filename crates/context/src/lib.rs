@@ -27,13 +27,12 @@ use freshness::Inquiries;
 use futures::FutureExt;
 pub use links::Links;
 use object_store::path::Path;
-use parking_lot::Mutex;
 use rand::{Rng, rngs::StdRng};
 use serde::de::DeserializeOwned;
 use tokio::{sync::oneshot, time::timeout};
 use tokio_util::sync::CancellationToken;
 use treering_bucket::{Bucket, FileStore};
-use treering_core::{DatabaseId, Error, Result, Signal};
+use treering_core::{DatabaseId, Error, Result, Signal, budget::Lock};
 use treering_engine::Engine;
 use treering_files::Files;
 use treering_map::{
@@ -60,12 +59,12 @@ pub struct Context {
     pub segments: Arc<FileStore>,
     /// The leases that this node has seen, for as long as its map would accept a manifest that lacks them.
     /// The map lists those that have ended too, but a restored map may lack the last ones.
-    pub unreported: Mutex<BTreeMap<(DatabaseId, Token), MemberId>>,
+    pub unreported: Lock<BTreeMap<(DatabaseId, Token), MemberId>>,
     pub view: View,
     pub links: Links,
     pub inquiries: Inquiries,
-    pub random: Mutex<StdRng>,
-    pub counters: Mutex<Counters>,
+    pub random: Lock<StdRng>,
+    pub counters: Lock<Counters>,
     /// Ends every task of the node.
     pub stop: CancellationToken,
     /// Answers the requests that this node sends to itself.

@@ -2,9 +2,8 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use parking_lot::Mutex;
 use treering_bucket::Bucket;
-use treering_core::{Error, Result, internal, policy::Policy};
+use treering_core::{Error, Result, budget::Lock, internal, policy::Policy};
 use treering_map::{
     Map,
     message::Request,
@@ -16,7 +15,7 @@ use crate::{Context, archive::read_either, within};
 
 #[derive(Default)]
 pub(crate) struct Known {
-    newest: Mutex<Fetched>,
+    newest: Lock<Fetched>,
     pub(crate) fetches: crate::rounds::Rounds<Result<()>>,
 }
 

@@ -54,6 +54,9 @@ impl Seen {
 pub struct View {
     clock: Arc<dyn Clock>,
     seen: Watched<Seen>,
+    /// Notified of each new map and promotion. `seen` also changes with every confirmation of the map,
+    /// which would wake each write in progress tens of times a second.
+    owners_changed: Notify,
     /// What the last poll found. A map that came otherwise is still read once, for its timestamp.
     last_read: Mutex<Object>,
     store_clock: Mutex<StoreClock>,
@@ -83,8 +86,16 @@ impl View {
             promoted: Arc::default(),
         });
         let store_clock = store_clock.into();
-        let (poll_wanted, word_at) = Default::default();
-        Self { clock, seen, last_read: object.into(), store_clock, poll_wanted, word_at }
+        let (owners_changed, poll_wanted, word_at) = Default::default();
+        Self {
+            clock,
+            seen,
+            owners_changed,
+            last_read: object.into(),
+            store_clock,
+            poll_wanted,
+            word_at,
+        }
     }
 
     pub fn seen(&self) -> Seen {
@@ -102,7 +113,18 @@ impl View {
 
     /// A paused owner never answers, so whoever waits for one also waits for this.
     pub async fn until_replaced(&self, target: Target) {
-        self.seen.until(|seen| seen.is_replaced(target)).await;
+        self.find_by_owners(|seen| seen.is_replaced(target).then_some(())).await;
+    }
+
+    /// Waits until `look` finds something. It looks again only when an owner may have changed.
+    pub async fn find_by_owners<R>(&self, mut look: impl FnMut(&Seen) -> Option<R>) -> R {
+        loop {
+            let changed = self.owners_changed.notified();
+            if let Some(found) = self.seen.read(&mut look) {
+                return found;
+            }
+            changed.await;
+        }
     }
 
     /// Turns this node's writes and reads to standbys, ahead of the map.
@@ -115,6 +137,7 @@ impl View {
             });
             promoted.extend(targets);
         });
+        self.owners_changed.notify_waiters();
     }
 
     pub fn age(&self) -> Duration {
@@ -193,12 +216,13 @@ impl View {
 
     /// Takes in a map that was the newest at some moment after `sent_at`.
     pub fn install(&self, map: Arc<Map>, version: UpdateVersion, sent_at: Duration) {
-        self.seen.update(|seen| {
+        let is_new = self.seen.update(|seen| {
             let now = self.clock.monotonic();
-            if map.generation > seen.map.generation || now > seen.confirmed_at + STALL {
+            let is_new = map.generation > seen.map.generation;
+            if is_new || now > seen.confirmed_at + STALL {
                 seen.unchanged_since = now;
             }
-            if map.generation > seen.map.generation {
+            if is_new {
                 seen.map = map;
                 seen.version = version;
             } else if map.generation == seen.map.generation && sent_at >= seen.confirmed_at {
@@ -206,7 +230,11 @@ impl View {
                 seen.version = version;
             }
             seen.confirmed_at = seen.confirmed_at.max(sent_at);
+            is_new
         });
+        if is_new {
+            self.owners_changed.notify_waiters();
+        }
     }
 
     /// Takes in the answer to a request that was sent when generation `known` had been seen.

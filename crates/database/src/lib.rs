@@ -33,7 +33,6 @@ pub use open::claim::{Opening, explain};
 pub(crate) use open::fill::is_sequential;
 use open::replay::Replay;
 pub use open::replay::Seal;
-use parking_lot::Mutex;
 pub use repair::{
     FsckReport, fsck, keep_noting_leases, lacks_a_claim, rest_after_restore, restore_lost_claims,
 };
@@ -42,7 +41,7 @@ use serve::state::{State, TableState};
 pub use serve::write::Offered;
 use tokio_util::sync::CancellationToken;
 use treering_context::{Context, Lane, watched::Watched};
-use treering_core::{Changes, Error, Rate, Result, Signal};
+use treering_core::{Changes, Error, Rate, Result, Signal, budget::Lock};
 use treering_engine::{Seeds, Table};
 use treering_map::{Dormant, Usage, message::Target};
 use treering_wal::{Replayers, Stream, Tails, Wal};
@@ -86,10 +85,10 @@ pub struct Database {
     /// Ends this database's tasks.
     stop: CancellationToken,
     tables: Vec<Arc<dyn Table>>,
-    changes: [Mutex<Changes>; 3],
+    changes: [Lock<Changes>; 3],
     stream: Stream,
     /// Held while any table applies or freezes.
-    applied: Mutex<follow::announce::Applied>,
+    applied: Lock<follow::announce::Applied>,
     /// Held for the whole of a commit.
     stored: tokio::sync::Mutex<Stored>,
     /// Held while it is written, and while garbage is judged by it.
@@ -100,12 +99,12 @@ pub struct Database {
     /// Told of each slot that is applied, which those who wait on `state` are not.
     slots: Watched<()>,
     /// What the budget has been told that each table holds.
-    memory_bytes: Mutex<[u64; 3]>,
-    series_bytes: Mutex<u64>,
-    load: Mutex<Rate>,
-    weighted_load: Mutex<Rate>,
+    memory_bytes: Lock<[u64; 3]>,
+    series_bytes: Lock<u64>,
+    load: Lock<Rate>,
+    weighted_load: Lock<Rate>,
     /// The next epoch has the [`Self::seeds`] before this.
-    pub seeded_below: Mutex<u32>,
+    pub seeded_below: Lock<u32>,
 }
 
 impl Database {
@@ -257,10 +256,10 @@ impl Database {
 
 impl Drop for Database {
     fn drop(&mut self) {
-        for (signal, told) in Signal::ALL.into_iter().zip(*self.memory_bytes.get_mut()) {
+        for (signal, told) in Signal::ALL.into_iter().zip(*self.memory_bytes.lock()) {
             self.shared.budget.replace(signal, told, 0);
         }
-        self.shared.budget.replace_series(*self.series_bytes.get_mut(), 0);
+        self.shared.budget.replace_series(*self.series_bytes.lock(), 0);
         let stems = self.state.read(|state| state.stems_in_use.clone());
         if !stems.is_empty() {
             self.cx.spawn(Lane::Flush, gc::strays::delete(self.cx.clone(), self.target, stems));

@@ -8,10 +8,9 @@ use axum::{
     http::{HeaderValue, StatusCode, header, request::Parts},
 };
 use foldhash::HashMap;
-use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
-use treering_core::{Signal, Tenant, Timestamp, imports::RUN_HEADER};
+use treering_core::{Signal, Tenant, Timestamp, budget::Lock, imports::RUN_HEADER};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::throughput::Throughput;
@@ -161,7 +160,7 @@ pub struct Totals {
 }
 
 #[derive(Clone, Default)]
-pub struct Ledger(Arc<Mutex<HashMap<Tenant, Account>>>);
+pub struct Ledger(Arc<Lock<HashMap<Tenant, Account>>>);
 
 struct Account {
     throughput: Throughput,

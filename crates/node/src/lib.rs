@@ -36,7 +36,7 @@ use treering_context::{
 use treering_coordinator::{Candidate, Coordinator, time_probe};
 use treering_core::{
     Batch, KeyScheme, Query, Refusals, Result, Signal, Sink, Tenant, Timestamp, WritePolicy,
-    policy::Policy, wire,
+    budget::Lock, policy::Policy, wire,
 };
 use treering_database::{
     Newcomer,
@@ -98,8 +98,8 @@ impl Node {
             segments: FileStore::new(&data),
             data,
             unreported: Default::default(),
-            random: Mutex::new(random),
-            counters: Mutex::default(),
+            random: Lock::new(random),
+            counters: Lock::default(),
             stop: CancellationToken::new(),
             loopback: OnceLock::new(),
             inquiries: Default::default(),

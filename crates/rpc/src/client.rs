@@ -9,8 +9,8 @@ use anyhow::ensure;
 use axum::http::{StatusCode, header};
 use bytes::Bytes;
 use foldhash::{HashMap, HashSet};
-use parking_lot::{Mutex, RwLock};
-use treering_core::{Error, Query, Result};
+use parking_lot::RwLock;
+use treering_core::{Error, Query, Result, budget::Lock};
 
 use crate::{
     Channel, PROTOCOL, Runtimes, VERSION, VERSION_HEADER,
@@ -31,7 +31,7 @@ pub struct Client {
     pub(crate) runtimes: Runtimes,
     pub(crate) proof: OnceLock<Proof>,
     /// By channel and address.
-    pipes: [Mutex<HashMap<String, Arc<Pipe>>>; 4],
+    pipes: [Lock<HashMap<String, Arc<Pipe>>>; 4],
     in_other_zones: RwLock<HashSet<String>>,
 }
 

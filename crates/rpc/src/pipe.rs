@@ -14,14 +14,13 @@ use futures::{
     future::{AbortHandle, abortable},
     stream::FuturesUnordered,
 };
-use parking_lot::Mutex;
 use tokio::{
     io::{AsyncRead, AsyncWrite},
     runtime::Handle,
     sync::{mpsc, oneshot},
 };
 use tokio_util::task::AbortOnDropHandle;
-use treering_core::{Charge, Error, Query, Result, wire};
+use treering_core::{Charge, Error, Query, Result, budget::Lock, wire};
 
 use crate::{
     Channel,
@@ -37,7 +36,7 @@ const PING: u64 = 0;
 
 /// The calling end. Dropping it closes the connection.
 pub struct Pipe {
-    calls: Arc<Mutex<Calls>>,
+    calls: Arc<Lock<Calls>>,
     orders: mpsc::UnboundedSender<Order>,
     _task: AbortOnDropHandle<()>,
 }
@@ -69,7 +68,7 @@ impl Pipe {
         channel: Channel,
         connection: impl Future<Output = anyhow::Result<C>> + Send + 'static,
     ) -> Self {
-        let calls = Arc::<Mutex<Calls>>::default();
+        let calls = Arc::<Lock<Calls>>::default();
         let (orders, queued) = mpsc::unbounded_channel();
         let shared = calls.clone();
         let cancels = orders.clone();

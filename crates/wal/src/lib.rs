@@ -25,7 +25,6 @@ use log::Log;
 pub use log::MAX_SLOTS_IN_FLIGHT;
 use object_store::path::Path;
 pub use packed::{Packed, is_text};
-use parking_lot::Mutex;
 pub use queue::Landing;
 pub use replayers::Replayers;
 pub use scan::{Owners, Scanner, Slot, close_log, is_seal, mark_collected, owners_in};
@@ -34,6 +33,7 @@ pub use slot::Record;
 pub use stream::{Landings, Stream};
 pub use tails::{Tail, Tails};
 use treering_context::Context;
+use treering_core::budget::Lock;
 use treering_map::{MemberId, layout, message::Target};
 
 /// A process starts a new log whenever its last has been sealed or has no open database.
@@ -97,12 +97,12 @@ impl Source {
 pub struct Wal {
     cx: Arc<Context>,
     /// With the number of the next.
-    logs: Mutex<(Vec<Arc<Log>>, u32)>,
+    logs: Lock<(Vec<Arc<Log>>, u32)>,
 }
 
 impl Wal {
     pub fn new(cx: Arc<Context>) -> Self {
-        Self { cx, logs: Mutex::default() }
+        Self { cx, logs: Lock::default() }
     }
 
     /// Gives a database its place. It may append once its manifest lists [`Stream::source`].

@@ -12,8 +12,7 @@ use std::{
     time::Duration,
 };
 
-use parking_lot::Mutex;
-use treering_core::{Error, Headroom, Rate, Result, Signal};
+use treering_core::{Error, Headroom, Rate, Result, Signal, budget::Lock};
 use treering_map::message::Share;
 
 /// A part on its way to the log is held as it came, as a record, and in the HTTP client.
@@ -30,11 +29,11 @@ pub struct Budget {
     limit_bytes: u64,
     headroom: Headroom,
     /// By signal: what the tables hold, and the parts that are not yet durable.
-    held_bytes: Mutex<[u64; 3]>,
+    held_bytes: Lock<[u64; 3]>,
     /// How much of that is series. No flush frees them, so they have a share of their own, as large as the limit.
     series_bytes: AtomicU64,
-    standbys: Mutex<StandbyBytes>,
-    tenants: [Mutex<Tenants>; 3],
+    standbys: Lock<StandbyBytes>,
+    tenants: [Lock<Tenants>; 3],
 }
 
 /// The memory of the tables that a node holds as their standby.
@@ -88,9 +87,9 @@ impl Budget {
         Self {
             limit_bytes,
             headroom,
-            held_bytes: Mutex::default(),
+            held_bytes: Lock::default(),
             series_bytes: 0.into(),
-            standbys: Mutex::default(),
+            standbys: Lock::default(),
             tenants: Default::default(),
         }
     }

@@ -7,14 +7,13 @@
 use std::{ops::Range, sync::Arc, time::Duration};
 
 use foldhash::HashMap;
-use parking_lot::Mutex;
 use tokio::{
     sync::{OwnedSemaphorePermit, Semaphore, oneshot},
     time::{Instant, sleep, timeout, timeout_at},
 };
 use treering_core::{
     DecodingTimes, Error, Headroom, Overrides, Result, Signal, Tenant,
-    budget::{self, Turns, Work},
+    budget::{self, Lock, Turns, Work},
     throttle::{Amounts, Debt},
 };
 
@@ -59,10 +58,10 @@ pub(crate) struct Admission {
     cores: Turns,
     /// How many requests of one flow may have a core or be in line for one.
     flow_turns: usize,
-    held: Mutex<Held>,
+    held: Lock<Held>,
     records_per_sec: u64,
     overrides: Overrides,
-    spent: Mutex<HashMap<Flow, Debt>>,
+    spent: Lock<HashMap<Flow, Debt>>,
 }
 
 #[derive(Default)]
@@ -157,10 +156,10 @@ impl Admission {
             headroom,
             cores: turns,
             flow_turns: cores * 2,
-            held: Mutex::default(),
+            held: Lock::default(),
             records_per_sec,
             overrides,
-            spent: Mutex::default(),
+            spent: Lock::default(),
         })
     }
 

@@ -7,9 +7,8 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use parking_lot::Mutex;
 use tokio::time::Instant;
-use treering_core::{Error, Result, Signal};
+use treering_core::{Error, Result, Signal, budget::Lock};
 
 /// For a flow that has been idle: about a quarter of a CPU-second, and twice what a gateway has in
 /// progress at its usual full load.
@@ -25,7 +24,7 @@ const FORGET_AFTER: Duration = Duration::from_secs(10);
 pub(super) type Flow = (u64, Signal);
 
 #[derive(Clone, Default)]
-pub(super) struct Credits(Arc<Mutex<State>>);
+pub(super) struct Credits(Arc<Lock<State>>);
 
 #[derive(Default)]
 struct State {

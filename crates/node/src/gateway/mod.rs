@@ -23,7 +23,6 @@ use credit::{Credits, PART_COST};
 use damage::Sightings;
 use futures::{StreamExt, TryFutureExt, stream::FuturesUnordered};
 use outbox::Outbox;
-use parking_lot::Mutex;
 use part::Part;
 use receipts::{Receipt, Receipts};
 use sampler::Sampler;
@@ -32,8 +31,8 @@ use tally::Tally;
 use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 use treering_context::{Context, view::Seen, within};
 use treering_core::{
-    Batch, Error, Reason, Refusals, Result, Signal, Tenant, TimeRange, Timestamp, nanos,
-    quota::DEAL_EVERY,
+    Batch, Error, Reason, Refusals, Result, Signal, Tenant, TimeRange, Timestamp, budget::Lock,
+    nanos, quota::DEAL_EVERY,
 };
 use treering_database::repair::is_damage;
 use treering_engine::Outcome;
@@ -54,12 +53,12 @@ pub(crate) struct Gateway {
     membership: Arc<Membership>,
     writer: Arc<Writer>,
     outbox: Arc<Outbox>,
-    sampler: Mutex<Sampler>,
+    sampler: Lock<Sampler>,
     credits: Credits,
     damaged: Sightings,
     reader: Arc<Reader>,
     receipts: Receipts,
-    pub ack_times: Mutex<AckTimes>,
+    pub ack_times: Lock<AckTimes>,
 }
 
 impl Gateway {
@@ -69,11 +68,11 @@ impl Gateway {
         membership: Arc<Membership>,
         reader: Arc<Reader>,
     ) -> Self {
-        let sampler = Mutex::new(Sampler::new(cx.now(), cx.random()));
+        let sampler = Lock::new(Sampler::new(cx.now(), cx.random()));
         let outbox = Outbox::start(cx.clone(), writer.clone());
         Self {
             receipts: Receipts::default(),
-            ack_times: Mutex::default(),
+            ack_times: Lock::default(),
             reader,
             outbox,
             writer,
@@ -247,7 +246,7 @@ impl Gateway {
             }
             None
         };
-        self.cx.view.find(settle).await
+        self.cx.view.find_by_owners(settle).await
     }
 
     /// Delivers the parts that no earlier attempt at the request has stored.

@@ -5,10 +5,9 @@ use std::{collections::BTreeMap, mem::take, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::future::join_all;
-use parking_lot::Mutex;
 use tokio::{sync::Notify, time::timeout};
 use treering_context::{Context, Lane};
-use treering_core::{Error, Result, Timestamp};
+use treering_core::{Error, Result, Timestamp, budget::Lock};
 use treering_engine::Outcome;
 use treering_map::{
     Map, MemberId, layout,
@@ -35,7 +34,7 @@ const FORGET_AFTER: Duration = Duration::from_secs(60);
 pub(super) struct Outbox {
     cx: Arc<Context>,
     own_writer: Arc<Writer>,
-    queues: Mutex<Queues>,
+    queues: Lock<Queues>,
     /// Notified when a message is due before `Queues::next_look`.
     sooner: Notify,
     staging: Staging,

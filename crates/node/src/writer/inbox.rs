@@ -8,10 +8,9 @@ use std::{collections::BTreeMap, ops::Range, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::{StreamExt, stream::FuturesUnordered};
-use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
 use treering_context::{Lane, watched::Watched};
-use treering_core::{Error, Result, Signal};
+use treering_core::{Error, Result, Signal, budget::Lock};
 use treering_engine::Outcome;
 use treering_map::{
     message::{PartHead, Receipt, Waybill, WriterTimes, Written},
@@ -72,7 +71,7 @@ pub(super) type Pending = Arc<Watched<Progress>>;
 
 /// The messages still under way, by ticket, with when each ticket was issued.
 #[derive(Default)]
-pub(super) struct Inbox(Mutex<BTreeMap<u64, (Duration, Pending)>>);
+pub(super) struct Inbox(Lock<BTreeMap<u64, (Duration, Pending)>>);
 
 impl Inbox {
     /// A message that has been forgotten counts as finished, so its gateway sends the rest again.

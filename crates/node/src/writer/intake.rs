@@ -21,7 +21,6 @@ use futures::{
     future::{join, join_all},
     stream::FuturesUnordered,
 };
-use parking_lot::Mutex;
 use tokio::{
     sync::{Semaphore, SemaphorePermit},
     time::{Instant, sleep, timeout_at},
@@ -29,7 +28,7 @@ use tokio::{
 use treering_context::{Config, Lane};
 use treering_core::{
     DatabaseId, Error, Result, Signal, Timestamp,
-    budget::{Turn, Turns, Work},
+    budget::{Lock, Turn, Turns, Work},
 };
 use treering_database::{Admitted, Database, Offered};
 use treering_engine::{Bounds, Fate, Outcome};
@@ -58,7 +57,7 @@ type Queue = tokio::sync::Mutex<()>;
 
 pub(crate) struct Intake {
     pub turns: Turns,
-    queues: Mutex<BTreeMap<(u64, Signal, DatabaseId), Weak<Queue>>>,
+    queues: Lock<BTreeMap<(u64, Signal, DatabaseId), Weak<Queue>>>,
     waiting_bytes: Semaphore,
     /// A batch of seeds has its turn a hundred times as long as a usual part, so they get few at once.
     seed_turns: Semaphore,
@@ -76,7 +75,7 @@ impl Intake {
     pub fn new(config: &Config) -> Self {
         Self {
             turns: Turns::new(config.cores),
-            queues: Mutex::default(),
+            queues: Lock::default(),
             seed_turns: Semaphore::new(config.cores.div_ceil(CORES_PER_SEED_TURN)),
             waiting_bytes: Semaphore::new((config.memory_bytes / WAITING_FRACTION) as usize),
         }

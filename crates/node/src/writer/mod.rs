@@ -18,12 +18,11 @@ use std::{
 };
 
 use futures::future::join_all;
-use parking_lot::Mutex;
 use peers::PeerTasks;
 use tenure::Tenure;
 use tokio::sync::Notify;
 use treering_context::{Context, Lane};
-use treering_core::{DatabaseId, Result, Timestamp, nanos};
+use treering_core::{DatabaseId, Result, Timestamp, budget::Lock, nanos};
 use treering_database::{Database, Shared};
 use treering_engine::Bounds;
 use treering_map::{
@@ -67,12 +66,12 @@ pub(crate) struct Writer {
     /// Notified when the coordinator should hear from this node before the next heartbeat is due.
     pub news: Notify,
     /// Dormant databases have long waited for room, which all but these open ones are taking.
-    pub others_wait: Mutex<Option<BTreeSet<DatabaseId>>>,
-    tenures: Mutex<Tenures>,
+    pub others_wait: Lock<Option<BTreeSet<DatabaseId>>>,
+    tenures: Lock<Tenures>,
     /// Notified when this node has given up a database.
     failures: Notify,
     /// How late signs of life, and this node's own timers, have been.
-    delays: Mutex<Lapses>,
+    delays: Lock<Lapses>,
     /// How many tasks and calls have come to read, from one. See [`Self::note_arrival`].
     arrivals: std::sync::atomic::AtomicU64,
     /// How many of those a read of any database needs a proof for.
@@ -95,10 +94,10 @@ impl Writer {
             followers: Arc::new(Followers::new(shared.clone())),
             shared,
             news: Notify::new(),
-            others_wait: Mutex::default(),
-            tenures: Mutex::default(),
+            others_wait: Lock::default(),
+            tenures: Lock::default(),
             failures: Notify::new(),
-            delays: Mutex::default(),
+            delays: Lock::default(),
             inbox: inbox::Inbox::default(),
             intake: intake::Intake::new(&cx.config),
             cx,

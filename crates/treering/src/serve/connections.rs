@@ -14,8 +14,8 @@ use std::{
 };
 
 use metrics::counter;
-use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
+use treering_core::budget::Lock;
 
 /// A connection keeps its read buffer, which would grow to 400 KB. It must fit a request's head.
 pub const BUFFER_BYTES: usize = 72 << 10;
@@ -25,7 +25,7 @@ const BASE_BYTES: usize = 24 << 10;
 pub struct Connections {
     room: usize,
     began: Instant,
-    open: Mutex<Open>,
+    open: Lock<Open>,
 }
 
 #[derive(Default)]
@@ -52,7 +52,7 @@ pub struct Connection {
 
 impl Connections {
     pub fn new(room: usize) -> Arc<Self> {
-        Arc::new(Self { room, began: Instant::now(), open: Mutex::default() })
+        Arc::new(Self { room, began: Instant::now(), open: Lock::default() })
     }
 
     /// Adds a connection, which counts until [`Connection::forget`].
