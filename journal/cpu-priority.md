@@ -73,4 +73,4 @@ queries that used the CPU would need an account for each query, across the tasks
 **Chosen:** no niceness, and the governor. The small ranks among the write runtimes went too. They were never measured to help, and each
 gave CPU to the neighbours. The incident on separate machines has not been run again since.
 
-[One order](one-order.md) has since replaced the governor.
+[One order](one-order.md) has since replaced the governor, and niceness [is back](write-priority.md) where a node has no busier neighbours.

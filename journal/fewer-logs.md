@@ -74,4 +74,4 @@ The reason is the gate. On separate machines at steady load, the slowest PUT of 
 after a further hop and a second wait to join it. By arithmetic that uses most of the 100 ms that the shorter tick gains. And a surge triples a host's 35 MB a second in and out, on links of about 110, in the very seconds in which
 its guests would have to move. While the incident misses its gate with twelve logs, that could only be a switch that stays off.
 
-Four writers of 12 cores make the same saving with no code: 20 PUTs a second, or $259. But each slot then has 5 MB, and a lost node is a quarter of the cluster. FOUR
+Four writers of 12 cores make the same saving with no code: 20 PUTs a second, or $259. But each slot then has 5 MB, and a lost node is a quarter of the cluster. They have not been measured.

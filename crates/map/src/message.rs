@@ -232,6 +232,8 @@ pub struct PartHead {
     pub newest: Timestamp,
     /// For how much longer any of its requests waits for it.
     pub millis_left: u32,
+    /// How long the oldest of its requests has been at its gateway.
+    pub millis_waited: u32,
     pub shares: u32,
     pub length: u64,
     pub is_compressed: bool,

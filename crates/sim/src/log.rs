@@ -195,6 +195,33 @@ fn late_writes_add_no_slots() {
 }
 
 #[test]
+fn writes_that_miss_their_tick_get_a_slot_before_the_next() {
+    simulate(async {
+        let cluster = Cluster::start(6, 6, Config::new("")).await;
+        let owner = cluster.other_than_coordinator();
+        cluster.clients.avoided.lock().insert(owner.machine);
+        cluster.under_load(5 * MILLISECOND, 24, sleep(seconds(5))).await;
+        // As a hypervisor does. The stalls fall on every phase of the tick in turn.
+        let stalls = async {
+            for _ in 0..100 {
+                sleep(533 * MILLISECOND).await;
+                owner.pause();
+                sleep(80 * MILLISECOND).await;
+                owner.resume();
+            }
+        };
+        let began = cluster.world.elapsed();
+        let before = cluster.total(|counters| counters.log_slots);
+        let waits = cluster.under_load(5 * MILLISECOND, 24, stalls).await;
+        let slots = cluster.total(|counters| counters.log_slots) - before;
+        let slots = slots as f64 / 6.0 / (cluster.world.elapsed() - began).as_secs_f64();
+        let late = waits.iter().filter(|&&wait| wait > 500 * MILLISECOND).count();
+        println!("{late} of {} writes are late, at {slots:.2} slots a second", waits.len());
+        assert!(late * 400 < waits.len() && slots < 5.15);
+    });
+}
+
+#[test]
 fn a_shorter_interval_makes_up_for_a_slower_store() {
     let [slow, usual] = beside_a_slow_store(Config::new("").log_interval);
     assert!(slow.0.max(usual.0) < 5.2 && slow.1 < 490 * MILLISECOND);

@@ -116,6 +116,10 @@ pub(super) struct Queue {
     pub last_footer: Bytes,
     /// Until then, slots do not wait for a tick.
     pub hurry_until: Duration,
+    /// A record that has missed its tick waits, so the next slot does not wait for another.
+    pub is_catching_up: bool,
+    /// No slot does so before this.
+    pub catches_up_from: Duration,
     /// The next tick sends a slot even if it is empty.
     pub has_news: bool,
 }
@@ -294,6 +298,7 @@ impl Queue {
         }
         self.bytes -= taken;
         self.has_news = false;
+        self.is_catching_up = false;
         self.in_flight.push_back((now, taken));
         self.needed_from = self.first_needed();
         (slot, landings)

@@ -176,6 +176,12 @@ impl Stream {
             .read(|queue| queue.needs_unwanted(self.target).then_some(queue.unwanted_below))
     }
 
+    /// Says how long the requests of a record that has just been appended have waited. If it has
+    /// missed its tick, a slot may leave for it before the next.
+    pub fn note_waited(&self, waited: Duration) {
+        self.log.catch_up(waited);
+    }
+
     /// Until then slots leave without waiting for a tick, for writes that have waited already.
     pub fn hurry(&self, until: Duration) {
         self.log.queue.update(|queue| queue.hurry_until = until.max(queue.hurry_until));

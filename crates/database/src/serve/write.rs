@@ -238,6 +238,11 @@ impl Database {
         self.stream.barrier()
     }
 
+    /// Says how long the requests of a record that has just joined the log's queue have waited.
+    pub fn note_waited(&self, waited: Duration) {
+        self.stream.note_waited(waited);
+    }
+
     /// Has the next slot leave before its tick.
     pub fn hurry(&self) {
         self.stream.hurry(self.cx.now() + HURRY_FOR);

@@ -96,7 +96,7 @@ async fn a_large_request_is_refused_for_good_only_once_waiting_has_proved_useles
 async fn flows_take_turns_at_the_cores_and_a_request_that_gets_none_is_refused() {
     let admission = admission();
     let began = Instant::now();
-    let served = Mutex::new(Vec::new());
+    let served = Lock::new(Vec::new());
     let decode = async |tenant| {
         let mut permit = permit(&admission, tenant, Signal::Logs);
         let _turn = permit.take_turn(|_| Ok(())).await?;
@@ -159,7 +159,7 @@ async fn a_request_with_no_room_to_wait_is_refused_late_while_the_queue_stands()
 #[tokio::test(start_paused = true)]
 async fn in_a_queue_that_stands_most_requests_start_while_their_senders_still_wait() {
     let admission = admission();
-    let waits = Mutex::new(Vec::new());
+    let waits = Lock::new(Vec::new());
     let send = async |number| {
         sleep(Duration::from_millis(2) * number).await;
         let mut permit = permit(&admission, "a", Signal::Logs);

@@ -8,7 +8,7 @@ use std::{sync::Arc, time::Duration};
 use bytes::Bytes;
 use tokio::time::Instant;
 use treering_context::Context;
-use treering_core::{Batch, Error, Fence, Result, Signal, Timestamp, nanos};
+use treering_core::{Batch, DecodingTimes, Error, Fence, Result, Signal, Timestamp, nanos};
 use treering_engine::{Outcome, mixed};
 use treering_map::message::{PartHead, Piece, Share, Staged, Target, Waybill, load_of};
 use treering_wal::Packed;
@@ -29,19 +29,23 @@ pub(super) struct Sender {
     pub tenant: u64,
     pub fence: Option<Fence>,
     pub deadline: Instant,
+    arrived_at: Instant,
     is_internal: bool,
     is_backlog: bool,
 }
 
 impl Sender {
     pub fn of(batch: &dyn Batch, deadline: Instant) -> Self {
+        let DecodingTimes { queue, decode } = batch.decoding_times();
+        let now = Instant::now();
         Self {
             signal: batch.signal(),
             tenant: batch.tenant().seed(),
             fence: batch.fence(),
             deadline,
+            arrived_at: now.checked_sub(queue + decode).unwrap_or(now),
             is_internal: batch.tenant().is_internal(),
-            is_backlog: batch.decoding_times().queue > BACKLOG_AFTER,
+            is_backlog: queue > BACKLOG_AFTER,
         }
     }
 }
@@ -175,6 +179,7 @@ impl Bundle {
     fn push(&mut self, packed: Packed, shares: &[(usize, &[&Parcel])], now: Instant) {
         let mut newest = Timestamp::MIN;
         let mut deadline = now;
+        let mut waited = Duration::ZERO;
         for &(plain_bytes, parcels) in shares {
             let Sender { tenant, is_internal, is_backlog, .. } = *parcels[0].sender();
             let pieces = parcels.len() as u32;
@@ -189,6 +194,7 @@ impl Bundle {
             for parcel in parcels {
                 newest = newest.max(parcel.newest);
                 deadline = deadline.max(parcel.sender().deadline);
+                waited = waited.max(now - parcel.sender().arrived_at);
                 self.waybill.pieces.push(parcel.piece);
                 self.waiters.push(Some(parcel.waiter.clone()));
             }
@@ -200,6 +206,7 @@ impl Bundle {
             signal: first.sender().signal,
             newest,
             millis_left: (deadline - now).as_millis() as u32,
+            millis_waited: waited.as_millis() as u32,
             shares: shares.len() as u32,
             length: packed.bytes.len() as u64,
             is_compressed: packed.is_compressed,

@@ -157,6 +157,7 @@ impl Writer {
                 numbers,
                 pieces,
                 deadline: now + Duration::from_millis(head.millis_left.into()),
+                arrived_at,
                 pending: pending.clone(),
                 taken_at: arrived_at,
             })

@@ -20,6 +20,7 @@ pub(super) struct Incoming {
     /// Of those pieces, in their message.
     pub numbers: Vec<u32>,
     pub deadline: Instant,
+    pub arrived_at: Duration,
     pub pending: Pending,
     /// When its table last had a look at it.
     pub taken_at: Duration,
@@ -58,6 +59,7 @@ impl Incoming {
             pieces: self.pieces[pieces.clone()].to_vec(),
             numbers: self.numbers[pieces].to_vec(),
             deadline: self.deadline,
+            arrived_at: self.arrived_at,
             pending: self.pending.clone(),
             taken_at: self.taken_at,
         }

@@ -244,6 +244,8 @@ impl Writer {
         drop(turn);
         part.taken_at = self.cx.now();
         let part = &*part;
+        let at_gateway = Duration::from_millis(part.head.millis_waited.into());
+        entry.database.note_waited(at_gateway + part.taken_at.saturating_sub(part.arrived_at));
 
         let mut decided = Vec::new();
         let mut checked = Vec::new();

@@ -1,0 +1,31 @@
+# A store that takes seconds
+
+**Problem.** With a store that answered in 1 to 5 s, 24 nodes refused 97% of the writes. A request waits for the slowest of all logs, which then takes about 6 s, and its deadline was 4.5. Each had been logged all the same, and came again.
+Credit, too, allowed only 3 s for a write, so it fell to one request at a time.
+
+## Options
+
+| The deadline follows | Verdict |
+| --- | --- |
+| Nothing: it is simply longer | In an outage, senders with a timeout of 5 s would get no reply, and requests would hold their memory five times as long |
+| Whether slots keep landing | One of 24 logs often has 4.5 s without a landing |
+| The time of recent slots | A full link looks the same, and there more credit only lengthens the queue |
+| The time of reading the map | Blind to a store that is slow only for PUTs |
+| **The time of the notes of each log's end** | They are small, are PUTs, and are made every 2 s anyway. One that fails is not counted, so an outage stretches nothing |
+
+A writer's *stretch* is the slowest of its last three notes over 750 ms, from 1 to 5. It goes with each reply, and a writer now replies after 3 s even with no outcome. A gateway takes the median of its writers', since one that alone is slow should lose its databases.
+The stretch multiplies the deadline, the waiting that credit covers, and the age at which a log counts as behind.
+
+## Figures
+
+The simulation, with 24 nodes and ten writes a second, each sent once (`sim::slow_store`):
+
+| Refused | In the first 10 s | In the next 60 s | Median wait |
+| --- | --- | --- | --- |
+| With the stretch | 82% | 15% | 5.9 s |
+| And fresh credit when it doubles | 77% | 0 | 6.1 s |
+| The same, with only PUTs slow | 76% | 0.3% | 6.1 s |
+
+**Wrong guess:** that credit would recover by itself. The first failures take all of it, and each round trip that triples it lasts 6 s.
+
+A sender that gives up after 5 s is not helped. Real processes were not run.
