@@ -75,3 +75,10 @@ after a further hop and a second wait to join it. By arithmetic that uses most o
 its guests would have to move. While the incident misses its gate with twelve logs, that could only be a switch that stays off.
 
 Four writers of 12 cores make the same saving with no code: 20 PUTs a second, or $259. But each slot then has 5 MB, and a lost node is a quarter of the cluster. They have not been measured.
+
+## A cheaper class for final files
+
+Storage is the other half of the bill. S3 lists infrequent access at about 55% of the price, but a lifecycle rule cannot move a file there before it is 30 days old, which is when Larkspur deletes it. So the class has to be chosen at the PUT,
+and a file that is then merged again is still billed for 30 days. Each engine therefore says which outputs are final: a segment of spans that has reached its settled size, and a run of samples or lines that is over two thirds of the largest job.
+Half was my first rule, but two runs on either side of it can still be merged.
+By list prices that saves up to $490 a month, less the fee for reads. It is off by default for that fee and the least age, and has not been run against a real store.

@@ -17,6 +17,8 @@ pub struct Config {
     pub active_zone: Option<String>,
     /// A gateway with this much for other zones in a tick passes it through the bucket.
     pub least_staged_bytes: Option<usize>,
+    /// The store's name for the class of files that no compaction is expected to replace.
+    pub final_storage_class: Option<String>,
     /// `retention` and the next two fields are the [`Settings`] with which the node would found a cluster.
     pub retention: Option<Duration>,
     pub max_future: Option<Duration>,
@@ -72,6 +74,7 @@ impl Config {
             zone: None,
             active_zone: None,
             least_staged_bytes: None,
+            final_storage_class: None,
             retention: None,
             max_future: None,
             ranges_per_writer: None,

@@ -94,6 +94,11 @@ pub trait Engine: Send + Sync + 'static {
         true
     }
 
+    /// Whether a file that a merge of `inputs` writes will probably never be merged again.
+    fn is_final(&self, _inputs: &[FileMeta], _file: &FileMeta) -> bool {
+        false
+    }
+
     /// The jobs that rewrite files without their records from before `floor`. Running them and
     /// asking again must end in none.
     fn plan_expiry(&self, _list: &[FileMeta], _floor: Timestamp) -> Vec<Job> {

@@ -58,6 +58,12 @@ impl Tiers {
         groups
     }
 
+    /// Whether the run that these files make is too large to be merged with any of its level. Two or more
+    /// like runs that fill a job are always that large.
+    pub fn make_final_run(&self, inputs: &[FileMeta]) -> bool {
+        inputs.iter().map(|file| file.size).sum::<u64>() > self.max_job_bytes / 3 * 2
+    }
+
     /// How many runs to merge, starting with the first.
     fn group_at(&self, runs: &[Run<'_>], phase: Phase) -> Option<usize> {
         let first = &runs[0];
@@ -130,6 +136,32 @@ mod tests {
             assert!(files.len() <= 21);
         }
         assert!(written <= 3 * (600 << 20));
+    }
+
+    /// The share of the bytes that end in final runs, none of which may have been merged again.
+    fn final_share(least_flush_mib: u64) -> f64 {
+        let mut files = Vec::new();
+        let mut final_runs = Vec::new();
+        for sequence in 0..2000 {
+            files.push(flush(sequence, (least_flush_mib + sequence % 7) << 20));
+            while let Some(inputs) = TIERS.plan(files.iter(), Phase::Live).pop() {
+                let size = inputs.iter().map(|file| file.size).sum();
+                let merged = FileMeta { size, ..successor(&inputs) };
+                files.retain(|file| !inputs.contains(file));
+                final_runs.extend(TIERS.make_final_run(&inputs).then(|| merged.clone()));
+                files.push(merged);
+            }
+        }
+        let bytes = |files: &[FileMeta]| files.iter().map(|file| file.size).sum::<u64>();
+        assert!(final_runs.iter().all(|run| files.contains(run)));
+        bytes(&final_runs) as f64 / bytes(&files) as f64
+    }
+
+    #[test]
+    fn no_final_run_is_merged_again_and_most_bytes_end_in_one() {
+        // Runs of just over half a job are neither merged nor known to be final.
+        let shares = Vec::from_iter((1..=30).map(final_share));
+        assert!(shares.iter().sum::<f64>() / 30.0 > 0.8, "{shares:.2?}");
     }
 
     #[test]

@@ -23,7 +23,7 @@ pub(crate) use copies::Copies;
 pub(crate) use fetch::Fetcher;
 use fetch::Flight;
 use futures::{StreamExt, TryStreamExt, future::join_all, stream};
-use object_store::{ObjectStore, ObjectStoreExt, path::Path};
+use object_store::{Attribute, Attributes, ObjectStore, ObjectStoreExt, path::Path};
 use tokio::sync::Notify;
 use xxhash_rust::xxh3::{Xxh3, xxh3_64, xxh3_128_with_seed};
 
@@ -125,7 +125,7 @@ impl Files {
     /// A writer that names its files `<stem>-<n>`, and then a dot and this node's mark if it has one.
     /// The stem must never have been used before.
     pub fn writer(&self, stem: String) -> FileWriter {
-        FileWriter { files: self.clone(), stem, next: AtomicU64::new(0) }
+        FileWriter { files: self.clone(), stem, next: AtomicU64::new(0), class_of: None }
     }
 
     pub fn cache(&self) -> &Cache {
@@ -502,9 +502,21 @@ pub struct FileWriter {
     files: Files,
     stem: String,
     next: AtomicU64,
+    class_of: Option<Box<ClassOf>>,
 }
 
+/// Gives the storage class of a file that is about to be stored, unless that is the bucket's default.
+type ClassOf = dyn Fn(&FileMeta) -> Option<String> + Send + Sync;
+
 impl FileWriter {
+    #[must_use]
+    pub fn with_classes(
+        self,
+        class_of: impl Fn(&FileMeta) -> Option<String> + Send + Sync + 'static,
+    ) -> Self {
+        Self { class_of: Some(Box::new(class_of)), ..self }
+    }
+
     pub fn workspace(&self) -> Workspace {
         self.files.workspace
     }
@@ -524,7 +536,10 @@ impl FileWriter {
         let store = files.store.clone();
         let path = files.path(&meta);
         let body = bytes.clone();
-        budget::upload(meta.size, async move { store.put(&path, body.into()).await }).await?;
+        let class = self.class_of.as_ref().and_then(|class_of| class_of(&meta));
+        let attributes = Attributes::from_iter(class.map(|class| (Attribute::StorageClass, class)));
+        let put = async move { store.put_opts(&path, body.into(), attributes.into()).await };
+        budget::upload(meta.size, put).await?;
         files.cache.keep_written(files.identity(&meta), bytes, meta.level == 0);
         Ok(meta)
     }

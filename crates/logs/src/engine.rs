@@ -104,6 +104,10 @@ impl Engine for LogEngine {
         job.inputs.iter().map(index_bytes).sum::<u64>() <= most_index_bytes(workspace)
     }
 
+    fn is_final(&self, inputs: &[FileMeta], _: &FileMeta) -> bool {
+        TIERS.make_final_run(inputs)
+    }
+
     fn plan_expiry(&self, list: &[FileMeta], floor: Timestamp) -> Vec<Job> {
         let job = |file: &FileMeta| Job {
             inputs: vec![file.clone()],

@@ -131,6 +131,10 @@ impl Engine for MetricsEngine {
         groups.into_iter().map(|inputs| Job { inputs, detail: wire::encode(&phase) }).collect()
     }
 
+    fn is_final(&self, inputs: &[FileMeta], file: &FileMeta) -> bool {
+        holds_samples(file) && SAMPLE_TIERS.make_final_run(inputs)
+    }
+
     fn plan_expiry(&self, list: &[FileMeta], floor: Timestamp) -> Vec<Job> {
         let detail = wire::encode(&Purpose::Expire(floor));
         let mixed = list.iter().filter(|file| holds_samples(file) && file.time.start < floor);

@@ -165,6 +165,10 @@ impl Engine for SpanEngine {
         weights.sum::<u64>() <= segment_tiers(workspace).max_job_bytes
     }
 
+    fn is_final(&self, _: &[FileMeta], file: &FileMeta) -> bool {
+        file.kind == SEGMENT && file.size >= self.settled_bytes
+    }
+
     fn plan_expiry(&self, list: &[FileMeta], floor: Timestamp) -> Vec<Job> {
         expiry::plan(list, floor)
     }

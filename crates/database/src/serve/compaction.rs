@@ -150,9 +150,17 @@ impl Compactor {
         self.jobs.lock().push(Arc::downgrade(&job));
         let engine = self.cx.engine(work.signal).clone();
         let files = self.cx.files(work.database).within(workspace);
-        let task = async move {
-            engine.compact(&work.job, &files.passing(), &files.writer(work.stem)).await
-        };
+        let mut writer = files.writer(work.stem);
+        // A job of one file expires or erases records, and what is left may soon go too.
+        if let Some(class) = self.cx.config.final_storage_class.clone()
+            && work.job.inputs.len() > 1
+        {
+            let engine = engine.clone();
+            let inputs = work.job.inputs.clone();
+            writer = writer
+                .with_classes(move |file| engine.is_final(&inputs, file).then(|| class.clone()));
+        }
+        let task = async move { engine.compact(&work.job, &files.passing(), &writer).await };
         self.cx.run(Lane::Compaction, task).await
     }
 

@@ -70,6 +70,21 @@ impl Stored {
     }
 }
 
+#[tokio::test]
+async fn only_the_chosen_files_get_a_storage_class() {
+    let store = Arc::new(InMemory::new());
+    let files = Files::new(store.clone(), Cache::new(1 << 20), "db".into());
+    let writer = files.writer("1-0".into());
+    let writer = writer.with_classes(|file| (file.size > 100).then(|| "STANDARD_IA".into()));
+    for (length, expected) in [(10, None), (1000, Some("STANDARD_IA"))] {
+        let mut builder = FileBuilder::default();
+        builder.push(&vec![0; length]);
+        let file = writer.put(builder, FileMeta::default()).await.unwrap();
+        let attributes = store.get(&files.path(&file)).await.unwrap().attributes;
+        assert_eq!(attributes.get(&Attribute::StorageClass).map(AsRef::as_ref), expected);
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn readers_of_the_same_blocks_share_one_request() {
     let stored = store("a", None).await;

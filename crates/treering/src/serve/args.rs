@@ -13,6 +13,9 @@ use treering_map::Roles;
 use super::{caches::DiskArgs, default_memory_bytes};
 use crate::bucket::Bucket;
 
+/// Of S3, GCS and Azure. Their archives are left out, since a query cannot wait for a restore.
+const READABLE_CLASSES: [&str; 7] =
+    ["STANDARD_IA", "INTELLIGENT_TIERING", "GLACIER_IR", "NEARLINE", "COLDLINE", "Cool", "Cold"];
 /// More cache than this rarely pays for itself unless it is asked for.
 const MAX_DEFAULT_CACHE_BYTES: u64 = 2 << 30;
 /// Enough in flight for a gigabyte a second from a store that takes 130 ms to answer.
@@ -63,6 +66,11 @@ pub struct Args {
     // then passes 500 ms. Turn it on where zones' traffic is billed: journal/zone-traffic.md.
     #[arg(long, env = "TREERING_CROSS_ZONE_VIA_BUCKET", requires = "any_zone")]
     pub cross_zone_via_bucket: bool,
+    /// Put files that will not be compacted again in this storage class.
+    // At list prices that saves about 45% of their storage. It is off because such classes charge for
+    // reads and for a least age. Turn it on if the retention is past that age: journal/fewer-logs.md.
+    #[arg(long, env = "TREERING_FINAL_STORAGE_CLASS", value_name = "CLASS", value_parser = READABLE_CLASSES)]
+    pub final_storage_class: Option<String>,
 
     /// A TOML file of tokens and passwords, with their tenants and rights.
     #[arg(long, env = "TREERING_CREDENTIALS", help_heading = "Access")]
@@ -289,6 +297,7 @@ impl Args {
             zone: self.zone.clone(),
             active_zone: self.active_zone.clone(),
             least_staged_bytes: self.cross_zone_via_bucket.then_some(BYTES_WORTH_A_PUT),
+            final_storage_class: self.final_storage_class.clone(),
             retention: self.retention,
             max_future: self.max_future,
             ranges_per_writer: self.ranges_per_writer,
