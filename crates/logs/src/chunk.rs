@@ -8,7 +8,7 @@ use treering_core::{Key, Result, TimeRange, re2::MatchPacer};
 use crate::{
     part::{Body, Part, Section},
     selector::Selector,
-    stream::signature,
+    signatures::Signatures,
 };
 
 /// A reader searches every chunk, and the first after each write indexes the open one anew.
@@ -21,8 +21,8 @@ pub(crate) struct Chunk {
     pub bytes: usize,
     /// By key, and then in order of arrival.
     places: OnceLock<Result<Vec<Place>>>,
-    /// Each place's stream's [`signature`].
-    signatures: OnceLock<Result<Vec<u128>>>,
+    /// Of each place's stream.
+    signatures: OnceLock<Result<Signatures>>,
 }
 
 /// Where a section lies.
@@ -100,10 +100,16 @@ impl Chunk {
         self.places.get_or_init(list).as_deref().map_err(Clone::clone)
     }
 
-    fn signatures(&self) -> Result<&[u128]> {
-        let of_place = |place| Ok(signature(Body::parse(self.section(place).body)?.labels));
-        let list = || self.places()?.iter().map(of_place).collect();
-        self.signatures.get_or_init(list).as_deref().map_err(Clone::clone)
+    fn signatures(&self) -> Result<&Signatures> {
+        let of_places = || {
+            let places = self.places()?;
+            let mut signatures = Signatures::new(places.len());
+            for (at, place) in places.iter().enumerate() {
+                signatures.add(at, Body::parse(self.section(place).body)?.labels);
+            }
+            Ok(signatures)
+        };
+        self.signatures.get_or_init(of_places).as_ref().map_err(Clone::clone)
     }
 
     #[inline]

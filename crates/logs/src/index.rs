@@ -22,7 +22,8 @@ use treering_files::Weigh;
 
 use crate::{
     block::{self, COLUMNS},
-    stream::{Stream, StreamId, signature},
+    signatures::Signatures,
+    stream::{Stream, StreamId},
 };
 
 /// A reader of one service fetches and walks an index of about this size.
@@ -53,7 +54,7 @@ pub(crate) struct Derived {
     /// pass each other make many runs overlap, and few of them hold a repeat.
     pub cleared: Vec<AtomicU64>,
     label_bytes: usize,
-    signatures: OnceLock<Vec<u128>>,
+    signatures: OnceLock<Signatures>,
 }
 
 impl Default for Derived {
@@ -165,10 +166,15 @@ impl Index {
         self
     }
 
-    /// Each stream's [`signature`]. The first reader that has a use for them makes them.
-    pub fn signatures(&self) -> &[u128] {
-        let all = || self.streams.iter().map(|stream| signature(stream.labels.iter())).collect();
-        self.derived.signatures.get_or_init(all)
+    /// The first reader that has a use for them makes them.
+    pub fn signatures(&self) -> &Signatures {
+        self.derived.signatures.get_or_init(|| {
+            let mut signatures = Signatures::new(self.streams.len());
+            for (at, stream) in self.streams.iter().enumerate() {
+                signatures.add(at, stream.labels.iter());
+            }
+            signatures
+        })
     }
 
     /// The memory that it holds, without its streams' labels.

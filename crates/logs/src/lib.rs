@@ -41,6 +41,7 @@ mod reply;
 mod rows;
 mod scan;
 mod selector;
+mod signatures;
 mod source;
 mod stages;
 mod stream;

@@ -9,7 +9,8 @@ use treering_core::{
 
 use crate::{
     index::Index,
-    stream::{is_one_service, label_key, service_keys, service_of, signature_bits},
+    signatures::Signatures,
+    stream::{is_one_service, label_key, service_keys, service_of},
 };
 
 /// A longer list of values rules out too little.
@@ -65,17 +66,8 @@ impl Selector {
     }
 
     /// The positions of the signatures that a matching stream may have.
-    pub fn candidates(&self, signatures: &[u128]) -> Vec<usize> {
-        let mut all: Option<Vec<usize>> = None;
-        for keys in &self.sought {
-            let bits: Vec<_> = keys.iter().map(|&key| signature_bits(key)).collect();
-            let passes = |&at: &usize| bits.iter().any(|&bits| bits & !signatures[at] == 0);
-            all = Some(match all {
-                None => (0..signatures.len()).filter(passes).collect(),
-                Some(all) => all.into_iter().filter(passes).collect(),
-            });
-        }
-        all.unwrap_or_else(|| (0..signatures.len()).collect())
+    pub fn candidates(&self, signatures: &Signatures) -> Vec<usize> {
+        signatures.candidates(&self.sought)
     }
 
     pub async fn matches(&self, labels: &LabelsRef<'_>, pacer: &mut MatchPacer) -> bool {

@@ -92,16 +92,6 @@ pub(crate) fn label_key((name, value): (&str, &str)) -> u64 {
     token_hash(value.as_bytes(), token_hash(name.as_bytes(), 0))
 }
 
-/// A Bloom filter of one stream's labels, which rules it out in a nanosecond.
-pub(crate) fn signature(labels: LabelsRef<'_>) -> u128 {
-    labels.map(label_key).map(signature_bits).fold(0, |all, bits| all | bits)
-}
-
-#[inline]
-pub(crate) fn signature_bits(label_key: u64) -> u128 {
-    (0..3).fold(0, |bits, part| bits | 1 << (label_key >> (7 * part) & 127))
-}
-
 /// Compared by id and tenant, so that matching up streams never touches their labels.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Stream {
