@@ -19,6 +19,7 @@ use rustix::time::{ClockId, clock_gettime};
 
 use crate::{
     Account, Budget, Class, Credit, Lock, Rank, Refusal, WriteThreads,
+    deferral::Deferral,
     queue::Queue,
     room::{Kind, Order, Room},
     task::Runnable,
@@ -62,6 +63,7 @@ struct State {
     machine: MachineUse,
     /// Writes need every core.
     are_short: bool,
+    flush_deferral: Deferral,
     /// Since when cheap queries have had a thread without a break.
     cheap_since: Option<Instant>,
     /// By class.
@@ -127,6 +129,7 @@ impl Cores {
             carried: 0.0,
             machine: MachineUse::default(),
             are_short: false,
+            flush_deferral: Deferral::default(),
             cheap_since: None,
             idle: Default::default(),
         };
@@ -320,7 +323,8 @@ impl Budget {
         let mut reviewed = Instant::now();
         loop {
             let is_busy = self.0.cores.has_waiting.load(SeqCst);
-            thread::sleep(if is_busy { BUSY_TICK } else { REVIEW_EVERY });
+            let tick = if is_busy { BUSY_TICK } else { REVIEW_EVERY };
+            thread::sleep(tick);
             let is_due = reviewed.elapsed() >= REVIEW_EVERY;
             let for_link = is_due.then(|| self.0.downloads.waiting_queries());
             let mut state = self.0.cores.state.lock();
@@ -331,6 +335,8 @@ impl Budget {
             let is_kernels_job = state.machine.is_main_user && state.machine.has_every_cpu;
             let free = if is_kernels_job { *count as f64 } else { left.max(0.0) + state.carried };
             state.are_short = left <= 0.0;
+            let do_queries_wait = !state.queue.room.has_spare() && !self.0.memory.is_short();
+            state.flush_deferral.update(tick, do_queries_wait);
             state.free_cores = free as usize;
             state.carried = free.fract();
             state.demote_long_polls(*count);
@@ -361,7 +367,8 @@ impl State {
     /// For the next poll of a class. Writes wait for takeovers, and under overload for flushes too, so
     /// one thread of each stays level with them.
     fn priority_of(&self, class: Class) -> Priority {
-        let is_awaited = class == Class::Takeover || class == Class::Flush && self.are_short;
+        let are_flushes_awaited = self.are_short && !self.flush_deferral.is_on;
+        let is_awaited = class == Class::Takeover || class == Class::Flush && are_flushes_awaited;
         let is_first = self.running[class as usize] == 0;
         match self.machine.is_main_user && !(is_awaited && is_first) {
             true => Priority::Lowered,

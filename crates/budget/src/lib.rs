@@ -8,6 +8,7 @@
 
 mod account;
 mod cores;
+mod deferral;
 mod headroom;
 mod link;
 mod lock;

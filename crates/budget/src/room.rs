@@ -48,6 +48,8 @@ pub struct Credit {
     pub tasks: u32,
     /// A bit for each hash of the shapes that must ask all the same.
     pub crowded: u64,
+    /// Whether the worker would stand in for another.
+    pub has_spare: bool,
     /// How many queries wait for room at the worker.
     pub waiting: u32,
 }
@@ -127,8 +129,7 @@ pub struct Occupant {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Order {
     OldestFirst,
-    /// For a standing overload, in which some are refused anyway. The others then need not wait,
-    /// and no backlog is left when it ends.
+    /// For an overload, in which some are late or refused anyway. The others then need not wait.
     NewestFirst,
 }
 
@@ -283,13 +284,14 @@ impl Room {
         Credit {
             tasks: self.size.saturating_sub(2 * (self.rules_behind + self.others_behind)) as u32,
             crowded: full.chain(self.lines.keys()).fold(0, |bits, shape| bits | shape.bit()),
+            has_spare: self.has_spare(),
             waiting: self.lines.values().map(BTreeMap::len).sum::<usize>() as u32,
         }
     }
 
     /// Whether [`Self::review`] has anything to wait for.
     pub fn is_at_rest(&self) -> bool {
-        self.lines.is_empty() && self.kept.is_empty()
+        !self.has_line() && self.kept.is_empty()
     }
 
     /// Grants room at once, or else gives the grant to come. Dropping that leaves the line.
@@ -317,15 +319,29 @@ impl Room {
         Some(awaited)
     }
 
-    /// Grants room for another node's task, but only if this node keeps up with its own. The task costs more
+    /// Grants room for another node's task, but only if no query waits here and a core has none. The task costs more
     /// here than beside its caches, so in a cluster that is evenly busy none may move.
     pub fn spare(&mut self, rank: &Rank, now: Instant) -> bool {
         let kind = Kind::of(rank);
-        let has_room = self.rules_behind + self.others_behind < self.cores && self.fits(kind);
+        let has_room = self.has_spare() && self.fits(kind);
         if has_room {
             self.keep(kind, now);
         }
         has_room
+    }
+
+    /// Whether no query waits for room, or for a core.
+    pub fn has_spare(&self) -> bool {
+        !self.has_line() && !self.is_busy()
+    }
+
+    fn has_line(&self) -> bool {
+        !self.lines.is_empty()
+    }
+
+    /// Whether every core has a cheap query. Room that is only kept, as for a task that waits for another node, takes none.
+    fn is_busy(&self) -> bool {
+        self.cheap >= self.kept.len() + self.cores
     }
 
     fn keep(&mut self, kind: Kind, now: Instant) {
@@ -377,7 +393,7 @@ impl Room {
         while let Some((_, shape)) = self.finished.pop_front_if(|(at, _)| now >= *at + PACE) {
             self.change(shape, |counts| counts.finished -= 1);
         }
-        let is_busy = self.cheap >= self.kept.len() + self.cores;
+        let is_busy = self.is_busy();
         let mut kept = std::mem::take(&mut self.kept);
         kept.retain(|&(since, kind)| {
             let is_busy = is_busy || self.shapes[&kind.shape].present.heavy >= self.cores;
@@ -465,7 +481,7 @@ mod tests {
         let room = &mut Room::new(4);
         (0..100).for_each(|_| room.finish(Kind::of(&quick), now));
         (0..99).for_each(|_| room.enter(Occupant { kind: Kind::of(&quick), is_heavy: false }));
-        assert_eq!(room.credit(), Room::new(4).credit());
+        assert_eq!(room.credit(), Credit { has_spare: false, ..Room::new(4).credit() });
         room.review(now + PACE);
         assert!(!room.credit().covers(Kind::of(&quick)));
     }
@@ -478,6 +494,19 @@ mod tests {
         while room.ask(&rank(1, 2, 1), Order::OldestFirst, now).is_none() {}
         room.review(now + KEPT_WHILE_IDLE);
         assert_eq!(fill(room, false, |_| rank(1, 2, 1)), 10);
+    }
+
+    #[test]
+    fn a_node_stands_in_until_its_cores_are_busy_however_many_such_tasks_wait_for_their_owner() {
+        let now = Instant::now();
+        let room = &mut Room::new(4);
+        assert!((0..15).all(|shape| room.spare(&rank(1, shape, 1), now)));
+        let room = &mut Room::new(4);
+        for shape in 0..4 {
+            assert!(room.credit().has_spare);
+            room.enter(Occupant { kind: Kind::of(&rank(1, shape, 1)), is_heavy: false });
+        }
+        assert!(!room.credit().has_spare && !room.spare(&rank(1, 9, 1), now));
     }
 
     #[test]

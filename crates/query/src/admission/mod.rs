@@ -27,7 +27,7 @@ pub use self::patience::Patience;
 /// Credit lapses this long after its first use, unless a reply renews it. So a worker that has become
 /// too busy to reply, or has stopped, is sent little more.
 const LAPSES_AFTER: Duration = PACE;
-/// A worker that had no credit for a kind of query is not asked to stand in for another for this long.
+/// A worker that had no room to spare for a kind of query is not asked to stand in for another for this long.
 const FULL_FOR: Duration = Duration::from_millis(200);
 /// A worker that has not replied for this long has probably left.
 const FORGOTTEN_AFTER: Duration = Duration::from_secs(600);
@@ -65,7 +65,8 @@ impl Credits {
 
     pub fn is_known_full(&self, worker: MemberId, kind: Kind) -> bool {
         let is_full = |granted: &Granted| {
-            !granted.credit.covers(kind) && granted.heard_at.elapsed() < FULL_FOR
+            !(granted.credit.has_spare && granted.credit.covers(kind))
+                && granted.heard_at.elapsed() < FULL_FOR
         };
         self.0.lock().get(&worker).is_some_and(is_full)
     }

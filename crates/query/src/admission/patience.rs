@@ -12,7 +12,9 @@ const BURST: Duration = Duration::from_secs(8);
 /// A query that has then waited this long for a worker is refused.
 const PATIENCE: Duration = Duration::from_millis(800);
 /// A worker is slower to refuse, or it would hide an overload from the queriers.
-const PATIENCE_OF_WORKER: Duration = PATIENCE.saturating_mul(2);
+const PATIENCE_OF_WORKER: Duration = Duration::from_millis(1200);
+/// So many late queries are a backlog. Fewer may only have been unlucky.
+const BACKLOG: usize = 3;
 /// A query is late from half of its patience on, and is then looked at this often.
 const CHECK_EVERY: Duration = Duration::from_millis(100);
 
@@ -48,9 +50,11 @@ impl Lateness {
 
 impl Patience {
     /// The order for a query's first wait. Any later one is oldest first, since the query already has room elsewhere.
+    /// Behind a backlog every query would be late, and not only those that are too many.
     pub fn first_order(&self, is_rule: bool) -> Order {
-        let is_standing = !is_rule && self.as_querier.lock().is_standing();
-        if is_standing { Order::NewestFirst } else { Order::OldestFirst }
+        let mut lateness = self.as_querier.lock();
+        let has_backlog = lateness.queries >= BACKLOG || lateness.is_standing();
+        if has_backlog && !is_rule { Order::NewestFirst } else { Order::OldestFirst }
     }
 
     /// The order in this node's line for another node's query, which has `asked` for one.
@@ -67,21 +71,26 @@ impl Patience {
         is_short_of_memory: impl Fn() -> bool,
         room: impl Future<Output = T>,
     ) -> Option<T> {
-        wait(&self.as_querier, PATIENCE, is_rule, is_short_of_memory, room).await
+        let is_over =
+            |lateness: &mut Lateness| is_short_of_memory() || !is_rule && lateness.is_standing();
+        wait(&self.as_querier, PATIENCE, is_over, room).await
     }
 
     /// Like [`Self::wait`], for another node's query in this node's line. Queries that are too few for any
     /// one querier to see a standing overload can still overload one worker.
     pub async fn wait_in_line<T>(&self, is_rule: bool, room: impl Future<Output = T>) -> Option<T> {
-        wait(&self.as_worker, PATIENCE_OF_WORKER, is_rule, || false, room).await
+        let is_over = |lateness: &mut Lateness| {
+            !is_rule && lateness.queries >= BACKLOG && lateness.is_standing()
+        };
+        wait(&self.as_worker, PATIENCE_OF_WORKER, is_over, room).await
     }
 }
 
+/// Gives up after [`BURST`], or once `patience` is spent and the wait `is_over`.
 async fn wait<T>(
     lateness: &Mutex<Lateness>,
     patience: Duration,
-    is_rule: bool,
-    is_short_of_memory: impl Fn() -> bool,
+    is_over: impl Fn(&mut Lateness) -> bool,
     room: impl Future<Output = T>,
 ) -> Option<T> {
     let spent = async {
@@ -90,10 +99,7 @@ async fn wait<T>(
         lateness.lock().up_to_now().queries += 1;
         defer!(lateness.lock().up_to_now().queries -= 1);
         sleep(patience / 2).await;
-        while began.elapsed() < BURST
-            && !is_short_of_memory()
-            && (is_rule || !lateness.lock().is_standing())
-        {
+        while began.elapsed() < BURST && !is_over(&mut lateness.lock()) {
             sleep(CHECK_EVERY).await;
         }
     };

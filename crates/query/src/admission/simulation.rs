@@ -386,3 +386,15 @@ fn calm_queries_hardly_ever_ask_and_a_burst_is_worked_off() {
     assert!(asks < 0.02);
     assert_eq!(Figures::of(&outcomes, 0..15).answered_share(), 1.0);
 }
+
+#[test]
+fn in_a_surge_little_more_than_the_excess_is_late_or_refused() {
+    let outcomes = simulate(12, 1.0, &[PANEL], &[(0.3, 1), (1.3, 12), (0.3, 9)]);
+    let has_missed = |outcome: &&Outcome| {
+        outcome.ending != Ending::Answered || outcome.took > Duration::from_secs(1)
+    };
+    let excess = 0.3 * 12.0 * capacity(12, 1.0, &[PANEL]);
+    let missed = outcomes.iter().filter(has_missed).count() as f64 / excess;
+    println!("12 nodes, a surge: {missed:.2} times the excess missed");
+    assert!(missed < 1.3);
+}
