@@ -46,3 +46,19 @@ Adding labels during evaluation was the first idea, but the recorder reasons fro
 `jsonwebtoken` checks signatures and standard claims. The `openidconnect` crate is for clients that log users in, which Treering does not do.
 A claim's text enters a selector after parsing and as a literal, so a group named `team-.*` or `team-*` gets nothing.
 A provider's outage gives 503 and not 401 for an unknown key, since agents drop a batch on 401. A token with an unknown key waits for the next fetch, of which there is one a second at most. Refusing it in between would lose writes at each rotation.
+
+## Cost
+
+One node of a test build, with 30,000 series and a million spans of ten teams, all in files. CPU of one query with no cached result, in ms, three runs:
+
+| Reader | `sum(rate(…[5m]))` | Counting spans |
+| --- | --- | --- |
+| Sees all | 14.1, 14.1, 14.4 | 96, 94, 96 |
+| Sees all, and names one team in the query | 4.4, 4.4, 4.3 | 10.9, 10.6, 10.5 |
+| Confined to that team | 4.3, 4.1, 4.2 | 11.6, 11.9, 12.6 |
+| Confined to that team or one other service | 34, 33, 32 | 16.5, 16.6, 16.1 |
+
+So the fast path gains eight times on samples.
+
+**Real clients.** Prometheus wrote with OAuth 2 client credentials. The OpenTelemetry SDK, `logcli`, `export` with DuckDB, and Alertmanager were used with signed tokens of a stand-in provider, and Kubernetes' API server as a real one.
+That showed a stored group with each matcher twice: the selectors for `read` and for `rules` were multiplied. Seventeen selectors would have passed the limit of 256. An intersection now keeps the narrower side where it can.

@@ -74,6 +74,11 @@ impl Selectors {
 
     /// What both have.
     pub fn intersect(&self, other: &Self) -> Result<Self> {
+        if self.lies_within(other) {
+            return Ok(self.clone());
+        } else if other.lies_within(self) {
+            return Ok(other.clone());
+        }
         let with_each = |selector: &Vec<Matcher>| {
             Vec::from_iter(other.0.iter().map(|more| [&selector[..], more].concat()))
         };
@@ -222,6 +227,7 @@ mod tests {
                     && first.lies_within(&first)
                     && both.lies_within(&Selectors::everything())
             );
+            assert_eq!(first.intersect(&first).unwrap(), first);
             let is_within = first.lies_within(&second);
             shown_within += usize::from(is_within && !first.0.is_empty());
             for (x, y) in VALUES.into_iter().flat_map(|x| VALUES.map(|y| (x, y))) {

@@ -397,6 +397,64 @@ fn a_tail_and_a_query_across_tenants_are_confined() {
     }
 }
 
+/// Hot selectors and standing sums begin only once a text has been asked for often.
+#[test]
+fn popular_queries_of_an_ha_pair_are_confined_across_a_new_write() {
+    let cluster = start(1, &[]);
+    let url = cluster.url(0);
+    let end = now_millis() / 1000 * 1000;
+    let write = |millis: i64| {
+        let of_replica = |replica| {
+            SERVICES.iter().zip(0..).map(move |([service, namespace, tier], place)| {
+                let labels = [
+                    ("__name__", "load"),
+                    ("__replica__", replica),
+                    ("k8s_namespace_name", namespace),
+                    ("service_name", service),
+                    ("tier", tier),
+                ];
+                series(&labels, &[(millis, f64::from(1 << place))])
+            })
+        };
+        let single = SERVICES.iter().zip(0..).map(|([service, namespace, tier], place)| {
+            let labels = [
+                ("__name__", "single"),
+                ("k8s_namespace_name", namespace),
+                ("service_name", service),
+                ("tier", tier),
+            ];
+            series(&labels, &[(millis, f64::from(1 << place))])
+        });
+        let all = of_replica("a").chain(of_replica("b")).chain(single).collect();
+        assert_eq!(deliver(as_reader("all", "shared", remote_write(url, all))).0, 204);
+    };
+    let everyone = Reader { token: "all", policy: None, sees: &[0, 1, 2, 3, 4, 5] };
+    for round in 0..20 {
+        write(end - 100_000 + round * 1000);
+        let last = end / 1000 - 30 + round;
+        for (reader, metric) in READERS
+            .iter()
+            .chain([&everyone])
+            .flat_map(|reader| [(reader, "load"), (reader, "single")])
+        {
+            let expected = reader.sees.iter().map(|place| 1 << place).sum::<u32>().to_string();
+            for first in [last, last - 30] {
+                let request =
+                    HTTP.get(format!("{url}/api/v1/query_range?query=sum({metric})&step=15"));
+                let (_, reply) =
+                    deliver(reader.sign(request.query(&[("start", first), ("end", last)])));
+                let reply: Value = serde_json::from_str(&reply).unwrap();
+                let points = reply["data"]["result"][0]["values"].as_array().unwrap();
+                assert!(
+                    points.iter().all(|point| point[1] == expected),
+                    "{:?}: {reply}",
+                    reader.sees
+                );
+            }
+        }
+    }
+}
+
 #[test]
 fn a_policy_header_that_cannot_be_applied_is_refused() {
     let cluster = start(1, &[]);
