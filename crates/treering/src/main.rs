@@ -73,7 +73,7 @@ enum Command {
     Fsck(client::fsck::Args),
     /// Copy a cluster's flushed records, rules and limits to another prefix, or back.
     #[command(visible_alias = "restore")]
-    Backup(backup::Args),
+    Backup(Box<backup::Args>),
     /// Go on without an object that is lost, so that the queries that need it answer again.
     AcceptLoss(client::accept_loss::Args),
     /// Run only the local S3-compatible store, which can inject faults.
@@ -103,7 +103,7 @@ fn main() -> ExitCode {
         Command::Export(args) => block_on(treering_transfer::export::run(args)),
         Command::Settings(args) => block_on(client::settings::run(args)),
         Command::Fsck(args) => block_on(client::fsck::run(args)),
-        Command::Backup(args) => block_on(backup::run(args)),
+        Command::Backup(args) => block_on(backup::run(*args)),
         Command::AcceptLoss(args) => block_on(client::accept_loss::run(args)),
         Command::Store(args) => block_on(treering_devstore::run(args)),
         Command::Bench(args) => block_on(treering_load::run(*args)),

@@ -28,8 +28,8 @@ use self::{credentials::LastGood, metered::MeteredConnector, spread::Spread};
 #[derive(Clone)]
 pub struct Bucket {
     url: Url,
-    /// S3 settings to use instead of the environment's.
-    settings: Option<Arc<AmazonS3Builder>>,
+    /// Variables to use instead of the environment's. Of two with one meaning, the later holds.
+    variables: Option<Arc<[(String, String)]>>,
     connector: MeteredConnector,
 }
 
@@ -56,7 +56,7 @@ impl FromStr for Bucket {
             url.username().is_empty() && url.password().is_none(),
             "credentials go in the environment, not in the URL"
         );
-        Ok(Self { url, settings: None, connector: MeteredConnector::default() })
+        Ok(Self { url, variables: None, connector: MeteredConnector::default() })
     }
 }
 
@@ -67,15 +67,38 @@ impl fmt::Display for Bucket {
 }
 
 impl Bucket {
-    /// The same bucket, with these `AWS_*` variables in place of all of this process's own.
+    /// The same bucket, with these variables in place of all of this process's own.
     pub fn with_variables(self, variables: impl IntoIterator<Item = (String, String)>) -> Self {
-        let mut builder = AmazonS3Builder::new();
-        for (name, value) in variables {
-            if let Ok(key) = name.to_lowercase().parse() {
-                builder = builder.with_config(key, value);
-            }
-        }
-        Self { settings: Some(builder.into()), ..self }
+        Self { variables: Some(variables.into_iter().collect()), ..self }
+    }
+
+    pub fn is_s3(&self) -> bool {
+        self.url.scheme() == "s3"
+    }
+
+    /// That of an S3-compatible store. Two of those may have buckets of the same name.
+    pub fn endpoint(&self) -> Option<String> {
+        endpoints_of(&self.s3_builder()).filter(|_| self.is_s3())
+    }
+
+    fn s3_builder(&self) -> AmazonS3Builder {
+        self.builder("AWS_", AmazonS3Builder::from_env, AmazonS3Builder::with_config)
+    }
+
+    /// A provider's builder, set up from the variables whose names have its prefix.
+    fn builder<Builder: Default, Key: FromStr>(
+        &self,
+        prefix: &str,
+        from_env: fn() -> Builder,
+        with_config: fn(Builder, Key, String) -> Builder,
+    ) -> Builder {
+        let Some(variables) = &self.variables else { return from_env() };
+        let known = variables.iter().filter(|(name, _)| name.starts_with(prefix));
+        let known =
+            known.filter_map(|(name, value)| Some((name.to_lowercase().parse().ok()?, value)));
+        known.fold(Builder::default(), |builder, (key, value)| {
+            with_config(builder, key, value.clone())
+        })
     }
 
     /// The bytes a second of the fastest large body that any of its clients got since the last call.
@@ -101,20 +124,28 @@ impl Bucket {
         let key = ClientConfigKey::Timeout;
         let store: Arc<dyn ObjectStore> = match self.url.scheme() {
             "s3" => {
-                let settings = self.settings.as_deref().cloned();
-                let builder = settings.unwrap_or_else(AmazonS3Builder::from_env);
-                let builder = builder.with_url(url).with_retry(retry);
+                let builder = self.s3_builder().with_url(url).with_retry(retry);
                 self.connect_s3(builder.with_config(AmazonS3ConfigKey::Client(key), timeout))?
             }
             "gs" => {
-                let builder = GoogleCloudStorageBuilder::from_env().with_url(url).with_retry(retry);
+                let builder = self.builder(
+                    "GOOGLE_",
+                    GoogleCloudStorageBuilder::from_env,
+                    GoogleCloudStorageBuilder::with_config,
+                );
+                let builder = builder.with_url(url).with_retry(retry);
                 let builder = builder.with_config(GoogleConfigKey::Client(key), timeout);
                 let builder = builder.with_http_connector(self.connector.clone());
                 let credentials = LastGood::wrap(builder.clone().build()?.credentials());
                 Arc::new(builder.with_credentials(credentials).build()?)
             }
             _ => {
-                let builder = MicrosoftAzureBuilder::from_env().with_url(url).with_retry(retry);
+                let builder = self.builder(
+                    "AZURE_",
+                    MicrosoftAzureBuilder::from_env,
+                    MicrosoftAzureBuilder::with_config,
+                );
+                let builder = builder.with_url(url).with_retry(retry);
                 let builder = builder.with_config(AzureConfigKey::Client(key), timeout);
                 let builder = builder.with_http_connector(self.connector.clone());
                 let credentials = LastGood::wrap(builder.clone().build()?.credentials());
@@ -131,9 +162,7 @@ impl Bucket {
 
     fn connect_s3(&self, mut builder: AmazonS3Builder) -> Result<Arc<dyn ObjectStore>> {
         builder = builder.with_unsigned_payload(true).with_http_connector(self.connector.clone());
-        let by_precedence = [AmazonS3ConfigKey::S3Endpoint, AmazonS3ConfigKey::Endpoint];
-        let Some(endpoints) = by_precedence.iter().find_map(|key| builder.get_config_value(key))
-        else {
+        let Some(endpoints) = endpoints_of(&builder) else {
             return Self::build_s3(builder);
         };
         let plain = endpoints.starts_with("http://");
@@ -151,6 +180,11 @@ impl Bucket {
             endpoints.split(',').map(connect).collect::<Result<Vec<Arc<dyn ObjectStore>>>>()?;
         Ok(if stores.len() == 1 { stores.remove(0) } else { Arc::new(Spread(stores)) })
     }
+}
+
+fn endpoints_of(builder: &AmazonS3Builder) -> Option<String> {
+    let by_precedence = [AmazonS3ConfigKey::S3Endpoint, AmazonS3ConfigKey::Endpoint];
+    by_precedence.iter().find_map(|key| builder.get_config_value(key))
 }
 
 #[cfg(test)]

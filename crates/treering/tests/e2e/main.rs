@@ -36,6 +36,7 @@ mod queries;
 mod random_imports;
 mod reads;
 mod recording;
+mod regions;
 mod relabelling;
 mod remote_write;
 mod repeated_exports;
