@@ -25,6 +25,7 @@ pub mod re2;
 pub mod relabel;
 mod selection;
 mod signal;
+pub mod span_metrics;
 mod tenant;
 #[cfg(feature = "testing")]
 pub mod testing;

@@ -77,6 +77,8 @@ pub struct Terms {
     pub dropped_lines: Erased,
     /// Each tests a query's text, and has the operator's reason.
     pub blocked_queries: Vec<(Matcher, String)>,
+    /// If they are on, metrics that are derived from its spans show among its series.
+    pub span_metrics: Option<crate::span_metrics::Settings>,
 }
 
 fn compiled<'de, D: Deserializer<'de>>(stored: D) -> Result<Erased, D::Error> {

@@ -17,13 +17,15 @@ mod syntax;
 mod timing;
 mod values;
 
-pub use api::{ReplicaNames, TIME, metric_names, router, series_of};
+pub use api::{DerivedExemplars, ReplicaNames, TIME, metric_names, router, series_of};
 pub use engine::{Answer, Data, Points, evaluate};
 pub use histogram::Histogram;
 pub use inspect::{
     MayHave, labels_given, may_select, metrics_read, selector, selectors, subquery_steps_ms,
 };
 pub use replica_list::hide as hide_replica_lists;
-pub use scan::{Dependence, asked_by, edges_of, with_matchers, work};
+pub use scan::{
+    Dependence, Growth, asked_by, copies_samples, edges_of, lists_metrics, with_matchers, work,
+};
 pub use timing::Timing;
 pub use values::Value;

@@ -132,6 +132,10 @@ impl Rule {
         self.reads.as_deref()
     }
 
+    pub fn names_span_metrics(&self) -> bool {
+        !self.span_metrics.is_empty()
+    }
+
     /// The query by which it reads its input.
     pub fn reading(&self, query: &Query) -> Query {
         let query = (self.sources.clone())
@@ -239,8 +243,7 @@ impl Rule {
     ) -> Result<Vec<Found>> {
         // The expression runs first, so that a recording rule watches its input even if the check fails.
         let steps = self.ask_steps(backend, query, &self.expr, times).await?;
-        let now_ms = config.host.time().millis();
-        self.span_metrics.check(&*config.backend, &self.reading(query), now_ms).await?;
+        self.span_metrics.check(config, &self.reading(query)).await?;
         let mut all = Vec::new();
         for (step, series) in (0..).zip(steps) {
             all.push(self.outcomes(config, query, series, times.start + step * times.step).await?);

@@ -47,6 +47,17 @@ impl ReplicaNames {
     }
 }
 
+/// The exemplars of series that are not stored, as an extension of requests.
+#[async_trait::async_trait]
+pub trait DerivedExemplars: Send + Sync {
+    async fn within(
+        &self,
+        query: &treering_core::Query,
+        selector: &[Matcher],
+        time: TimeRange,
+    ) -> Result<Vec<(Timestamp, Exemplar)>>;
+}
+
 impl Call {
     /// Every matching line, or an error if there are more than `most`.
     async fn lines(
@@ -143,6 +154,7 @@ pub(super) async fn metadata(call: Call) -> Result<Reply, Failure> {
 
 pub(super) async fn exemplars(
     names: Option<Extension<ReplicaNames>>,
+    derived: Option<Extension<Arc<dyn DerivedExemplars>>>,
     call: Call,
 ) -> Result<Reply, Failure> {
     let expr = call.expression()?;
@@ -175,6 +187,14 @@ pub(super) async fn exemplars(
     for ((series, labels, bits), copies) in copies {
         let times = once_for_all_replicas(copies).into_iter();
         by_series.entry(series).or_default().extend(times.map(|time| (time, labels.clone(), bits)));
+    }
+    if let Some(Extension(derived)) = derived {
+        for selector in Vec::from_iter(expr.walk().filter_map(Expr::selector)) {
+            for (time, exemplar) in derived.within(&call.query, &selector.matchers, time).await? {
+                let Exemplar { series, labels, value } = exemplar;
+                by_series.entry(series).or_default().insert((time, labels, value.to_bits()));
+            }
+        }
     }
     let mut reply = Reply::new();
     push_list(&mut reply.body, ["[", "]"], by_series, |out, (series, exemplars)| {

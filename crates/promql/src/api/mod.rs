@@ -29,7 +29,7 @@ use treering_eval::{
 
 use self::reply::{Failure, Reply};
 pub use self::{
-    internal::ReplicaNames,
+    internal::{DerivedExemplars, ReplicaNames},
     lookup::{metric_names, series_of},
 };
 use crate::Timing;

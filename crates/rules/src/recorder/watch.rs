@@ -13,7 +13,10 @@ use std::{
 use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::Mutex;
-use treering_core::{KeySet, Query, Result, Revision, Signal, Tenant, TimeRange, Timestamp};
+use treering_core::{
+    KeySet, Query, Result, Revision, Signal, Tenant, TimeRange, Timestamp, nanos,
+    span_metrics::{STALE_AFTER, are_named_in},
+};
 use treering_engine::{Backend, Scope};
 
 use treering_eval::Grid;
@@ -37,11 +40,13 @@ const SAVED_TURNS: i64 = 3;
 pub struct Noting {
     backend: Arc<dyn Backend>,
     scopes: Mutex<Vec<(Tenant, Scope)>>,
+    /// The tenants in which reading samples may read spans, since their span metrics are derived.
+    pub deriving: Vec<Tenant>,
 }
 
 impl Noting {
     pub fn new(backend: Arc<dyn Backend>) -> Self {
-        Self { backend, scopes: Mutex::default() }
+        Self { backend, scopes: Mutex::default(), deriving: Vec::new() }
     }
 
     /// What a query of some times has read so far.
@@ -62,6 +67,16 @@ impl Backend for Noting {
         let keys = if query.tenant().is_federation() { KeySet::all() } else { scope.keys.clone() };
         let read = Scope { keys, ..scope };
         self.scopes.lock().extend(query.tenant().members().map(|tenant| (tenant, read.clone())));
+        if !self.deriving.is_empty()
+            && treering_promql::asked_by(&task)?.0.iter().any(|selector| are_named_in(selector))
+        {
+            let time =
+                TimeRange::new(scope.time.start.plus_nanos(-nanos(STALE_AFTER)), scope.time.end);
+            let spans = Scope { signal: Signal::Traces, keys: KeySet::all(), time };
+            self.scopes
+                .lock()
+                .extend(self.deriving.iter().map(|tenant| (tenant.clone(), spans.clone())));
+        }
         self.backend.scatter(query, scope, task).await
     }
 }

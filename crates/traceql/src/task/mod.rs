@@ -22,7 +22,7 @@ pub use metrics::{Series, Steps};
 pub use reuse::work;
 pub use search::{Hit, ShownSet, ShownSpan};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
-pub use span_metrics::{SpanSeries, span_metrics};
+pub use span_metrics::{Derivation, SpanSeries};
 pub use tags::ODD_SERVICE;
 use treering_core::{Key, KeyRange, KeySet, Query, Result, Signal, TimeRange, wire};
 use treering_engine::{Backend, Scope, Shard};

@@ -1,23 +1,20 @@
 //! Tempo's span metrics and service graph, computed from the stored spans when they are asked for.
 //!
-//! So a resent span counts once, a late one counts at once, and nothing is written. A counter begins
-//! at zero where its query's first window does.
+//! So a resent span counts once, a late one counts at once, and nothing is written. This is the half
+//! that counts spans beside the data.
 
-use std::{collections::BTreeMap, sync::Arc};
+mod series;
+
+use std::collections::BTreeMap;
 
 use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
-use treering_core::{
-    Charge, KeySet, Labels, METRIC_NAME, MatchOp, Matcher, Query, Result, TimeRange, Timestamp,
-    budget::give_way, re2::MatchPacer,
-};
-use treering_engine::{Backend, Shard};
-use treering_traces::{NAMED_MINUTES, SpanCounts, Steps};
+pub use series::{Derivation, SpanSeries};
+use treering_core::{Charge, Labels, Result, TimeRange, Timestamp, span_metrics::Settings};
+use treering_engine::Shard;
+use treering_traces::{NAMED_MINUTES, SpanCounts, Steps, TraceId};
 
-use super::{
-    Querier, Task,
-    dependencies::{first_scalar, shown_service},
-};
+use super::dependencies::{first_scalar, shown_service};
 use crate::{
     engine::{Fold, Frame, Program, Row, Source, scan},
     syntax::{AttributeScope, Comparison, Expr, Field, Intrinsic, Stage},
@@ -61,23 +58,19 @@ impl Family {
     }
 
     /// Tempo's default buckets.
-    fn bounds_nanos(self) -> impl Iterator<Item = u64> {
+    fn default_bounds(self) -> Vec<u64> {
         let (first, count) = if self == Self::Spans { (2_000_000, 14) } else { (100_000_000, 8) };
-        (0..count).map(move |doublings| first << doublings)
-    }
-
-    fn bucket_of(self, nanos: u64) -> u8 {
-        self.bounds_nanos().take_while(|&bound| bound < nanos).count() as u8
+        (0..count).map(move |doublings| first << doublings).collect()
     }
 
     /// The name and `le` of each of a group's series, and what it reads.
-    fn series(self) -> Vec<(String, String, Reading)> {
+    fn series(self, bounds_nanos: &[u64]) -> Vec<(String, String, Reading)> {
         let [counter, histogram] = self.names();
         let all = Reading::UpTo(u8::MAX);
         let mut series = Vec::from_iter(counter.map(|name| (name.into(), String::new(), all)));
         if let Some(name) = histogram {
             let bounds =
-                self.bounds_nanos().map(|nanos| (nanos as f64 / NANOS_PER_SECOND).to_string());
+                bounds_nanos.iter().map(|&nanos| (nanos as f64 / NANOS_PER_SECOND).to_string());
             let buckets = bounds.chain(["+Inf".into()]).zip(0..);
             series
                 .extend(buckets.map(|(le, at)| (format!("{name}_bucket"), le, Reading::UpTo(at))));
@@ -88,24 +81,55 @@ impl Family {
     }
 }
 
-#[derive(Clone, Copy)]
+fn bucket_of(bounds_nanos: &[u64], nanos: u64) -> u8 {
+    bounds_nanos.partition_point(|&bound| bound < nanos) as u8
+}
+
+#[derive(Clone, Copy, PartialEq)]
 enum Reading {
     UpTo(u8),
     Seconds,
 }
 
-/// A count and its nanoseconds, by the first edge at or after the spans' starts, and by bucket.
-type Cells = BTreeMap<(u32, u8), (u64, u128)>;
+/// By the first edge at or after the spans' starts, and by bucket.
+type Cells = BTreeMap<(u32, u8), Cell>;
 const CELL_BYTES: usize = 96;
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct Cell {
+    count: u64,
+    nanos: u128,
+    slowest: Option<Box<Example>>,
+}
+
+#[derive(PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+struct Example {
+    nanos: u64,
+    start: Timestamp,
+    trace: TraceId,
+}
+
+impl Cell {
+    fn add(&mut self, more: Self) {
+        self.count += more.count;
+        self.nanos += more.nanos;
+        self.slowest = self.slowest.take().max(more.slowest);
+    }
+}
 
 #[derive(Serialize, Deserialize)]
 pub struct Derive {
     family: Family,
     service: Option<String>,
+    /// The attributes that become further labels.
+    dimensions: Vec<String>,
+    /// Empty if no bucket is asked for.
+    bounds_nanos: Vec<u64>,
     /// The times at which counters are read, in rising order.
     edges: Vec<Timestamp>,
     /// Storage does not count those.
     sums_durations: bool,
+    keeps_slowest: bool,
 }
 
 struct Total {
@@ -123,9 +147,8 @@ impl Fold<Vec<(Labels, Cells)>> for Total {
             let label_bytes = labels.packed().len();
             let all = self.groups.entry(labels).or_default();
             let before = all.len();
-            for (key, (count, nanos)) in cells {
-                let total = all.entry(key).or_default();
-                *total = (total.0 + count, total.1 + nanos);
+            for (key, cell) in cells {
+                all.entry(key).or_default().add(cell);
             }
             let group_bytes = if before == 0 { label_bytes + 6 * CELL_BYTES } else { 0 };
             self.held.add(group_bytes + CELL_BYTES * (all.len() - before))?;
@@ -140,6 +163,8 @@ struct Sources {
     status: Source,
     /// The span's name, or else its peers.
     names: Vec<Source>,
+    /// Each after its label.
+    dimensions: Vec<(String, Source)>,
 }
 
 /// A span that is counted, or a call's two ends, of which one may have no span.
@@ -190,13 +215,24 @@ impl Sources {
         }
     }
 
+    /// The rest of a span's [`Self::key`].
+    fn dimensions_key(&self, frame: &Frame, row: Row) -> Vec<u64> {
+        self.dimensions.iter().map(|&(_, source)| frame.identity(source, frame.at(row))).collect()
+    }
+
     fn labels(&self, frame: &Frame, counted: Counted) -> Labels {
         let text = |source, row| frame.value(source, frame.at(row)).to_string();
         let service = |row| shown_service(first_scalar(frame.value(self.service, frame.at(row))));
         let (client, server) = match counted {
             Counted::Call { client, server } => (client, server),
             Counted::Span(row) => {
-                return Labels::from_pairs([
+                let present = self
+                    .dimensions
+                    .iter()
+                    .filter(|(_, source)| !frame.value(*source, frame.at(row)).is_nil());
+                let dimensions =
+                    present.map(|(label, source)| (label.as_str(), text(*source, row)));
+                return Labels::from_pairs(dimensions.chain([
                     ("service", service(row)),
                     ("span_name", text(self.names[0], row)),
                     ("span_kind", format!("SPAN_KIND_{}", text(self.kind, row).to_uppercase())),
@@ -204,7 +240,7 @@ impl Sources {
                         "status_code",
                         format!("STATUS_CODE_{}", text(self.status, row).to_uppercase()),
                     ),
-                ]);
+                ]));
             }
         };
         let (server, connection) = match (client, server) {
@@ -241,20 +277,24 @@ fn steps_between(edges: &[Timestamp]) -> Option<Steps> {
 }
 
 /// Storage's counts in the order of their rows, each after its edge and bucket.
-fn cells_of(counts: &SpanCounts, edges: &[Timestamp]) -> Vec<(Row, (u32, u8), u64)> {
+fn cells_of(
+    counts: &SpanCounts,
+    edges: &[Timestamp],
+    bounds_nanos: &[u64],
+) -> Vec<(Row, (u32, u8), u64)> {
     let edge_of = |time| edges.partition_point(|&edge| edge < time) as u32;
     let of_minute = Vec::from_iter(counts.times().map(edge_of));
     let mut cells = Vec::new();
     for (row, nanos, run) in counts.runs() {
         for in_edge in run.chunk_by(|a, b| of_minute[a.0 as usize] == of_minute[b.0 as usize]) {
-            let cell = (of_minute[in_edge[0].0 as usize], Family::Spans.bucket_of(nanos));
+            let cell = (of_minute[in_edge[0].0 as usize], bucket_of(bounds_nanos, nanos));
             cells.push((row as Row, cell, in_edge.iter().map(|minute| u64::from(minute.1)).sum()));
         }
     }
     let listed = counts.listed.iter();
     cells.extend(
         listed.map(|span| {
-            (span.series, (edge_of(span.start), Family::Spans.bucket_of(span.nanos)), 1)
+            (span.series, (edge_of(span.start), bucket_of(bounds_nanos, span.nanos)), 1)
         }),
     );
     cells.sort_by_key(|cell| cell.0);
@@ -263,7 +303,16 @@ fn cells_of(counts: &SpanCounts, edges: &[Timestamp]) -> Vec<(Row, (u32, u8), u6
 
 impl Derive {
     pub async fn run(self, shard: &Shard) -> Result<BTreeMap<Labels, Cells>> {
-        let Self { family, service, edges, sums_durations } = self;
+        let Self {
+            family,
+            service,
+            dimensions,
+            bounds_nanos,
+            edges,
+            sums_durations,
+            keeps_slowest,
+        } = self;
+        let has_stored_buckets = bounds_nanos.is_empty() || bounds_nanos == family.default_bounds();
         let is_named =
             |name| Expr::compare(Field::service_name(), Comparison::Equal, Literal::Text(name));
         let mut program =
@@ -272,7 +321,7 @@ impl Derive {
         if family != Family::Spans {
             program.projection.need_tree();
             names = PEERS.map(|key| Field::attribute(AttributeScope::Span, key)).into();
-        } else if !sums_durations {
+        } else if dimensions.is_empty() && has_stored_buckets && !sums_durations && !keeps_slowest {
             program.counts = steps_between(&edges);
         }
         let mut bind = |field: &Field| program.projection.bind(field);
@@ -280,14 +329,20 @@ impl Derive {
             service: bind(&Field::service_name()),
             kind: bind(&Intrinsic::Kind.into()),
             status: bind(&Intrinsic::Status.into()),
-            names: names.iter().map(bind).collect(),
+            names: names.iter().map(&mut bind).collect(),
+            dimensions: Vec::from_iter(
+                dimensions
+                    .into_iter()
+                    .map(|key| (Settings::label_of(&key), bind(&Field::Attribute(None, key)))),
+            ),
         };
         let time = TimeRange::around(edges.iter().copied());
         let digest = move |frame: &Frame, rows: Vec<Row>| {
             let has_failed =
                 |row| matches!(frame.value(sources.status, frame.at(row)), Value::Status(ERROR));
             let mut groups = HashMap::<_, (Counted, Cells)>::default();
-            let counts = frame.spans.counts.as_ref().map(|counts| cells_of(counts, &edges));
+            let counts =
+                frame.spans.counts.as_ref().map(|counts| cells_of(counts, &edges, &bounds_nanos));
             for row in rows {
                 if let Some(counts) = &counts {
                     let counted = Counted::Span(row);
@@ -296,10 +351,10 @@ impl Derive {
                         counts[from..].iter().take_while(|cell| cell.0 == row).peekable();
                     if of_row.peek().is_some() {
                         let (_, cells) = groups
-                            .entry(sources.key(frame, counted))
+                            .entry((sources.key(frame, counted), Vec::new()))
                             .or_insert((counted, Cells::new()));
                         of_row.for_each(|&(_, cell, count)| {
-                            cells.entry(cell).or_default().0 += count
+                            cells.entry(cell).or_default().count += count
                         });
                     }
                     continue;
@@ -323,11 +378,14 @@ impl Derive {
                 };
                 let nanos = frame.spans.durations_nanos[timed as usize];
                 let edge = edges.partition_point(|&edge| edge < frame.spans.starts[row as usize]);
-                let bucket = family.bucket_of(nanos);
-                let (_, cells) =
-                    groups.entry(sources.key(frame, counted)).or_insert((counted, Cells::new()));
-                let cell = cells.entry((edge as u32, bucket)).or_default();
-                *cell = (cell.0 + 1, cell.1 + u128::from(nanos));
+                let key = (sources.key(frame, counted), sources.dimensions_key(frame, row));
+                let (_, cells) = groups.entry(key).or_insert((counted, Cells::new()));
+                let slowest = keeps_slowest.then(|| {
+                    let (trace, _) = frame.spans.traces[frame.trace_of(row)];
+                    Box::new(Example { nanos, start: frame.spans.starts[row as usize], trace })
+                });
+                let cell = cells.entry((edge as u32, bucket_of(&bounds_nanos, nanos))).or_default();
+                cell.add(Cell { count: 1, nanos: nanos.into(), slowest });
             }
             let labelled = groups.into_values().map(|(counted, cells)| {
                 let labels = sources.labels(frame, counted);
@@ -348,98 +406,4 @@ impl Derive {
         .await?;
         Ok(total.groups)
     }
-}
-
-/// One series of the span metrics, which takes little room until its values are asked for.
-pub struct SpanSeries {
-    pub labels: Labels,
-    cells: Arc<Cells>,
-    reading: Reading,
-}
-
-impl SpanSeries {
-    /// The series' value at each of the edges for which it was derived.
-    pub fn values(&self, edges: usize) -> Vec<f64> {
-        counter(&self.cells, self.reading, edges)
-    }
-}
-
-/// The series that match any selector, counted up to each of the rising `edges`, and charged to `held`.
-pub async fn span_metrics(
-    backend: Arc<dyn Backend>,
-    query: &Query,
-    selectors: &[Vec<Matcher>],
-    edges: &[Timestamp],
-    held: &mut Charge,
-) -> Result<Vec<SpanSeries>> {
-    let mut found = Vec::new();
-    let querier = Querier { backend, query: query.clone() };
-    let mut pacer = MatchPacer::default();
-    for family in Family::ALL {
-        let mut series = family.series();
-        series.retain(|(name, ..)| {
-            selectors.iter().any(|all| {
-                all.iter().all(|matcher| matcher.name() != METRIC_NAME || matcher.matches(name))
-            })
-        });
-        if series.is_empty() {
-            continue;
-        }
-        let is_service =
-            |matcher: &&Matcher| matcher.name() == "service" && matcher.op() == MatchOp::Equal;
-        let service = match (family, selectors) {
-            (Family::Spans, [only]) => {
-                only.iter().find(is_service).map(|matcher| matcher.value().to_owned())
-            }
-            _ => None,
-        };
-        let task = Task::Derive(Derive {
-            family,
-            service: service.filter(|name| is_only_text(name)),
-            edges: edges.into(),
-            sums_durations: series.iter().any(|series| matches!(series.2, Reading::Seconds)),
-        });
-        let mut total = Total { groups: BTreeMap::new(), held: Charge::new(query) };
-        let replies =
-            querier.scatter(KeySet::all(), TimeRange::around(edges.iter().copied()), task);
-        replies.await?.into_iter().try_for_each(|part: Vec<_>| total.add(part))?;
-        for (labels, cells) in total.groups {
-            held.add(CELL_BYTES * cells.len())?;
-            let cells = Arc::new(cells);
-            for (name, le, reading) in &series {
-                let labels =
-                    Labels::from_pairs(labels.iter().chain([(METRIC_NAME, &**name), ("le", le)]));
-                let mut is_selected = false;
-                for matchers in selectors {
-                    is_selected = is_selected || pacer.all_match(matchers, &labels.iter()).await;
-                }
-                if is_selected {
-                    held.add(2 * size_of::<SpanSeries>() + labels.packed().len())?;
-                    found.push(SpanSeries { labels, cells: cells.clone(), reading: *reading });
-                }
-            }
-            give_way().await;
-        }
-    }
-    Ok(found)
-}
-
-/// Whether no other value of `service.name` than this text is shown as it, arrays aside.
-fn is_only_text(name: &str) -> bool {
-    name != super::NO_SERVICE && name.parse::<f64>().is_err() && name.parse::<bool>().is_err()
-}
-
-fn counter(cells: &Cells, reading: Reading, edges: usize) -> Vec<f64> {
-    let mut cells = cells.iter().peekable();
-    let mut sum = 0;
-    let values = (0..edges as u32).map(|edge| {
-        while let Some((&(_, bucket), &(count, nanos))) = cells.next_if(|cell| cell.0.0 <= edge) {
-            sum += match reading {
-                Reading::UpTo(last) => u128::from(count) * u128::from(bucket <= last),
-                Reading::Seconds => nanos,
-            };
-        }
-        sum as f64 / if matches!(reading, Reading::Seconds) { NANOS_PER_SECOND } else { 1.0 }
-    });
-    values.collect()
 }

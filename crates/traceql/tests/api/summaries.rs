@@ -333,9 +333,19 @@ async fn span_metrics_come_from_counts_as_they_do_from_unflushed_spans() {
                 let backend = Arc::new(server.local.cold());
                 let query = Query::default();
                 let held = &mut treering_core::Charge::new(&query);
-                let all = treering_traceql::span_metrics(backend, &query, &selectors, &edges, held);
-                let all = all.await.unwrap().into_iter();
-                answers[at].extend(all.map(|series| (series.values(edges.len()), series.labels)));
+                let settings = &Default::default();
+                let derivation = treering_traceql::Derivation {
+                    backend,
+                    query: &query,
+                    settings,
+                    selectors: &selectors,
+                };
+                for series in derivation.series(&edges, held).await.unwrap() {
+                    let totals = series.totals(edges.len());
+                    let values =
+                        Vec::from_iter((0..edges.len()).map(|edge| totals.between(0, edge)));
+                    answers[at].push((values, series.labels));
+                }
                 scanned += query.stats().records_scanned;
             }
             assert!(

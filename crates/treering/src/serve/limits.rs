@@ -26,6 +26,7 @@ use treering_core::{
     TimeRange, Timestamp,
     policy::{Expiry, Terms},
     relabel::{Relabel, Relabelling},
+    span_metrics,
 };
 use treering_map::show_duration;
 use treering_metrics::MetricsEngine;
@@ -100,6 +101,7 @@ struct Limits {
     drop_labels: Vec<String>,
     drop_lines: Vec<String>,
     blocked_queries: Vec<Blocked>,
+    span_metrics: Option<span_metrics::Settings>,
 }
 
 #[derive(Deserialize)]
@@ -191,7 +193,9 @@ impl Limits {
         }
         let blocked_queries =
             parsed.blocked_queries.into_iter().map(Blocked::compile).collect::<Result<_>>()?;
+        parsed.span_metrics.iter().try_for_each(span_metrics::Settings::check)?;
         Ok(Terms {
+            span_metrics: parsed.span_metrics,
             expiries: expiries.concat(),
             limits,
             relabel: Relabelling::for_all_times(relabel),
@@ -347,6 +351,7 @@ impl Parsed {
             }
             terms.dropped_lines.clone_from(&next.dropped_lines);
             terms.blocked_queries.clone_from(&next.blocked_queries);
+            terms.span_metrics.clone_from(&next.span_metrics);
             terms.set_expiries(&next.expiries, until, policy.version);
             for expiry in terms.expiries.iter().filter(|_| terms.erased_by == policy.version) {
                 *erases = erases.hull(TimeRange::new(Timestamp::MIN, expiry.cutoff(until)));

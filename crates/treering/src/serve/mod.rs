@@ -31,6 +31,7 @@ mod starting;
 mod telemetry;
 pub mod tenants;
 mod threads;
+mod unknown_paths;
 mod unused_cores;
 mod zones;
 
@@ -206,22 +207,24 @@ async fn run_node(args: &Args, shares: &Shares, threads: &Threads, port: Port) -
             registry,
             patience: scatter.0.patience.clone(),
         };
+        let span_metrics = span_metrics::SpanMetrics::beside(scatter.clone(), node.clone());
         let ruler = args.rules.ruler(
             &url,
             &node,
             (&queries, &access),
-            scatter.clone(),
+            Arc::new(span_metrics.clone()),
             env.store.clone(),
             shares,
         )?;
         threads.rules.spawn(ruler.clone().run());
-        let prometheus = treering_promql::router(scatter.clone())
-            .layer(Extension(ReplicaNames::new(&args.replica_labels)));
+        let prometheus =
+            span_metrics.routes().layer(Extension(ReplicaNames::new(&args.replica_labels)));
         let govern = |routes| queries.clone().govern(reusing_results(routes));
         let deletions =
             deletions::routes(node.clone(), scatter.clone(), queries.clone(), ruler.clone());
         routes = routes.merge(access.require(&[Right::Delete], deletions));
         let root = read_routes(scatter).layer(Extension(tails.clone())).merge(prometheus.clone());
+        let root = root.merge(span_metrics.routes_apart());
         let reads = govern(root).nest("/prometheus", govern(prometheus));
         routes = routes.merge(access.require_for_queries(reads));
         // Mimir's prefix, under which Loki lists its rules.
@@ -237,6 +240,7 @@ async fn run_node(args: &Args, shares: &Shares, threads: &Threads, port: Port) -
     tracing::info!(%url, store = %args.store, "serving");
     // The tests of rights take their list of routes from this.
     tracing::debug!(target: "treering::routes", ?routes);
+    let routes = unknown_paths::noting(routes);
     let served = node.clone();
     port.routes.open(routes, move || served.is_relieved());
     stop.await;
@@ -296,7 +300,5 @@ fn write_routes(
 }
 
 fn read_routes(backend: Arc<dyn Backend>) -> Router {
-    treering_logql::router(backend.clone())
-        .merge(span_metrics::routes(backend.clone()))
-        .merge(treering_traceql::router(backend))
+    treering_logql::router(backend.clone()).merge(treering_traceql::router(backend))
 }

@@ -27,6 +27,8 @@ const RECORDED_ELSEWHERE: &[(&str, &str)] = &[
     ("treering_failed_writes_total", "Write requests that failed whole. Unavailable ones got a 503, or their senders stopped waiting."),
     ("treering_denied_requests_total", "Requests turned away for their credentials or tenant, by the right that they needed."),
     ("treering_reload_failed", "1 if the last reload found this file unusable, so that its earlier contents are in force."),
+    ("treering_oidc_fetch_failed", "1 if the last fetch of this identity provider's keys failed, so that its earlier keys are in force."),
+    ("treering_unknown_path_requests_total", "Requests that got 404 because no route has their path. The log names the first for each path."),
     ("treering_rule_groups", "Rule groups that this node evaluates."),
     ("treering_rule_evaluations_total", "Rules evaluated."),
     ("treering_rule_failures_total", "Rules whose query failed, or whose samples were refused."),

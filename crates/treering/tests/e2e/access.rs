@@ -9,8 +9,8 @@ use tungstenite::{Message, client::IntoClientRequest};
 
 use crate::{
     harness::{
-        Cluster, HTTP, Running, TREERING, eventually, free_ports, now_millis, output, signal,
-        write_file,
+        Cluster, HTTP, Running, TREERING, counter, eventually, free_ports, now_millis, output,
+        signal, write_file,
     },
     senders::{deliver, loki_push, nanos, otlp_spans, remote_write, series, span},
 };
@@ -97,6 +97,22 @@ fn a_tenant_sees_only_its_own_records_and_each_right_is_needed() {
     for secret in ["red-token", "grafana-password", "secret"] {
         assert!(!told.contains(secret) && !logged.contains(secret), "{secret}");
     }
+}
+
+#[test]
+fn a_sender_of_an_unknown_protocol_is_counted_and_named_once() {
+    let cluster = Cluster::start(1, &[]);
+    for _ in 0..3 {
+        let bulk = HTTP.post(format!("{}/_bulk?key=hidden", cluster.url(0)));
+        assert_eq!(deliver(bulk.header("user-agent", "rsyslog")).0, 404);
+    }
+    assert_eq!(counter(cluster.url(0), "treering_unknown_path_requests_total"), 3);
+    let log = std::fs::read_to_string(cluster.dir.path().join("node-0.log")).unwrap();
+    assert_eq!(
+        log.lines().filter(|line| line.contains("/_bulk") && line.contains("rsyslog")).count(),
+        1
+    );
+    assert!(!log.contains("hidden"), "{log}");
 }
 
 #[test]

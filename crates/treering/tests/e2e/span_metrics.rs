@@ -1,12 +1,13 @@
-//! The queries of Grafana's service graph, and of the table above it.
+//! The queries of Grafana's service graph, and of the table above it. Span metrics among stored series.
 
 use std::collections::BTreeMap;
 
+use rand::{Rng, SeedableRng, rngs::StdRng};
 use serde_json::{Value, json};
 
 use crate::{
-    harness::{Cluster, get_json, now_millis, promql},
-    senders::{deliver, nanos, otlp_spans, span},
+    harness::{Cluster, HTTP, eventually, get_json, now_millis, only_value, promql, treering},
+    senders::{deliver, nanos, otlp_spans, remote_write, series, span},
 };
 
 /// A user calls `shop`, which calls `cart`, which asks Redis.
@@ -140,4 +141,216 @@ fn a_latency_panel_holds_only_a_few_of_its_series_at_a_time() {
     let params = [("query", &*query), ("start", &first), ("end", &last), ("step", "15")];
     let reply = get_json(&url, "/api/v1/query_range", &params);
     assert_eq!(reply["data"]["result"][0]["values"][240][1], "400");
+}
+
+fn store_limits(url: &str, text: &str) -> (u16, String) {
+    deliver(HTTP.put(format!("{url}/admin/limits")).body(text.to_owned()))
+}
+
+const TURNED_ON: &str = "limits: {span_metrics: {dimensions: [http.route, k8s.cluster.name], histogram_buckets: [0.1, 0.3, 1]}}";
+
+/// A span of `cart` in the cluster `eu`.
+fn request(trace: u64, route: Option<&str>, millis: i64, length_ms: i64) -> Value {
+    let text = |key, value| json!({"key": key, "value": {"stringValue": value}});
+    let mut all = span("cart", trace, millis);
+    all["resource"]["attributes"].as_array_mut().unwrap().push(text("k8s.cluster.name", "eu"));
+    let only = &mut all["scopeSpans"][0]["spans"][0];
+    only["endTimeUnixNano"] = nanos(millis + length_ms).into();
+    only["attributes"] = Value::from_iter(route.map(|route| text("http.route", route)));
+    all
+}
+
+fn error_of(url: &str, query: &str) -> String {
+    let (status, reply) =
+        deliver(HTTP.get(format!("{url}/api/v1/query")).query(&[("query", query)]));
+    assert_eq!(status, 422, "{reply}");
+    reply
+}
+
+#[test]
+fn each_step_of_a_tenants_span_metrics_is_what_its_spans_give() {
+    let cluster = Cluster::start(2, &[]);
+    let url = cluster.url(0);
+    assert_eq!(store_limits(url, TURNED_ON).0, 204);
+    let end = now_millis() / 1000 * 1000;
+    let mut random = StdRng::seed_from_u64(1);
+    // On whole seconds and buckets' bounds, to meet every edge. The route /old stops early.
+    let all = Vec::from_iter((1..=300).map(|trace| {
+        let route = [Some("/pay"), Some("/old"), None][random.random_range(0..3)];
+        let age_secs =
+            random.random_range(if route == Some("/old") { 1500..2400 } else { 0..2400 });
+        (trace, route, end - age_secs * 1000, random.random_range(0..8) * 50)
+    }));
+    for sent in [&all[..], &all[..100]] {
+        let spans = sent
+            .iter()
+            .map(|&(trace, route, millis, length)| request(trace, route, millis, length));
+        assert_eq!(deliver(otlp_spans(url, spans.collect())).0, 200);
+    }
+    let steps = Vec::from_iter((0..=20).map(|step| end - (20 - step) * 90_000));
+    for (text, most_ms, divisor) in [
+        ("increase(traces_spanmetrics_calls_total{k8s_cluster_name='eu'}[2m])", i64::MAX, 1.0),
+        ("rate(traces_spanmetrics_latency_bucket{le='0.3'}[2m])", 300, 120.0),
+    ] {
+        let mut expected = BTreeMap::<_, Vec<_>>::new();
+        for (route, &step) in [Some("/pay"), Some("/old"), None]
+            .into_iter()
+            .flat_map(|route| steps.iter().map(move |step| (route, step)))
+        {
+            let within = |width| {
+                all.iter()
+                    .filter(move |span| span.1 == route && step - width < span.2 && span.2 <= step)
+            };
+            if within(900_000).next().is_some() {
+                let count = within(120_000).filter(|span| span.3 <= most_ms).count();
+                expected
+                    .entry(route.unwrap_or_default().to_owned())
+                    .or_default()
+                    .push((step, count as f64 / divisor));
+            }
+        }
+        assert!(expected["/old"].len() < steps.len() && expected["/old"].last().unwrap().1 == 0.0);
+        let query = format!("sum by (http_route) ({text})");
+        let ask = |first: i64, last: i64, found: &mut BTreeMap<_, Vec<_>>| {
+            let [first, last] = [first, last].map(|millis| (millis / 1000).to_string());
+            let params = [("query", &*query), ("start", &first), ("end", &last), ("step", "90")];
+            for series in get_json(cluster.url(1), "/api/v1/query_range", &params)["data"]["result"]
+                .as_array()
+                .unwrap()
+            {
+                let points = series["values"].as_array().unwrap().iter().map(|point| {
+                    (
+                        point[0].as_i64().unwrap() * 1000,
+                        point[1].as_str().unwrap().parse::<f64>().unwrap(),
+                    )
+                });
+                let route = series["metric"]["http_route"].as_str().unwrap_or_default();
+                found.entry(route.to_owned()).or_default().extend(points);
+            }
+        };
+        let mut at_once = BTreeMap::new();
+        let mut one_by_one = BTreeMap::new();
+        ask(steps[0], end, &mut at_once);
+        steps.iter().for_each(|&step| ask(step, step, &mut one_by_one));
+        assert_eq!(at_once, expected, "{text}");
+        assert_eq!(one_by_one, expected, "{text}");
+    }
+
+    let query =
+        [("query", "rate(traces_spanmetrics_latency_bucket{http_route='/pay', le='1'}[5m])")];
+    let exemplars = get_json(url, "/api/v1/query_exemplars", &query)["data"].take();
+    assert_eq!(exemplars[0]["seriesLabels"]["le"], "1", "{exemplars}");
+    for exemplar in exemplars[0]["exemplars"].as_array().unwrap() {
+        let trace =
+            u64::from_str_radix(exemplar["labels"]["trace_id"].as_str().unwrap(), 16).unwrap();
+        let (_, route, _, length_ms) = all[trace as usize - 1];
+        assert_eq!(
+            (route, length_ms, exemplar["value"].as_str()),
+            (Some("/pay"), 350, Some("0.35"))
+        );
+    }
+    let names = get_json(url, "/api/v1/label/__name__/values", &[]).to_string();
+    assert!(names.contains("traces_spanmetrics_latency_bucket"), "{names}");
+    let selector = [("match[]", "traces_spanmetrics_calls_total")];
+    assert_eq!(
+        get_json(url, "/api/v1/label/http_route/values", &selector)["data"],
+        json!(["/old", "/pay"])
+    );
+}
+
+#[test]
+fn span_metrics_join_stored_series_and_are_never_added_to_a_collectors() {
+    let cluster = Cluster::start(1, &[]);
+    let url = cluster.url(0);
+    for (mistake, cause) in [
+        ("dimensions: [a.b, a_b]", "cannot have the label"),
+        ("dimensions: [service]", "cannot have the label"),
+        ("histogram_buckets: [1, 0.5]", "must be seconds that rise"),
+        ("histogram_buckets: [.inf]", "must be seconds that rise"),
+        ("buckets: [1]", "unknown field"),
+    ] {
+        let (status, reply) =
+            store_limits(url, &format!("limits: {{span_metrics: {{{mistake}}}}}"));
+        assert!(status == 400 && reply.contains(cause), "{mistake}: {reply}");
+    }
+    let now = now_millis();
+    let spans = (1..=6).map(|trace| request(trace, None, now - 1000, 5));
+    assert_eq!(deliver(otlp_spans(url, spans.collect())).0, 200);
+    let write = |name| {
+        let sample = series(&[("__name__", name), ("service", "cart")], &[(now - 1000, 2.0)]);
+        assert_eq!(deliver(remote_write(url, vec![sample])).0, 204);
+    };
+    write("replicas");
+    let per_replica = "increase(traces_spanmetrics_calls_total[1h]) / on (service) replicas";
+    assert_eq!(promql(url, per_replica, now), json!([]));
+    assert_eq!(store_limits(url, "overrides: {anonymous: {span_metrics: {}}}").0, 204);
+    assert_eq!(only_value(&promql(url, per_replica, now)), 3.0);
+    let across = HTTP.get(format!("{url}/api/v1/query")).header("X-Scope-OrgID", "anonymous|other");
+    let (_, reply) =
+        deliver(across.query(&[("query", "increase(traces_spanmetrics_calls_total[1h])")]));
+    assert!(
+        reply.contains(r#""__tenant_id__":"anonymous""#) && reply.contains(r#""6""#),
+        "{reply}"
+    );
+
+    for query in ["traces_spanmetrics_calls_total", "irate(traces_spanmetrics_calls_total[1h])"] {
+        assert!(error_of(url, query).contains("no running total"));
+    }
+    let out = cluster.dir.path().join("out");
+    let start = (now / 1000 - 60).to_string();
+    treering(&[
+        "export",
+        out.to_str().unwrap(),
+        "--url",
+        url,
+        "--signal",
+        "metrics",
+        "--start",
+        &start,
+    ]);
+    write("traces_spanmetrics_calls_total");
+    assert!(
+        error_of(url, "sum(rate(traces_spanmetrics_calls_total[1h]))").contains("is stored too")
+    );
+    assert_eq!(
+        only_value(&promql(url, "increase(traces_spanmetrics_latency_count[1h])", now)),
+        6.0
+    );
+}
+
+#[test]
+fn rules_read_span_metrics_and_a_late_span_revises_what_they_recorded() {
+    let cluster = Cluster::start(1, &[]);
+    let url = cluster.url(0);
+    assert_eq!(store_limits(url, TURNED_ON).0, 204);
+    let began = now_millis();
+    let send = |trace, length_ms| {
+        let spans = vec![request(trace, Some("/pay"), began - 1000, length_ms)];
+        assert_eq!(deliver(otlp_spans(url, spans)).0, 200);
+    };
+    send(1, 200);
+    let group = r#"
+        name: slo
+        interval: 1s
+        rules:
+          - record: quick
+            expr: >
+              sum by (http_route) (increase(traces_spanmetrics_latency_bucket{le="0.3"}[1h]))
+              / sum by (http_route) (increase(traces_spanmetrics_latency_count[1h]))
+          - {alert: Slow, expr: 'sum(increase(traces_spanmetrics_latency_sum[1h])) > 1'}
+    "#;
+    assert_eq!(deliver(HTTP.post(format!("{url}/config/v1/rules/ns")).body(group)).0, 202);
+    let recorded_at = eventually("the first ratio", || {
+        let now = now_millis();
+        (only_value(&promql(url, "quick{http_route='/pay'}", now)) == 1.0).then_some(now)
+    });
+    assert_eq!(get_json(url, "/api/v1/alerts", &[])["data"]["alerts"], json!([]));
+    send(1, 200);
+    send(2, 900);
+    eventually("the revision", || {
+        (only_value(&promql(url, "quick", recorded_at)) == 0.5).then_some(())
+    });
+    eventually("the alert", || {
+        get_json(url, "/api/v1/alerts", &[]).to_string().contains("firing").then_some(())
+    });
 }
