@@ -45,3 +45,18 @@ The planner alone, with 96 ranges on 48 members for six minutes, under noise lik
 - **One threshold for a placement at rest.** With steady loads, a gain that had just been missed was found by noise seven minutes later. The old rule had found it at once, by being noisier. A placement at rest now needs a larger gain.
 - **Other programs as lost capacity,** relative to the median so that a virtual network cancels out. Reasoned, and not built: on a shared machine the busiest node would look weakest, give its ranges away, and pass the role on.
   So a writer that loses up to two thirds of its cores to other programs loses its clients, and keeps its databases.
+
+## Two more costs of a change of owner
+
+A later run at full size was inside both gates at the calm peak, so each episode stood out. Its build had none of the above.
+
+| Finding | Change |
+| --- | --- |
+| Queries that came a second before the join's handoffs took 5 s. They had been waiting for room at the old owners, and ran there afterwards: 3,400 reads of unflushed records a second, and 260 MB/s of them | A waiting query is dealt again when its ranges change owners |
+| A standby opened a silent owner's database in 0.2 s, and a slow owner's in 1.4 and 1.6 s. A slow writer has more unannounced slots than the three places that were tried, and its slots overtake each other. Either forced a scan | Once two places are found filled, eight more are tried. A slot after the seal is judged by its own footer |
+| Copies of files and a flush took the promoted node's cores | [Standbys copy beforehand](whole-file-copies.md#copies-were-the-cost-of-a-failover) |
+
+That the scan was the 1.3 s is inferred. On nine small local nodes, one run each with three slow owners, the slowest opening took 408 ms before and 251 after, and writes were late for just as long.
+
+**Not built: handing kept results over.** They would stay true, since the owner's marks of changes move with the database. But a result is named by all the keys of its task, and a task has all of a worker's ranges.
+So the wide selectors, whose results are the dear ones, would find nothing under their new name. In that run, being cold cost a promoted node only 4 to 6 CPU-seconds.

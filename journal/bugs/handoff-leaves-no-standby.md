@@ -21,6 +21,8 @@ In the simulation, six nodes in three zones became twelve, and one zone was paus
 
 So the second gap matters more, and the detour opens it twice. The patch also failed its own test of a growth with no fault, which was not traced. It was not kept.
 
+**Since then,** a database that loses both goes to a warm replica, which its next standby is. The wait is then mostly the lease. Of 24 such simulations, 11 had no wait over 1.5 s, 12 had one of up to 3 s, and one of 3.6 s.
+
 **What should work,** and is not built: a third lease while a database moves, for the taker's next standby, with a token above the taker's. It may promote itself over either. The giver's reads then need the word of both,
 so this changes [fresh reads](../../docs/internals/protocol.md#fresh-reads), and belongs in the model of followers first.
 

@@ -6,6 +6,7 @@ mod admission;
 mod frontend;
 mod placement;
 mod recuts;
+mod redeal;
 mod registry;
 mod reuse;
 mod scatter;

@@ -23,6 +23,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::{
     placement::{self, Movable, Share, Tried},
+    redeal::following_owners,
     reuse::may_reuse_results,
     task::{Assignment, Request, count_stand_in},
     worker::Worker,
@@ -111,36 +112,48 @@ impl Job {
 
     /// Deals out the keys, and ends once each share's worker has given the query room.
     fn admit(&self, keys: KeySet, tried: Tried) -> BoxFuture<'_, Result<Vec<Share>>> {
-        let Worker { node, credits, patience, budget, .. } = &self.here;
         let scope = Scope { keys, ..self.scope };
-        let mut shares = match tried.failed.len() {
-            MAX_WORKERS_TRIED => vec![Share::new(scope.keys.clone(), node.id(), &tried)],
-            _ => placement::shares(node, &scope, &tried),
-        };
         async move {
+            let shares =
+                following_owners(|| self.deal(&scope, &tried), |shares| self.take_room(shares))
+                    .await?;
             if shares.is_empty() && !scope.keys.is_empty() {
                 return Err(Error::Unavailable("the cluster has no epoch yet".into()));
             }
-            for share in &mut shares {
-                if share.worker != node.id() && node.direct_address(share.worker).is_none() {
-                    share.worker = node.id();
-                }
-            }
-            let workers = &self.query.admission().workers;
-            let is_new = |share: &mut Share| !workers.lock().contains(&share.worker.0);
-            let new = Vec::from_iter(shares.extract_if(.., is_new));
-            credits.note(node.id(), budget.credit());
-            let order = match workers.lock().is_empty() {
-                true => patience.first_order(self.query.rank().is_rule),
-                false => Order::OldestFirst,
-            };
-            let kind = Kind::of(&self.query.rank());
-            let ask = |share, order| self.ask(share, order);
-            shares.extend(credits.take_room(new, |share| share.worker, kind, order, ask).await?);
-            workers.lock().extend(shares.iter().map(|share| share.worker.0));
             Ok(shares)
         }
         .boxed()
+    }
+
+    fn deal(&self, scope: &Scope, tried: &Tried) -> Vec<Share> {
+        let node = &self.here.node;
+        let mut shares = match tried.failed.len() {
+            MAX_WORKERS_TRIED => vec![Share::new(scope.keys.clone(), node.id(), tried)],
+            _ => placement::shares(node, scope, tried),
+        };
+        for share in &mut shares {
+            if share.worker != node.id() && node.direct_address(share.worker).is_none() {
+                share.worker = node.id();
+            }
+        }
+        shares
+    }
+
+    async fn take_room(&self, mut shares: Vec<Share>) -> Result<Vec<Share>> {
+        let Worker { node, credits, patience, budget, .. } = &self.here;
+        let workers = &self.query.admission().workers;
+        let is_new = |share: &mut Share| !workers.lock().contains(&share.worker.0);
+        let new = Vec::from_iter(shares.extract_if(.., is_new));
+        credits.note(node.id(), budget.credit());
+        let order = match workers.lock().is_empty() {
+            true => patience.first_order(self.query.rank().is_rule),
+            false => Order::OldestFirst,
+        };
+        let kind = Kind::of(&self.query.rank());
+        let ask = |share, order| self.ask(share, order);
+        shares.extend(credits.take_room(new, |share| share.worker, kind, order, ask).await?);
+        workers.lock().extend(shares.iter().map(|share| share.worker.0));
+        Ok(shares)
     }
 
     /// Waits for room at a share's worker. Gives the share, or those that have replaced it.
