@@ -21,7 +21,10 @@ mod terms;
 mod verify;
 
 pub use batch::SampleBatch;
-pub use codec::summary::{Fidelity, Skipped};
+pub use codec::{
+    pace::Pace,
+    summary::{Fidelity, Skipped},
+};
 pub use engine::MetricsEngine;
 pub use histogram::{CUSTOM_BUCKETS_SCHEMA, CounterResetHint, Histogram, Span};
 pub use id::{Id, group_of};
@@ -32,6 +35,7 @@ pub use read::{
 };
 pub use recorded::{ENDED_NAN, MAX_REVISIONS, RECORDED_BY, Recorder, WITHDRAWN_NAN, unseen_from};
 pub use replica::{REPLICA_LABEL, REPLICA_LIST_LABEL, ReplicaLabels, list_replica_labels};
+pub use samples::Millis;
 pub use source::Source;
 pub use table::SeriesLimit;
 pub use treering_segments::{STALE_NAN, STALE_NAN_BITS, is_stale};

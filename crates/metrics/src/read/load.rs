@@ -12,7 +12,7 @@ use super::{
     part::StoredPart,
     plan::Plan,
     source::Segments,
-    windows::Windows,
+    windows::{Doubts, Windows},
 };
 use crate::{
     id::Id,
@@ -59,14 +59,12 @@ impl Load {
     /// Cuts the series of a pass into loads.
     pub fn plan_all(plan: Arc<Plan>, segments: Vec<Segments>, joined: Joined) -> Vec<Self> {
         let most_bytes = plan.share_bytes(SHARES);
-        let windows = plan.needs.windows;
-        // A replica is chosen by the times of all its samples, which a summary lacks.
-        let windows = if joined.has_pairs { windows.map(Windows::in_full) } else { windows };
         let mut pending = Vec::from([0..joined.hits.len(); 1]);
         let mut loads = Vec::new();
         let selected = Arc::new(Selected { plan, segments, joined });
         while let Some(hits) = pending.pop() {
-            let load = Self::plan(&selected, &selected.joined.hits[hits.clone()], windows);
+            let load =
+                Self::plan(&selected, &selected.joined.hits[hits.clone()], &Doubts::default());
             let pieces =
                 selected.cut(hits.clone(), load.stored_bytes().div_ceil(most_bytes.max(1)));
             if pieces.len() > 1 {
@@ -78,8 +76,8 @@ impl Load {
         loads
     }
 
-    /// Lists the blocks that some hits need.
-    pub fn plan(selected: &Arc<Selected>, hits: &[Hit], windows: Option<Windows>) -> Self {
+    /// Lists the blocks that some hits need, or their summaries where those may serve.
+    pub fn plan(selected: &Arc<Selected>, hits: &[Hit], doubts: &Doubts) -> Self {
         let plan = &selected.plan;
         let mut ids = vec![Vec::new(); selected.segments.len()];
         hits.iter().for_each(|hit| ids[hit.source as usize].push(hit.id));
@@ -95,10 +93,12 @@ impl Load {
             ids.sort();
             let mut choose = |all: &[Segment], windows| {
                 all.iter()
-                    .filter_map(|segment| this.choose(segment, &ids, source.window, windows))
+                    .filter_map(|segment| {
+                        this.choose(segment, &ids, source.window, (windows, doubts))
+                    })
                     .collect()
             };
-            let floats = choose(&segments.floats, windows);
+            let floats = choose(&segments.floats, plan.needs.windows);
             let histograms = choose(&segments.histograms, None);
             this.sources.push(Blocks { floats, histograms });
         }
@@ -110,7 +110,7 @@ impl Load {
         segment: &Segment,
         ids: &[Id],
         window: Millis,
-        windows: Option<Windows>,
+        (windows, doubts): (Option<Windows>, &Doubts),
     ) -> Option<Fetched> {
         let mut blocks = Vec::new();
         let mut largest = 0;
@@ -119,16 +119,17 @@ impl Load {
             if !time.overlaps(window) || windows.is_some_and(|windows| !windows.touch(time)) {
                 return;
             }
-            let block =
-                match windows.filter(|windows| windows.fidelity.is_some() && window.covers(time)) {
-                    Some(windows) if summary.length > 0 && !windows.cut(time) => {
-                        Block { extent: summary, weight: 16 * series, ..block }
-                    }
-                    Some(windows) if hourly.length > 0 && windows.are_hourly() => {
-                        Block { extent: hourly, weight: block.weight / 8, ..block }
-                    }
-                    _ => block,
-                };
+            let may_be_thinned = window.covers(time) && !doubts.touch(time);
+            let block = match windows.filter(|windows| windows.fidelity.is_some() && may_be_thinned)
+            {
+                Some(windows) if summary.length > 0 && !windows.cut(time) => {
+                    Block { extent: summary, weight: 16 * series, ..block }
+                }
+                Some(windows) if hourly.length > 0 && windows.are_hourly() => {
+                    Block { extent: hourly, weight: block.weight / 8, ..block }
+                }
+                _ => block,
+            };
             let share = block_ids.len().min(series as usize) as f64 / f64::from(series.max(1));
             self.weight += share * f64::from(block.weight);
             largest = largest.max(block.weight);

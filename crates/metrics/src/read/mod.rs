@@ -38,7 +38,7 @@ pub(crate) use presence::stored as find_stored;
 use source::Scope;
 pub use windows::Windows;
 
-use crate::table::Detail;
+use crate::{samples::Millis, table::Detail};
 
 /// With each one's share of the query's memory, these bound what a read holds.
 const SLICES_AHEAD: usize = 4;
@@ -124,6 +124,14 @@ impl SeriesReader<'_> {
     #[inline]
     pub async fn next(&mut self) -> Result<Option<Series<'_>>> {
         self.next_besides(None).await
+    }
+
+    /// Has the last series given again later, with no summary standing for its samples at some times.
+    pub fn read_again(&mut self, times: Vec<Millis>) {
+        // Only a stored series has summaries.
+        if let Self::Stored(reader) = self {
+            reader.read_again(times);
+        }
     }
 
     /// The next series that was not given to `take_rising`. That gets those which need not be copied to find

@@ -6,16 +6,16 @@ use itertools::Itertools;
 use treering_core::{Charge, Error, LabelsRef, Result};
 
 use super::{
-    Windows,
     join::Hit,
     load::{Load, Selected},
     revisions::{self, Revised},
+    windows::Doubts,
 };
 use crate::{
     Histogram,
     codec::{Value, damaged, summary::Skipped},
     histogram::Flat,
-    samples::Pieces,
+    samples::{Millis, Pieces},
     segment::{Fetched, Reader},
     table,
 };
@@ -68,6 +68,7 @@ pub struct InFiles<'a> {
 pub struct Replica {
     times: Vec<i64>,
     values: Vec<f64>,
+    skipped: Vec<Skipped>,
     histogram_times: Vec<i64>,
     histograms: Vec<Histogram>,
 }
@@ -76,8 +77,9 @@ impl Series<'_> {
     /// Each replica as a series of its own, in the order of their names.
     pub fn replicas(&self) -> impl Iterator<Item = Self> {
         let first = Self { others: &[], ..self.clone() };
-        let others =
-            self.others.iter().map(|Replica { times, values, histogram_times, histograms }| Self {
+        let others = self.others.iter().map(
+            |Replica { times, values, skipped, histogram_times, histograms }| Self {
+                skipped,
                 times,
                 values,
                 never_falls: never_falls(values),
@@ -85,7 +87,8 @@ impl Series<'_> {
                 histograms,
                 others: &[],
                 ..self.clone()
-            });
+            },
+        );
         [first].into_iter().chain(others)
     }
 }
@@ -96,9 +99,15 @@ pub struct StoredReader<'a> {
     hits: &'a [Hit],
     /// How many at the end of `hits` have not been warmed.
     unwarmed: usize,
-    /// The series that summaries did not do for, which are read again in full.
+    /// The hits of the series that was read last.
+    last: &'a [Hit],
+    /// Whether summaries did not do for that series.
+    is_doubted: bool,
+    /// The series that are read again in the next round, which decodes the times in `doubts`.
     deferred: Vec<&'a [Hit]>,
-    is_second_round: bool,
+    doubts: Doubts,
+    /// The series that are left of this round, last first.
+    retried: Vec<&'a [Hit]>,
     /// For each source.
     readers: Vec<Readers<'a>>,
     series: Buffers,
@@ -175,7 +184,10 @@ impl StoredPart {
             hits: &selected.joined.hits[self.hits.clone()],
             unwarmed: usize::MAX,
             deferred: Vec::new(),
-            is_second_round: false,
+            last: &[],
+            is_doubted: false,
+            doubts: Doubts::default(),
+            retried: Vec::new(),
             readers: Readers::of(selected, &self.load),
             series: Buffers::default(),
             revised: Revised::default(),
@@ -221,7 +233,7 @@ impl<'a> StoredReader<'a> {
                 tokio::task::yield_now().await;
             }
             let Some(first) = self.hits.first() else {
-                if self.deferred.is_empty() {
+                if self.deferred.is_empty() && self.retried.is_empty() {
                     let scanned = mem::take(&mut self.scanned) as u64;
                     self.selected.plan.query.record(|stats| stats.records_scanned += scanned);
                     return Ok(None);
@@ -238,10 +250,21 @@ impl<'a> StoredReader<'a> {
             self.longest.weight = 0;
             self.others.clear();
             let is_alone = first.replica == hits[count - 1].replica;
-            if if is_alone { self.read(hits)? } else { Box::pin(self.read_pair(hits)).await? } {
+            let has_samples =
+                if is_alone { self.read(hits)? } else { Box::pin(self.read_pair(hits)).await? };
+            self.last = hits;
+            if mem::take(&mut self.is_doubted) {
+                self.deferred.push(hits);
+            } else if has_samples {
                 return self.show(first.labels).map(Some);
             }
         }
+    }
+
+    /// See [`super::SeriesReader::read_again`].
+    pub fn read_again(&mut self, times: Vec<Millis>) {
+        self.doubts.add(times);
+        self.deferred.push(self.last);
     }
 
     pub fn next_in_files(&mut self) -> Result<Option<InFiles<'_>>> {
@@ -275,14 +298,13 @@ impl<'a> StoredReader<'a> {
     }
 
     async fn take_deferred(&mut self) -> Result<()> {
-        if !mem::replace(&mut self.is_second_round, true) {
-            let windows = self.selected.plan.needs.windows.map(Windows::in_full);
-            self.load =
-                Load::plan(&self.load.selected, &self.deferred.concat(), windows).fetch().await?;
+        if self.retried.is_empty() {
+            let load = Load::plan(&self.load.selected, &self.deferred.concat(), &self.doubts);
+            self.load = load.fetch().await?;
             self.readers = Readers::of(self.selected, &self.load);
-            self.deferred.reverse();
+            self.retried.extend(self.deferred.drain(..).rev());
         }
-        self.hits = self.deferred.pop().unwrap_or_default();
+        self.hits = self.retried.pop().unwrap_or_default();
         Ok(())
     }
 
@@ -299,6 +321,7 @@ impl<'a> StoredReader<'a> {
                 self.others.push(Replica {
                     times: mem::take(&mut floats.times),
                     values: mem::take(&mut floats.values),
+                    skipped: mem::take(&mut floats.skipped),
                     histogram_times: mem::take(&mut histograms.times),
                     histograms: histograms
                         .values
@@ -326,12 +349,19 @@ impl<'a> StoredReader<'a> {
         self.read_replica(hits)?;
         let Buffers { floats, histograms } = &mut self.series;
         if !floats.skipped.is_empty() {
-            // A sample from elsewhere may lie among those that a summary skips.
             let needed = plan.needs.windows.and_then(|windows| windows.fidelity);
-            let falls_short = floats.skipped.iter().any(|skipped| Some(skipped.fidelity) < needed);
+            let short = floats.skipped.iter().filter(|skipped| Some(skipped.fidelity) < needed);
+            let mut doubts = Vec::from_iter(
+                short.map(|skipped| Millis { first: skipped.first_ms, last: skipped.time_ms }),
+            );
+            // A sample from elsewhere may lie among those that a summary skips.
             let has_holes = self.selected.joined.holes_of(hits).next().is_some();
-            if falls_short || has_holes || floats.overlap || !histograms.times.is_empty() {
-                self.deferred.push(hits);
+            if has_holes || floats.overlap || !histograms.times.is_empty() {
+                doubts = vec![Millis::ALL];
+            }
+            if !doubts.is_empty() {
+                self.doubts.add(doubts);
+                self.is_doubted = true;
                 return Ok(false);
             }
         }

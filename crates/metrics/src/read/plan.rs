@@ -165,11 +165,10 @@ impl Plan {
     pub async fn with_margins(&self) -> Result<Arc<Self>> {
         let Needs { history_ms, lookahead_ms: ahead_ms, .. } = self.needs;
         let widen = async || {
-            let windows = self.needs.windows.map(|windows| Windows {
-                first_end_ms: windows.first_end_ms + ahead_ms,
-                width_ms: history_ms + windows.width_ms + ahead_ms,
-                ..windows.in_full()
-            });
+            let windows = self
+                .needs
+                .windows
+                .map(|windows| Windows { margins_ms: (history_ms, ahead_ms), ..windows });
             let time =
                 Millis { first: self.shown.first - history_ms, last: self.shown.last + ahead_ms }
                     .range();

@@ -15,16 +15,15 @@ pub struct Windows {
     pub width_ms: i64,
     /// If set, a block that no window's edge cuts may be read from its summary.
     pub fidelity: Option<Fidelity>,
+    /// How far before and after each window floats are wanted too, for the choice among replicas.
+    pub margins_ms: (i64, i64),
 }
 
 impl Windows {
-    /// These windows, with no block read from its summary.
-    pub(super) fn in_full(self) -> Self {
-        Self { fidelity: None, ..self }
-    }
-
     pub(super) fn touch(&self, time: Millis) -> bool {
-        self.any_ends(time.first.into(), i128::from(time.last) + i128::from(self.width_ms))
+        let (before_ms, after_ms) = self.margins_ms;
+        let until = i128::from(time.last) + i128::from(self.width_ms) + i128::from(before_ms);
+        self.any_ends(i128::from(time.first) - i128::from(after_ms), until)
     }
 
     /// Whether some window has a part of `time`, but not all of it.
@@ -51,6 +50,29 @@ impl Windows {
     }
 }
 
+/// Times for which summaries did not do. Blocks that touch them are decoded.
+#[derive(Default)]
+pub(super) struct Doubts(Vec<Millis>);
+
+impl Doubts {
+    pub fn add(&mut self, times: impl IntoIterator<Item = Millis>) {
+        self.0.extend(times);
+        self.0.sort_by_key(|time| time.first);
+        self.0.dedup_by(|next, earlier| {
+            let is_joined = next.first <= earlier.last.saturating_add(1);
+            if is_joined {
+                earlier.last = earlier.last.max(next.last);
+            }
+            is_joined
+        });
+    }
+
+    pub fn touch(&self, time: Millis) -> bool {
+        let next = self.0.partition_point(|doubt| doubt.last < time.first);
+        self.0.get(next).is_some_and(|doubt| doubt.first <= time.last)
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -58,7 +80,14 @@ mod tests {
     #[test]
     fn a_block_is_touched_and_cut_as_each_window_says() {
         for (step_ms, width_ms) in [(0, 5), (3, 1), (3, 3), (3, 11), (9, 4)] {
-            let windows = Windows { first_end_ms: 7, step_ms, count: 3, width_ms, fidelity: None };
+            let windows = Windows {
+                first_end_ms: 7,
+                step_ms,
+                count: 3,
+                width_ms,
+                fidelity: None,
+                margins_ms: (0, 0),
+            };
             for (first, last) in
                 (-8..30).flat_map(|first| (first..30).map(move |last| (first, last)))
             {

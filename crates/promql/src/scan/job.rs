@@ -109,6 +109,7 @@ impl Job {
                 |series: &Rising<'_>| tallies.iter_mut().for_each(|tally| tally.add(series));
             let take = takes_rising.then_some(&mut take as _);
             let Some(series) = reader.next_besides(take).await? else { break };
+            let mut doubts = Vec::new();
             for seat in &mut seats {
                 let group = seat.known_group(series.labels_number);
                 if let Some((bundles, group)) = seat.bundles.as_mut().zip(group)
@@ -120,7 +121,12 @@ impl Job {
                 seat.context.has_checked_labels = seat.is_alone && group.is_some();
                 let Seat { member: Member { scan, .. }, values, context, .. } = seat;
                 if !series.others.is_empty() {
-                    Box::pin(replicas::read(&scan.source, &series, values, context)).await?;
+                    doubts =
+                        Box::pin(replicas::read(&scan.source, &series, values, context)).await?;
+                    if !doubts.is_empty() {
+                        // Only a job of one member reads summaries, so no other has taken the series.
+                        break;
+                    }
                 } else if !(series.never_falls && scan.source.read_rising(&series, values, context))
                 {
                     scan.source.read(&series, values, context).await?;
@@ -135,6 +141,9 @@ impl Job {
                 if seat.reduce.is_due_to_shrink(query) {
                     seat.reduce.shrink(query).await?;
                 }
+            }
+            if !doubts.is_empty() {
+                reader.read_again(doubts);
             }
         }
         for Seat { bundles, reduce, .. } in &mut seats {

@@ -16,6 +16,7 @@ mod replicas;
 mod reuse;
 mod rising;
 mod shared;
+mod slices;
 mod source;
 mod stage;
 mod standing;

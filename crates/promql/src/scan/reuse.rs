@@ -12,7 +12,7 @@ use treering_engine::{
 };
 use treering_eval::Grid;
 
-use super::{Read, Reduce, Scan, Stage, Step, Task, columns, compute, shared::may_share, standing};
+use super::{Read, Reduce, Scan, Stage, Step, Task, compute, shared::may_share, slices, standing};
 use crate::{notes::Notes, syntax::Position};
 
 /// The [`treering_engine::Worker`] for metrics.
@@ -160,7 +160,7 @@ impl Stepped for Columns {
     }
 
     async fn compute(self, shard: &Shard) -> Result<Bytes> {
-        columns(shard, self.scan, self.reduce).await
+        slices::compute(shard, self).await
     }
 
     fn measures_itself(&self) -> bool {

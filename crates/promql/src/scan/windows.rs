@@ -58,7 +58,14 @@ impl Extent {
         let (ends, width_ms) = self.with_margins();
         let fidelity = fidelity.filter(|_| self.edges == Edges::Plain);
         let Grid { start: first_end_ms, step: step_ms, len: count } = ends;
-        treering_metrics::Windows { first_end_ms, step_ms, count, width_ms, fidelity }
+        treering_metrics::Windows {
+            first_end_ms,
+            step_ms,
+            count,
+            width_ms,
+            fidelity,
+            margins_ms: (0, 0),
+        }
     }
 
     /// What a query for the first window itself returns.

@@ -8,6 +8,7 @@ mod fraction;
 pub mod histograms;
 pub mod hours;
 pub mod ids;
+pub mod pace;
 pub mod packed;
 mod plain;
 mod pool;

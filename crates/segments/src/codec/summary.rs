@@ -14,6 +14,7 @@ use super::{
     Opened,
     cursor::{Cursor, Put},
     hours,
+    pace::Pace,
     plain::{self, Plain},
 };
 use crate::{
@@ -28,6 +29,8 @@ const SAMPLES_PER_EVENT: usize = 512;
 /// Sums of smaller numbers cannot overflow.
 const MAX_MAGNITUDE: f64 = 1e250;
 const MAX_EXACT_INTEGER: f64 = (1u64 << 53) as f64;
+/// In place of a stretch's totals: a pace comes first, which holds for the series until the next.
+const NEW_PACE: u64 = 3;
 
 /// What a thinned series can stand for. Each level includes those before it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -43,12 +46,16 @@ pub enum Fidelity {
 /// The samples that a summary leaves out of one series. None is a stale marker.
 #[derive(Clone, Copy, Debug)]
 pub struct Skipped {
-    /// A time in their stretch, which any window holds whole or not at all.
+    /// The first time in their stretch, which any window holds whole or not at all.
+    pub first_ms: i64,
+    /// The last time in their stretch.
     pub time_ms: i64,
     pub count: u32,
     /// The samples' sum, and what rounding took from it.
     pub sum: [f64; 2],
     pub fidelity: Fidelity,
+    /// Means nothing if `count` is 0.
+    pub pace: Pace,
 }
 
 /// Where a summary cuts its series into stretches.
@@ -137,9 +144,15 @@ fn put_totals(values: &[f64], kept: &[usize], fidelity: Fidelity, out: &mut Vec<
     }
 }
 
+/// `pace` is that of the series' stretch before, and becomes this one's.
 #[inline]
-fn take_totals(totals: &mut Cursor<'_>, time_ms: i64) -> Result<Skipped> {
-    let head = totals.varint()?;
+fn take_totals(totals: &mut Cursor<'_>, time: Millis, pace: &mut Pace) -> Result<Skipped> {
+    let mut head = totals.varint()?;
+    if head == NEW_PACE {
+        let shortest_ms = totals.varint()? as i64;
+        *pace = Pace::between(shortest_ms, shortest_ms.wrapping_add(totals.varint()? as i64));
+        head = totals.varint()?;
+    }
     let sum = match head & 4 {
         0 => [totals.array()?, totals.array()?].map(f64::from_le_bytes),
         _ => [totals.signed()? as f64, 0.0],
@@ -149,7 +162,8 @@ fn take_totals(totals: &mut Cursor<'_>, time_ms: i64) -> Result<Skipped> {
         1 => Fidelity::Totals,
         _ => Fidelity::Resets,
     };
-    Ok(Skipped { time_ms, count: (head >> 3) as u32, sum, fidelity })
+    let count = (head >> 3) as u32;
+    Ok(Skipped { first_ms: time.first, time_ms: time.last, count, sum, fidelity, pace: *pace })
 }
 
 pub fn encode(runs: &[Run<'_, f64>], grain: Grain, out: &mut Vec<u8>) {
@@ -160,9 +174,19 @@ pub fn encode(runs: &[Run<'_, f64>], grain: Grain, out: &mut Vec<u8>) {
         let mut times = Vec::new();
         let mut values = Vec::new();
         let mut totals = Vec::new();
+        let mut pace = Pace::UNKNOWN;
         for stretch in grain.stretches(run.times) {
             let of_stretch = &run.values[stretch.clone()];
             let fidelity = thin(of_stretch, &mut kept);
+            if kept.len() < of_stretch.len()
+                && let exact = Pace::of(&run.times[stretch.clone()], of_stretch)
+                && !pace.stands_for(exact)
+            {
+                pace = exact;
+                totals.put_varint(NEW_PACE);
+                totals.put_varint(pace.shortest_ms.into());
+                totals.put_varint((pace.longest_ms - pace.shortest_ms).into());
+            }
             if grain.has_totals(of_stretch.len()) {
                 put_totals(of_stretch, &kept, fidelity, &mut totals);
             }
@@ -197,7 +221,7 @@ impl Summary {
         for _ in 0..thinned.rows() {
             let mut left = rest.0.len();
             match grain {
-                Grain::Block => _ = take_totals(&mut rest, 0)?,
+                Grain::Block => _ = take_totals(&mut rest, Millis::ALL, &mut Pace::default())?,
                 Grain::Hour => left = rest.bytes()?.len() + rest.0.len(),
             }
             starts.push((totals.len() - left) as u32);
@@ -224,10 +248,12 @@ impl Opened<f64> for Summary {
         self.thinned.append(row, out)?;
         let mut totals = Cursor(&self.totals[self.starts[row] as usize..]);
         let times = &out.times[known..];
+        let mut pace = Pace::UNKNOWN;
         for stretch in
             self.grain.stretches(times).filter(|stretch| self.grain.has_totals(stretch.len()))
         {
-            out.skipped.push(take_totals(&mut totals, times[stretch.end - 1])?);
+            let time = Millis { first: times[stretch.start], last: times[stretch.end - 1] };
+            out.skipped.push(take_totals(&mut totals, time, &mut pace)?);
         }
         Ok(())
     }

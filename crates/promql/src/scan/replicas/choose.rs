@@ -19,12 +19,12 @@ pub const LOOKAHEAD_MS: i64 = 300_000;
 const STEPS_MEASURED: usize = 9;
 
 /// The longest step of a replica that has missed no scrape.
-fn with_jitter(interval_ms: i64) -> i64 {
+pub fn with_jitter(interval_ms: i64) -> i64 {
     interval_ms + interval_ms / 4
 }
 
 /// Whether a window's edge is so near to a sample that `rate` extrapolates all the way to it.
-fn is_reached(distance_ms: i64, interval_ms: i64) -> bool {
+pub fn is_reached(distance_ms: i64, interval_ms: i64) -> bool {
     distance_ms < interval_ms + interval_ms / 10
 }
 

@@ -9,15 +9,17 @@ mod counter;
 mod merge;
 mod order;
 mod skew;
+mod thinned;
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use choose::{LOOKAHEAD_MS, Pick, Run, Timelines};
 use itertools::Itertools;
 use order::{CONTEXT_MS, MAX_SKEW_MS, Readings};
+use thinned::{Choice, Reader};
 use treering_core::Result;
 use treering_eval::Column;
-use treering_metrics::{Needs, Series};
+use treering_metrics::{Millis, Needs, Series};
 
 use super::{
     Context, Extent, RawKind, Read, Source, Windows, source::Buffer,
@@ -37,7 +39,8 @@ const HISTORY_MS: i64 = MAX_SKEW_MS + CONTEXT_MS;
 /// A series that has several replicas.
 struct Pair<'a> {
     series: &'a Series<'a>,
-    timelines: Timelines<'a>,
+    /// Made once some window needs them.
+    timelines: OnceLock<Timelines<'a>>,
     /// Each replica's, without stale markers.
     samples: Vec<Samples<'a>>,
     is_named_like_a_counter: bool,
@@ -54,25 +57,30 @@ struct Spliced {
     switches: counter::Switches,
 }
 
-/// Makes the column of a selector.
+/// Makes the column of a selector, or else returns the times at which summaries do not do for that.
 pub async fn read(
     source: &Source,
     series: &Series<'_>,
     out: &mut Values,
     context: &mut Context,
-) -> Result<()> {
+) -> Result<Vec<Millis>> {
     let mut buffers = Vec::new();
     let pair = Pair::new(series, &mut buffers, source.totals_only)?;
+    let choices = match pair.choose_from_summaries(&source.read) {
+        Ok(choices) => choices,
+        Err(doubts) => return Ok(doubts),
+    };
     match &source.read {
         Read::Windows(windows) if windows.is_counter => {
-            pair.read_merged(windows, out, context).await
+            pair.read_merged(windows, out, context).await?;
         }
-        Read::Windows(windows) => pair.read_windows(source, windows, out, context).await,
+        Read::Windows(windows) => pair.read_windows(source, windows, choices, out, context).await?,
         Read::Latest(extent)
         | Read::Counter(extent)
         | Read::LatestTime(extent)
-        | Read::InfoTime(extent) => pair.read_latest(source, extent, out, context).await,
+        | Read::InfoTime(extent) => pair.read_latest(source, extent, choices, out, context).await?,
     }
+    Ok(Vec::new())
 }
 
 /// How far before and after its windows a read looks at a pair's samples.
@@ -97,7 +105,7 @@ pub fn points(series: &Series<'_>, extent: &Extent) -> Result<Vec<(i64, Value)>>
     let pair = Pair::new(series, &mut buffers, false)?;
     let (ends, width) = extent.with_margins();
     let readings = pair.readings(ends.start - width, ends.start);
-    pair.timelines.window((readings.start, readings.end), false, &mut runs);
+    pair.timelines().window((readings.start, readings.end), false, &mut runs);
     let is_counter = |run: &Run| {
         pair.looks_like_a_counter(
             readings.between(run.first_ms - CONTEXT_MS, run.first_ms + CONTEXT_MS),
@@ -132,9 +140,9 @@ pub fn merged(
     let pair = Pair::new(series, &mut buffers, false)?;
     let is_counter =
         |readings: Readings<'_>| kind == RawKind::Counter || pair.looks_like_a_counter(readings);
-    let shows = |time: i64| pair.timelines.instant(time - LOOKAHEAD_MS, time).is_some();
+    let shows = |time: i64| pair.timelines().instant(time - LOOKAHEAD_MS, time).is_some();
     let picks = merge::samples(
-        &pair.timelines,
+        pair.timelines(),
         &pair.samples,
         (start - MAX_SKEW_MS, end + MAX_SKEW_MS),
         extent.width + HISTORY_MS,
@@ -145,8 +153,8 @@ pub fn merged(
         .copied()
         .filter(|pick| start < pick.1 && pick.1 <= end)
         .filter(|pick| extent.lookback == 0 || shows(pick.1));
-    let returns = pair.timelines.after_markers(start, end).filter_map(|time| {
-        let shown = pair.timelines.instant(time - LOOKAHEAD_MS, time)?;
+    let returns = pair.timelines().after_markers(start, end).filter_map(|time| {
+        let shown = pair.timelines().instant(time - LOOKAHEAD_MS, time)?;
         // By a wrong clock, it could be out of order with the samples around it.
         let at = picks.partition_point(|pick| pick.1 < time);
         let steps = [
@@ -159,7 +167,7 @@ pub fn merged(
     });
     let values = values.map(|pick| (pick.1, pick)).merge_by(returns, |a, b| a.0 <= b.0);
     let values = values.map(|(time, pick)| (time, pair.readings(i64::MIN, end).value(pick)));
-    let markers = pair.timelines.markers(start, end).dedup();
+    let markers = pair.timelines().markers(start, end).dedup();
     let markers = markers.filter(|&time| !shows(time)).map(|time| (time, None));
     Ok(values.merge_by(markers, |a, b| a.0 <= b.0).dedup_by(|a, b| a.0 == b.0).collect())
 }
@@ -175,7 +183,33 @@ impl<'a> Pair<'a> {
         let samples =
             samples.map(|(buffer, replica)| buffer.live(&replica, totals_only)).try_collect()?;
         let is_named_like_a_counter = is_named_like_a_counter(metric_name(&series.labels));
-        Ok(Self { series, timelines: Timelines::of(series), samples, is_named_like_a_counter })
+        Ok(Self { series, timelines: OnceLock::new(), samples, is_named_like_a_counter })
+    }
+
+    fn timelines(&self) -> &Timelines<'a> {
+        self.timelines.get_or_init(|| Timelines::of(self.series))
+    }
+
+    /// Each step's choice if some samples were read from summaries, or the times that must be decoded first.
+    fn choose_from_summaries(&self, read: &Read) -> Result<Option<Vec<Choice>>, Vec<Millis>> {
+        if self.samples.iter().all(|samples| samples.skipped.is_empty()) {
+            return Ok(None);
+        } else if self.series.replicas().any(|replica| !replica.histograms.is_empty()) {
+            return Err(vec![Millis::ALL]);
+        }
+        let (windows, reader) = match read {
+            Read::Windows(windows) => {
+                let is_counter = windows.looks_for_resets();
+                (windows.extent.with_margins(), Reader::Range { is_counter })
+            }
+            Read::Latest(extent)
+            | Read::Counter(extent)
+            | Read::LatestTime(extent)
+            | Read::InfoTime(extent) => ((extent.ends, extent.width), Reader::Instant),
+        };
+        let choices = thinned::choose(self.series, &self.samples, windows, reader);
+        let doubts = thinned::doubts(&self.samples, &choices, windows, margins_ms(read));
+        if doubts.is_empty() { Ok(Some(choices)) } else { Err(doubts) }
     }
 
     fn readings(&self, start: i64, end: i64) -> Readings<'_> {
@@ -206,28 +240,43 @@ impl<'a> Pair<'a> {
         &self,
         source: &Source,
         &Extent { ends, width, .. }: &Extent,
+        choices: Option<Vec<Choice>>,
         out: &mut Values,
         context: &mut Context,
     ) -> Result<()> {
         let mut picks = Vec::with_capacity(ends.len);
         let is_counter = matches!(source.read, Read::Counter(_));
-        let mut holder = counter::Holder::new(&self.timelines, width);
+        let mut holder = None;
         // The steps of a counter's subquery read one fixed series, so that none goes back behind another.
         let mut fixed = Vec::new();
         if is_counter {
             let time = (ends.start - width, ends.end());
-            fixed = merge::samples(&self.timelines, &self.samples, time, LOOKAHEAD_MS, |_| true);
+            fixed = merge::samples(self.timelines(), &self.samples, time, LOOKAHEAD_MS, |_| true);
             context
                 .budget
                 .pace(CHOICE_POINTS * self.samples.iter().map(Samples::len).sum::<usize>())
                 .await?;
         }
-        for end in ends.times() {
+        for (step, end) in ends.times().enumerate() {
+            match choices.as_ref().map_or(Choice::Open, |choices| choices[step]) {
+                Choice::Open => {}
+                Choice::Empty => {
+                    picks.push(None);
+                    continue;
+                }
+                Choice::Replica(replica) => {
+                    let latest = self.samples[replica].between(end - width, end).times.last();
+                    picks.push(latest.map(|&time| ((replica, time), (replica, time))));
+                    continue;
+                }
+            }
+            let holder =
+                holder.get_or_insert_with(|| counter::Holder::new(self.timelines(), width));
             let readings = self.readings(
                 end - width - if is_counter { HISTORY_MS } else { 0 },
                 end + LOOKAHEAD_MS,
             );
-            picks.push(self.timelines.instant(end - width, end).map(|chosen| {
+            picks.push(self.timelines().instant(end - width, end).map(|chosen| {
                 let latest = fixed[..fixed.partition_point(|pick| pick.1 <= end)].last();
                 if let Some(&shown) = latest.filter(|pick| pick.1 > end - width) {
                     return (chosen, shown);
@@ -262,7 +311,7 @@ impl<'a> Pair<'a> {
         let mut spliced = Spliced::default();
         let time = (ends.start - width, ends.end());
         for (replica, time) in
-            merge::samples(&self.timelines, &self.samples, time, LOOKAHEAD_MS, |_| true)
+            merge::samples(self.timelines(), &self.samples, time, LOOKAHEAD_MS, |_| true)
         {
             spliced.add(&self.samples, Run { replica, first_ms: time, last_ms: time }, 0);
         }
@@ -276,23 +325,32 @@ impl<'a> Pair<'a> {
         &self,
         source: &Source,
         windows: &Windows,
+        choices: Option<Vec<Choice>>,
         out: &mut Values,
         context: &mut Context,
     ) -> Result<()> {
         let (ends, width) = windows.extent.with_margins();
+        let choices = choices.unwrap_or_else(|| {
+            let choice = |is_whole| if is_whole { Choice::Replica(0) } else { Choice::Open };
+            self.timelines().first_is_whole(ends, width).map(choice).collect()
+        });
         let mut chosen = Vec::with_capacity(ends.len);
         let mut runs = Vec::new();
         let mut spliced = Spliced::default();
         let mut of_spliced = Values::absent(ends.len);
         let labels = &self.series.labels;
         let is_counter = windows.looks_for_resets();
-        for (step, is_whole) in self.timelines.first_is_whole(ends, width).enumerate() {
-            if is_whole {
-                chosen.push(Some(0));
+        for (step, choice) in choices.into_iter().enumerate() {
+            if choice != Choice::Open {
+                chosen.push(if let Choice::Replica(replica) = choice {
+                    Some(replica)
+                } else {
+                    None
+                });
                 continue;
             }
             let end = ends.time(step);
-            self.timelines.window((end - width, end), is_counter, &mut runs);
+            self.timelines().window((end - width, end), is_counter, &mut runs);
             // Two samples of different replicas can be a moment apart, and a skew would be all their difference.
             if let [_, .., last] = runs[..]
                 && windows.reads_last_two()

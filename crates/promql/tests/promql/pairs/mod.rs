@@ -2,6 +2,7 @@
 
 mod counters;
 mod endings;
+mod long;
 mod named;
 mod raw;
 
