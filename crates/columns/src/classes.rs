@@ -105,6 +105,28 @@ impl Classes {
         }
     }
 
+    /// Shows `visit` each run of six or more digits that has no letter beside it.
+    #[inline]
+    pub fn each_number(&self, mut visit: impl FnMut(std::ops::Range<usize>)) {
+        const { assert!(crate::numbers::MIN_NUMBER_DIGITS == 6) };
+        let mut carry = 0;
+        for (number, pair) in self.words.windows(2).enumerate() {
+            let alphanumeric = pair[0][ALPHANUMERIC];
+            let ones = u128::from(pair[1][DIGITS]) << WORD | u128::from(pair[0][DIGITS]);
+            let twos = ones & ones >> 1;
+            let mut starts = (twos & twos >> 2 & twos >> 4) as u64 & !(alphanumeric << 1 | carry);
+            carry = alphanumeric >> (WORD - 1);
+            while starts != 0 {
+                let start = number * WORD + starts.trailing_zeros() as usize;
+                let end = self.digits_end(start);
+                if self.run_end(end) == end {
+                    visit(start..end);
+                }
+                starts &= starts - 1;
+            }
+        }
+    }
+
     /// Shows `visit` each run of 12 or more letters and digits that has both.
     #[inline]
     pub fn each_id(&self, mut visit: impl FnMut(std::ops::Range<usize>)) {
@@ -150,6 +172,7 @@ mod tests {
             }
             classes.read(&row);
             let mut ids = Vec::new();
+            let mut numbers = Vec::new();
             for at in 0..=row.len() {
                 let (before, after) = row.split_at(at);
                 let end =
@@ -164,6 +187,8 @@ mod tests {
                 let run = &row[at..end(u8::is_ascii_alphanumeric)];
                 let is_mixed =
                     run.iter().any(u8::is_ascii_digit) && run.iter().any(u8::is_ascii_alphabetic);
+                let is_number = start == at && run.len() >= 6 && run.iter().all(u8::is_ascii_digit);
+                numbers.extend(is_number.then_some(at..at + run.len()));
                 ids.extend(
                     (start == at && run.len() >= 12 && is_mixed).then_some(at..at + run.len()),
                 );
@@ -171,6 +196,9 @@ mod tests {
             let mut found = Vec::new();
             classes.each_id(|id| found.push(id));
             assert_eq!(found, ids);
+            found.clear();
+            classes.each_number(|number| found.push(number));
+            assert_eq!(found, numbers);
         }
     }
 }

@@ -13,7 +13,7 @@ use hashbrown::HashSet;
 use treering_core::Result;
 
 use crate::{
-    Filter, Strings,
+    Filter, Numbers, Strings,
     classes::Classes,
     needle::{is_mixed, is_word},
     token_hash,
@@ -53,6 +53,8 @@ pub struct Sieve {
     pub longest_id: u32,
     /// See [`long_id_keys`].
     pub long_ids: Vec<u32>,
+    /// Only [`crate::Encoder::text`] looks for them.
+    pub numbers: Option<Numbers>,
 }
 
 /// Collects the keys of rows' ids.

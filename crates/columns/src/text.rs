@@ -6,7 +6,7 @@ use treering_core::Result;
 use treering_files::Weigh;
 
 use crate::{
-    Dictionary, Encoder, FieldNames, Measures, Needle, Sieve, Strings, Verdict,
+    Dictionary, Encoder, FieldNames, Measures, Needle, NumberKeys, Sieve, Strings, Verdict,
     cursor::{damaged, take_byte},
     sieve::IdKeys,
     strings::decode_plain,
@@ -25,8 +25,12 @@ impl Encoder {
     /// row's time in nanoseconds: a timestamp in the text is stored as its distance from that.
     pub fn text(&mut self, rows: &Strings, times: &[i64], out: &mut Vec<u8>) -> Sieve {
         let mut ids = IdKeys::new();
+        let mut numbers = NumberKeys::default();
         let rows = &rows.iter().collect::<Vec<_>>();
-        let split = Split::new(rows, times, |row, classes| ids.add(row, classes));
+        let split = Split::new(rows, times, |row, classes| {
+            ids.add(row, classes);
+            numbers.add_row(row, classes);
+        });
         let mut sieve = ids.finish();
         let start = out.len();
         out.push(TEMPLATES);
@@ -39,6 +43,7 @@ impl Encoder {
             }
         }
         sieve.add_words(split.vocabulary(), out.len() - start);
+        sieve.numbers = Some(numbers.finish(out.len() - start));
         sieve
     }
 

@@ -163,6 +163,7 @@ impl Draft {
             settled,
             folds_case: true,
             long_ids,
+            numbers: sieve.numbers.map(Arc::new),
             ..BlockEntry::default()
         };
         let content = columns.map(|column| column.into_boxed_slice().into());

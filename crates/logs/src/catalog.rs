@@ -46,7 +46,7 @@ pub async fn each_stream(
     survey.list_streams(&mut candidates, &mut visit).await?;
     candidates.retain(|candidate| !candidate.partitions.is_empty());
     let mut files = survey.load(candidates, present_streams);
-    while let Some(streams) = files.try_next().await? {
+    while let Some((_, streams)) = files.try_next().await? {
         streams.iter().try_for_each(&mut visit)?;
     }
     Ok(())

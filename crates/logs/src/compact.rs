@@ -11,6 +11,7 @@ use crate::{
     block::{COLUMNS, Encoded, Finished},
     entry::Entry,
     id_set::IdSetWriter,
+    number_index::MovedNumbers,
     overlap::{self, Opened, StreamNumbers},
     part::Service,
     piece::Piece,
@@ -38,8 +39,13 @@ pub(crate) async fn compact(
 ) -> Result<Vec<FileMeta>> {
     let files = files.passing();
     let sources = inputs.iter().map(|file| sources_of(&files, file)).collect::<Vec<_>>();
-    let sources = stream::iter(sources).buffered(PARALLEL_INDEXES).try_concat().await?;
-    merge(&sources, (meta, IdSetWriter::merging(&files, inputs)), (floor, erased), out).await
+    let sources: Vec<_> = stream::iter(sources).buffered(PARALLEL_INDEXES).try_collect().await?;
+    let mut numbers = MovedNumbers::default();
+    for (file, partitions) in inputs.iter().zip(&sources) {
+        numbers.add_input(&files, file, partitions.iter().map(|source| &*source.index));
+    }
+    let ids = IdSetWriter::merging(&files, inputs);
+    merge(&sources.concat(), (meta, ids, numbers), (floor, erased), out).await
 }
 
 pub(crate) async fn sources_of(files: &Files, file: &FileMeta) -> Result<Vec<Arc<Source>>> {
@@ -55,7 +61,7 @@ pub(crate) fn count_repeats(repeats: u64) {
 /// It leaves out those from before `floor`, and those that are erased.
 pub(crate) async fn merge(
     sources: &[Arc<Source>],
-    (meta, ids): (FileMeta, IdSetWriter),
+    (meta, ids, mut moved_numbers): (FileMeta, IdSetWriter, MovedNumbers),
     (floor, erased): (Timestamp, &ErasedByTenant),
     out: &FileWriter,
 ) -> Result<Vec<FileMeta>> {
@@ -96,13 +102,21 @@ pub(crate) async fn merge(
         });
         let window;
         (window, rest) = rest.split_at(count.count());
-        for (piece, fetched) in window.iter().zip(fetch(window, floor).await?) {
+        let fetched = fetch(window, floor).await?;
+        let moved = window.iter().zip(&fetched).filter(|pair| matches!(pair.1, Fetched::Moved(_)));
+        let moved = Vec::from_iter(moved.map(|(piece, _)| piece));
+        moved_numbers.fetch(moved.into_iter()).await?;
+        for (piece, fetched) in window.iter().zip(fetched) {
+            let numbers = moved_numbers.take(piece);
             let is_crowded = pending.bytes > pending_bytes;
             pending
                 .write_before(if is_crowded { u32::MAX } else { first_service(piece) }, &mut writer)
                 .await?;
             match fetched {
-                Fetched::Moved(block) => writer.add_block(*block).await?,
+                Fetched::Moved(mut block) => {
+                    block.entry.numbers = block.entry.numbers.or(numbers.map(Arc::new));
+                    writer.add_block(*block).await?;
+                }
                 Fetched::Opened(opened) => {
                     repeats += opened.repeats.len() as u64;
                     pending.add(piece, opened)?;

@@ -160,7 +160,10 @@ impl Engine for LogEngine {
                 let cause = "it holds another number of lines than the manifest gives";
                 return Err(files.blame(file, Error::Corrupt(cause.into())));
             }
-            let Summary { directory, rollup, .. } = Summary::of(file)?;
+            let Summary { directory, rollup, numbers, .. } = Summary::of(file)?;
+            if let Some(numbers) = numbers {
+                numbers.read_all(&files, file).await?;
+            }
             if let Some(extent) = directory {
                 files.decoded(file, extent, |stored| Directory::decode(&stored)).await?;
             }

@@ -32,6 +32,7 @@ pub(crate) fn summary(stored: &[u8]) -> Result<Summary> {
         index_memory_bytes: u64::from(index.length) * INDEX_EXPANSION,
         directory: None,
         rollup: Default::default(),
+        numbers: None,
     })
 }
 

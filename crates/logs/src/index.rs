@@ -13,7 +13,7 @@ use std::{
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use treering_columns::{
-    Effort, Encoder, MAX_ROWS,
+    Effort, Encoder, MAX_ROWS, Numbers,
     cursor::{damaged, put_varint, take_count},
     decode_dictionary, decode_integers, decode_strings,
 };
@@ -86,6 +86,9 @@ pub(crate) struct BlockEntry {
     /// The keys of its long ids, unless they are too many, until it is in a file.
     #[serde(skip)]
     pub long_ids: Option<Arc<Vec<u32>>>,
+    /// The numbers in its text, if they are known, until it is in a file.
+    #[serde(skip)]
+    pub numbers: Option<Arc<Numbers>>,
     pub runs: Range<usize>,
 }
 

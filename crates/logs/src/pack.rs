@@ -174,6 +174,7 @@ impl<'a> Packer<'a> {
 
     fn add<T>(&mut self, Finished { entry, runs, content }: Finished<T>, hold: fn(T) -> Held) {
         self.packed.memory_bytes += entry.long_ids.as_ref().map_or(0, |ids| size_of_val(&ids[..]));
+        self.packed.memory_bytes += entry.numbers.as_ref().map_or(0, |all| size_of_val(&*all.keys));
         self.index.push(entry, runs);
         self.held.push(hold(content));
         if self.index.is_full() {

@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use regex::bytes::Regex;
 use serde::{Deserialize, Serialize};
-use treering_columns::{Case, Needle, Probe, Verdict, long_id_keys};
+use treering_columns::{Case, Needle, Probe, SoughtNumber, Verdict, long_id_keys, numbers_in};
 use treering_core::{LabelsRef, Result};
 
 use crate::{
@@ -44,6 +44,12 @@ pub enum Prefilter {
         text: String,
         bytes: [usize; 2],
     },
+    /// The line has these six or more digits, with no ASCII letter or digit beside them.
+    Number {
+        digits: String,
+        /// Otherwise no point comes just before them.
+        may_follow_point: bool,
+    },
 }
 
 /// A prefilter as substring searches in entries' texts.
@@ -59,6 +65,10 @@ pub(crate) struct Leaf {
     pub probes: [Option<Probe>; 2],
     /// The key of a long id that the needle has.
     pub long_id: Option<u32>,
+    /// A number that every entry has which passes.
+    pub number: Option<SoughtNumber>,
+    /// The digits of a [`Prefilter::Number`], and whether they may follow a point.
+    whole_number: Option<(String, bool)>,
     label: Option<(String, String)>,
     /// The characters of a [`Prefilter::EscapeOf`], as bits.
     escapes: Option<u128>,
@@ -91,7 +101,7 @@ impl Leaf {
             });
         }
         let mut verdicts = rows.text()?.search(&self.needle, &rows.times.nanos)?;
-        if self.escapes.is_some() {
+        if self.escapes.is_some() || self.whole_number.is_some() {
             verdicts.iter_mut().for_each(|verdict| *verdict = Verdict::Maybe.min(*verdict));
         }
         Ok(verdicts)
@@ -101,6 +111,14 @@ impl Leaf {
     fn is_in(&self, text: &[u8]) -> bool {
         match self.escapes {
             None if let Some((regex, _)) = &self.pattern => regex.is_match(line_of(text)),
+            None if let Some((digits, may_follow_point)) = &self.whole_number => {
+                let line = line_of(text);
+                let is_sought = |number: Range<usize>| {
+                    (*may_follow_point || !line[..number.start].ends_with(b"."))
+                        && line[number] == *digits.as_bytes()
+                };
+                self.needle.is_in(text) && numbers_in(line).into_iter().any(is_sought)
+            }
             None => self.needle.is_in(text),
             Some(escapes) => escapes & escapes_in(line_of(text)) != 0,
         }
@@ -134,7 +152,9 @@ impl Node {
             Prefilter::Not(inner) => {
                 return Self::Not(Box::new(Self::new(inner, !negated, leaves)));
             }
-            Prefilter::Contains(text) | Prefilter::Matches { text, .. } => {
+            Prefilter::Contains(text)
+            | Prefilter::Matches { text, .. }
+            | Prefilter::Number { digits: text, .. } => {
                 (text.clone().into_bytes(), Some(END), None)
             }
             Prefilter::ContainsAnyCase(text) => {
@@ -145,6 +165,8 @@ impl Node {
                     needle,
                     probes,
                     long_id,
+                    number: SoughtNumber::inside(text.as_bytes()),
+                    whole_number: None,
                     label: None,
                     escapes: None,
                     pattern: None,
@@ -158,6 +180,8 @@ impl Node {
                     needle,
                     probes: [None, None],
                     long_id: None,
+                    number: None,
+                    whole_number: None,
                     label: None,
                     escapes: Some(bits),
                     pattern: None,
@@ -176,10 +200,22 @@ impl Node {
         let probes = [Case::Kept, Case::Folded]
             .map(|case| (may_skip_blocks && !negated).then(|| Probe::new(&text, case)));
         let long_id = long_id_keys(&text).pop().filter(|_| may_skip_blocks);
+        let whole_number = match prefilter {
+            Prefilter::Number { digits, may_follow_point } => {
+                Some((digits.clone(), *may_follow_point))
+            }
+            _ => None,
+        };
+        let number = match &whole_number {
+            Some((_, may_follow_point)) => SoughtNumber::new(&text, *may_follow_point),
+            None => SoughtNumber::inside(&text).filter(|_| may_skip_blocks),
+        };
         leaves.push(Leaf {
             needle: Needle::new(&text, stop),
             probes,
             long_id,
+            number,
+            whole_number,
             label,
             escapes: None,
             pattern: match prefilter {
@@ -227,9 +263,21 @@ impl Test {
 
     /// Whether no entry passes in files with these escapes, whose texts and streams have only these ids.
     pub fn rules_out_files(&self, escapes: u128, has_id: impl Fn(u32) -> bool) -> bool {
+        self.rules_out(escapes, |leaf| leaf.long_id.is_none_or(&has_id))
+    }
+
+    /// Whether no entry passes in a block with these escapes, whose texts and streams have only these numbers.
+    pub fn rules_out_block(
+        &self,
+        escapes: u128,
+        has_number: impl Fn(SoughtNumber) -> bool,
+    ) -> bool {
+        self.rules_out(escapes, |leaf| leaf.number.is_none_or(&has_number))
+    }
+
+    fn rules_out(&self, escapes: u128, is_indexed: impl Fn(&Leaf) -> bool) -> bool {
         let may_hold = |leaf: &Leaf| {
-            leaf.long_id.is_none_or(&has_id)
-                && leaf.escapes.is_none_or(|sought| sought & escapes != 0)
+            is_indexed(leaf) && leaf.escapes.is_none_or(|sought| sought & escapes != 0)
         };
         self.root.verdict(&|leaf| Verdict::from(may_hold(&self.leaves[leaf])).min(Verdict::Maybe))
             == Verdict::No

@@ -100,8 +100,18 @@ impl Search {
 
     /// The sources are all in memory, or all partitions of one file.
     pub async fn pieces_of(&self, sources: &[Arc<Source>], time: TimeRange) -> Result<Vec<Piece>> {
+        self.pieces_among(sources, time, |_, _| true).await
+    }
+
+    /// Like [`Self::pieces_of`], for the blocks that are admitted by their source's position and their own.
+    pub async fn pieces_among(
+        &self,
+        sources: &[Arc<Source>],
+        time: TimeRange,
+        is_admitted: impl Fn(usize, usize) -> bool,
+    ) -> Result<Vec<Piece>> {
         let mut pieces = Vec::new();
-        for source in sources {
+        for (position, source) in sources.iter().enumerate() {
             let (first, last) = source.index.derived.service_span;
             if source.index.derived.time.overlaps(time)
                 && self.selector.may_want_services(first, last, KeyRange::ALL)
@@ -109,7 +119,8 @@ impl Search {
             {
                 let is_wanted =
                     |run: &RunEntry| wanted[run.stream as usize] && run.time().overlaps(time);
-                pieces.extend(Piece::select(source, is_wanted));
+                let selected = Piece::select(source, is_wanted).into_iter();
+                pieces.extend(selected.filter(|piece| is_admitted(position, piece.block)));
                 give_way().await;
             }
         }

@@ -41,8 +41,8 @@ pub struct Scans {
     unread: VecDeque<Candidate>,
     /// About how many lines all stages have together.
     lines: Option<f64>,
-    /// The pieces of each of `unread`.
-    loading: Option<BoxStream<'static, Result<Vec<Piece>>>>,
+    /// The pieces of those of `unread` that may have any.
+    loading: Option<BoxStream<'static, Result<(Place, Vec<Piece>)>>>,
 }
 
 impl Scans {
@@ -124,21 +124,23 @@ impl Scans {
             stage.add(place, pieces, true)?;
         }
         let mut read = HashMap::new();
-        while (read.is_empty() || stage.bytes < most_bytes)
-            && let Some((mut pieces, candidate)) =
-                loading.try_next().await?.zip(self.unread.pop_front())
-        {
-            pieces
-                .iter_mut()
-                .for_each(|piece| piece.summed = self.summed.get(&candidate.place).cloned());
-            stage.add(candidate.place, pieces, true)?;
-            read.insert(candidate.place, candidate.partitions);
+        while !self.unread.is_empty() && (read.is_empty() || stage.bytes < most_bytes) {
+            let loaded = loading.try_next().await?;
+            while let Some(Candidate { place, partitions, .. }) = self.unread.pop_front() {
+                read.insert(place, partitions);
+                if loaded.as_ref().is_some_and(|loaded| loaded.0 == place) {
+                    break;
+                }
+            }
+            if let Some((place, mut pieces)) = loaded {
+                pieces.iter_mut().for_each(|piece| piece.summed = self.summed.get(&place).cloned());
+                stage.add(place, pieces, true)?;
+            }
         }
         let others = stage.neighbours(survey, &self.found.candidates, &read).await;
-        let places = Vec::from_iter(others.iter().map(|other| other.place));
         let mut others = survey.load(others, |pieces, _| std::future::ready(Ok(pieces)));
-        for place in places {
-            stage.add(place, others.try_next().await?.unwrap_or_default(), false)?;
+        while let Some((place, pieces)) = others.try_next().await? {
+            stage.add(place, pieces, false)?;
         }
         Ok(stage.into_scan(survey, std::mem::take(&mut self.found.charge)).await)
     }
@@ -196,7 +198,8 @@ impl Stage {
                 });
                 shared.map(|service| time = time.hull(service.1.intersect(other.time))).count() > 0
             });
-            neighbours.extend((!time.is_empty()).then_some(Candidate { time, ..neighbour }));
+            neighbour.time = time;
+            neighbours.extend((!time.is_empty()).then_some(neighbour));
             give_way().await;
         }
         neighbours

@@ -8,7 +8,10 @@ use treering_columns::Filter;
 use treering_core::{Error, Extent, FileMeta, Result, wire};
 use treering_files::Weigh;
 
-use crate::{format_1, id_set::IdSet, index::Index, stream::label_key, totals::TotalsPage};
+use crate::{
+    format_1, id_set::IdSet, index::Index, number_index::NumberIndex, stream::label_key,
+    totals::TotalsPage,
+};
 
 /// The [`FileMeta::kind`] of this layout.
 pub(crate) const KIND: u8 = 2;
@@ -26,6 +29,9 @@ pub(crate) struct Summary {
     /// Only the last file of a run has a rollup. It is stored after the rest, since format 2 has none.
     #[serde(skip)]
     pub rollup: Rollup,
+    /// It is stored after the rollup, since earlier releases have none.
+    #[serde(skip)]
+    pub numbers: Option<NumberIndex>,
 }
 
 /// What stands for all the files of one flush or compaction.
@@ -46,15 +52,21 @@ pub(crate) struct Partition {
 
 impl Summary {
     pub fn encode(&self) -> Bytes {
-        wire::encode(&(self, &self.rollup))
+        wire::encode(&(self, &self.rollup, &self.numbers))
     }
 
     pub fn of(file: &FileMeta) -> Result<Self> {
         match file.kind {
-            KIND => match wire::take::<Self>(&file.summary)? {
-                (summary, []) => Ok(summary),
-                (summary, rest) => Ok(Self { rollup: wire::decode(rest)?, ..summary }),
-            },
+            KIND => {
+                let (mut summary, mut rest) = wire::take::<Self>(&file.summary)?;
+                if !rest.is_empty() {
+                    (summary.rollup, rest) = wire::take(rest)?;
+                }
+                if !rest.is_empty() {
+                    summary.numbers = wire::decode(rest)?;
+                }
+                Ok(summary)
+            }
             format_1::KIND => format_1::summary(&file.summary),
             kind => Err(Error::Newer(format!("kind {kind}"))),
         }

@@ -3,8 +3,8 @@
 use std::{ops::RangeInclusive, sync::Arc};
 
 use futures::{
-    StreamExt,
-    future::try_join_all,
+    StreamExt, TryStreamExt,
+    future::{ready, try_join_all},
     stream::{self, BoxStream},
 };
 use hashbrown::HashMap;
@@ -28,6 +28,8 @@ use crate::{
 const PARALLEL_FILES: u64 = 64;
 /// Fewer are, if their indexes would take more than this.
 const PARALLEL_INDEX_BYTES: u64 = 64 << 20;
+/// How many files are asked for a number at once. A range has thousands in a month, and each gives a small page.
+const PARALLEL_LOOKUPS: usize = 512;
 
 pub(crate) struct Survey {
     pub search: Arc<Search>,
@@ -51,6 +53,8 @@ pub(crate) struct Candidate {
     pub time: TimeRange,
     pub summary: Arc<Summary>,
     pub partitions: Vec<usize>,
+    /// By partition, whether each block may have a sought number. Empty if the file has not been asked.
+    admitted: Vec<Vec<bool>>,
 }
 
 impl Candidate {
@@ -139,37 +143,75 @@ impl Survey {
     }
 
     /// Runs `work` on each candidate's pieces, a bounded way ahead of the reader, and keeps their order.
+    /// It leaves out the files that lack a sought number.
     pub fn load<T: Send + 'static, F: Future<Output = Result<T>> + Send + 'static>(
         self: &Arc<Self>,
         candidates: Vec<Candidate>,
         work: fn(Vec<Piece>, TimeRange) -> F,
-    ) -> BoxStream<'static, Result<T>> {
+    ) -> BoxStream<'static, Result<(Place, T)>> {
         let largest = candidates.iter().map(|candidate| {
             let all = candidate.summary.partitions.len() as u64;
             candidate.summary.index_memory_bytes * candidate.partitions.len() as u64 / all
         });
         let width = PARALLEL_INDEX_BYTES / largest.max().unwrap_or(0).max(1);
         let survey = self.clone();
-        let tasks =
-            candidates.into_iter().map(move |Candidate { place, time, summary, partitions }| {
-                let survey = survey.clone();
-                let partitions: Vec<_> =
-                    partitions.iter().map(|&at| summary.partitions[at]).collect();
-                budget::spawn(async move {
-                    let Snapshot { files, list, erased, .. } = &survey.snapshots[place.database];
-                    let sources =
-                        Source::of_file(files, &list[place.position], &partitions).await?;
-                    let pieces = without(erased, survey.search.pieces_of(&sources, time).await?);
-                    let blocks: usize =
-                        sources.iter().map(|source| source.index.blocks.len()).sum();
-                    survey.query.record(|stats| {
-                        stats.files_read += 1;
-                        stats.blocks_pruned += (blocks - pieces.len()) as u64;
-                    });
-                    work(pieces, time).await
-                })
-            });
-        stream::iter(tasks).buffered(width.clamp(2, PARALLEL_FILES) as usize).boxed()
+        let tasks = self.with_numbers(candidates).map_ok(move |candidate| {
+            let Candidate { place, time, summary, partitions: positions, admitted } = candidate;
+            let survey = survey.clone();
+            let partitions: Vec<_> = positions.iter().map(|&at| summary.partitions[at]).collect();
+            let is_admitted = move |source: usize, block: usize| {
+                admitted.get(positions[source]).and_then(|all| all.get(block)) != Some(&false)
+            };
+            budget::spawn(async move {
+                let Snapshot { files, list, erased, .. } = &survey.snapshots[place.database];
+                let sources = Source::of_file(files, &list[place.position], &partitions).await?;
+                let pieces = survey.search.pieces_among(&sources, time, is_admitted).await?;
+                let pieces = without(erased, pieces);
+                let blocks: usize = sources.iter().map(|source| source.index.blocks.len()).sum();
+                survey.query.record(|stats| {
+                    stats.files_read += 1;
+                    stats.blocks_pruned += (blocks - pieces.len()) as u64;
+                });
+                Ok((place, work(pieces, time).await?))
+            })
+        });
+        tasks.try_buffered(width.clamp(2, PARALLEL_FILES) as usize).boxed()
+    }
+
+    /// The candidates in order, narrowed to the blocks that may have a sought number. They are asked only
+    /// as the reader goes on, since a search with a limit may end in the first.
+    fn with_numbers(
+        self: &Arc<Self>,
+        candidates: Vec<Candidate>,
+    ) -> BoxStream<'static, Result<Candidate>> {
+        if !self.search.test.rules_out_block(0, |_| false) {
+            return stream::iter(candidates).map(Ok).boxed();
+        }
+        let survey = self.clone();
+        let lookups = stream::iter(candidates)
+            .map(move |candidate| budget::spawn(survey.clone().consult_numbers(candidate)));
+        let is_left = |candidate: &Candidate| ready(!candidate.partitions.is_empty());
+        lookups.buffered(PARALLEL_LOOKUPS).try_filter(is_left).boxed()
+    }
+
+    /// An index that is damaged rules nothing out.
+    async fn consult_numbers(self: Arc<Self>, mut candidate: Candidate) -> Result<Candidate> {
+        let Snapshot { files, list, .. } = &self.snapshots[candidate.place.database];
+        let test = &self.search.test;
+        if let Some(index) = &candidate.summary.numbers
+            && test.leaves.iter().any(|leaf| leaf.number.is_some())
+            && test.rules_out_block(index.escapes, |_| false)
+        {
+            let admitted = index.admitted(files, &list[candidate.place.position], test).await;
+            let admitted = unless_lost(admitted)?.unwrap_or_default();
+            candidate
+                .partitions
+                .retain(|&at| admitted.get(at).is_none_or(|all| all.contains(&true)));
+            candidate.admitted = admitted;
+            self.query
+                .record(|stats| stats.files_pruned += u64::from(candidate.partitions.is_empty()));
+        }
+        Ok(candidate)
     }
 
     /// Drops the files whose set lacks a sought id. One that is lost rules nothing out.
@@ -247,7 +289,13 @@ impl Survey {
                 let place = Place { database, sequence: file.sequence, position };
                 let time = time.intersect(file.time);
                 let summary = Arc::new(summary);
-                candidates.push(Candidate { place, time, summary, partitions });
+                candidates.push(Candidate {
+                    place,
+                    time,
+                    summary,
+                    partitions,
+                    admitted: Vec::new(),
+                });
             }
         }
         Ok(candidates)

@@ -24,6 +24,7 @@ use crate::{
     compact::{count_repeats, merge},
     head::{Generation, Head},
     id_set::IdSetWriter,
+    number_index::MovedNumbers,
     pack::Purpose,
     page::PlainRoom,
     part::Part,
@@ -198,7 +199,7 @@ impl Table for LogTable {
         let meta = FileMeta { sequence, ..FileMeta::default() };
         merge(
             &sources,
-            (meta, IdSetWriter::Fresh(Vec::new())),
+            (meta, IdSetWriter::Fresh(Vec::new()), MovedNumbers::default()),
             (Timestamp::MIN, &Default::default()),
             out,
         )

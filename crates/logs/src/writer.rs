@@ -18,6 +18,7 @@ use crate::{
     block::{Draft, Encoded, Finished, LEVELS, Room, TEXT},
     id_set::IdSetWriter,
     index::IndexBuilder,
+    number_index::NumberIndex,
     part::Service,
     summary::{Directory, KIND, Partition, Rollup, Summary},
     totals::TotalsWriter,
@@ -174,6 +175,7 @@ impl<'a> SegmentWriter<'a> {
             }
         }
         drop(columns);
+        let numbers = Some(NumberIndex::write(&mut indexes, &mut bytes).await);
 
         let mut id = 0;
         let mut partitions = Vec::new();
@@ -211,7 +213,8 @@ impl<'a> SegmentWriter<'a> {
                 .map(|index| index.derived.time)
                 .fold(TimeRange::EMPTY, TimeRange::hull),
             records: runs.map(|run| u64::from(run.count)).sum(),
-            summary: Summary { id, partitions, index_memory_bytes, directory, rollup }.encode(),
+            summary: Summary { id, partitions, index_memory_bytes, directory, rollup, numbers }
+                .encode(),
             ..self.meta.clone()
         };
         drop(indexes);

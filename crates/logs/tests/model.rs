@@ -56,6 +56,11 @@ fn passes(prefilter: &Prefilter, line: &Line) -> bool {
         Prefilter::Label { name, value } => {
             [&line.stream, &line.metadata].iter().any(|labels| labels.get(name) == Some(value))
         }
+        Prefilter::Number { digits, may_follow_point } => {
+            let before = if *may_follow_point { "[^0-9A-Za-z]" } else { "[^0-9A-Za-z.]" };
+            let pattern = format!("(^|{before}){digits}($|[^0-9A-Za-z])");
+            regex::Regex::new(&pattern).unwrap().is_match(&line.line)
+        }
         Prefilter::Not(inner) => !passes(inner, line),
         Prefilter::And(all) => all.iter().all(|inner| passes(inner, line)),
         Prefilter::Or(any) => any.iter().any(|inner| passes(inner, line)),

@@ -7,7 +7,7 @@ use treering_logs::Prefilter;
 use super::{
     ip::Addresses,
     pattern::Pattern,
-    prefilter::{all_of, any_of, contains, near_literal, required},
+    prefilter::{all_of, any_of, contains, near_literal, required, whole_numbers, with_number},
     work::Work,
 };
 use crate::{
@@ -108,7 +108,10 @@ impl LineTest {
                     {
                         (test, false)
                     }
-                    Ok(hir) => required(&hir),
+                    Ok(hir) => {
+                        let (test, exact) = required(&hir);
+                        (with_number(test, whole_numbers(&hir, [false; 2])), exact)
+                    }
                     Err(_) => (Prefilter::All, false),
                 },
                 Test::Pattern(pattern) => (all_of(pattern.literals().map(contains)), false),

@@ -1,9 +1,9 @@
 //! The tests that storage runs for a pipeline, so that most lines are never read or parsed.
 
 use itertools::Itertools;
-use regex_syntax::hir::{Class, Hir, HirKind};
+use regex_syntax::hir::{Class, Hir, HirKind, Look};
 use treering_core::{MatchOp, TENANT_LABEL};
-use treering_logs::Prefilter;
+use treering_logs::{Prefilter, numbers_in};
 
 use super::{record::CLASH_SUFFIX, step::Step};
 
@@ -66,6 +66,54 @@ pub fn required(expression: &Hir) -> (Prefilter, bool) {
             (all_of(tests), exact == [true])
         }
         _ => (Prefilter::All, false),
+    }
+}
+
+/// What a line has that contains `text`, given whether each end of that has no letter or digit beyond it.
+/// Storage itself finds the numbers that lie inside a text.
+fn number_at_an_end(text: &[u8], [starts, ends]: [bool; 2], may_follow_point: bool) -> Prefilter {
+    let number = numbers_in(text).into_iter().find(|number| {
+        let [is_first, is_last] = [number.start == 0, number.end == text.len()];
+        (is_first || is_last) && (starts || !is_first) && (ends || !is_last)
+    });
+    number.map_or(Prefilter::All, |number| Prefilter::Number {
+        may_follow_point: text[..number.start]
+            .last()
+            .map_or(may_follow_point, |&byte| byte == b'.'),
+        digits: String::from_utf8_lossy(&text[number]).into(),
+    })
+}
+
+/// The numbers that every match of an expression has as whole words, given whether it starts and ends one.
+pub fn whole_numbers(expression: &Hir, bounds: [bool; 2]) -> Prefilter {
+    // Beside a digit, each of these means that no letter or digit comes next.
+    let is_bound = |part: &Hir| {
+        use Look::{End, EndLF, Start, StartLF, WordAscii, WordUnicode};
+        matches!(
+            part.kind(),
+            HirKind::Look(Start | End | StartLF | EndLF | WordAscii | WordUnicode)
+        )
+    };
+    match expression.kind() {
+        HirKind::Literal(literal) => number_at_an_end(&literal.0, bounds, true),
+        HirKind::Capture(capture) => whole_numbers(&capture.sub, bounds),
+        HirKind::Alternation(branches) if branches.len() <= MAX_ALTERNATIVES => {
+            any_of(branches.iter().map(|branch| whole_numbers(branch, bounds)))
+        }
+        HirKind::Concat(parts) => all_of(parts.iter().enumerate().map(|(at, part)| {
+            let starts = parts[..at].last().map_or(bounds[0], is_bound);
+            let ends = parts.get(at + 1).map_or(bounds[1], is_bound);
+            whole_numbers(part, [starts, ends])
+        })),
+        _ => Prefilter::All,
+    }
+}
+
+/// Both tests, but not a search for the very digits of `number`.
+pub fn with_number(test: Prefilter, number: Prefilter) -> Prefilter {
+    match (&test, &number) {
+        (Prefilter::Contains(text), Prefilter::Number { digits, .. }) if text == digits => number,
+        _ => all_of([test, number]),
     }
 }
 
@@ -138,6 +186,8 @@ fn any_case(part: &Hir) -> Option<(String, String)> {
 pub fn for_labels(steps: &[Step]) -> Prefilter {
     let mut parsed = false;
     let mut unescaped = false;
+    // JSON and logfmt take a value whole, where a pattern may take a part of a word.
+    let mut are_values_whole = true;
     let mut tests = Vec::new();
     for step in steps {
         let matchers = match step {
@@ -145,7 +195,9 @@ pub fn for_labels(steps: &[Step]) -> Prefilter {
             Step::Line(_) | Step::Drop(_) | Step::Keep(_) | Step::Unwrap(..) => continue,
             _ if step.only_extracts() => {
                 parsed = true;
-                unescaped |= !matches!(step, Step::Regexp(_) | Step::Pattern(_));
+                let is_positional = matches!(step, Step::Regexp(_) | Step::Pattern(_));
+                unescaped |= !is_positional;
+                are_values_whole &= !is_positional;
                 continue;
             }
             _ => break,
@@ -163,7 +215,8 @@ pub fn for_labels(steps: &[Step]) -> Prefilter {
                 true => Prefilter::EscapeOf(value.into()),
                 false => contains(br"\"),
             });
-            let in_line = parsed.then(|| contains(value.as_bytes()));
+            let number = number_at_an_end(value.as_bytes(), [are_values_whole; 2], false);
+            let in_line = parsed.then(|| with_number(contains(value.as_bytes()), number));
             tests.push(any_of([Some(stored), in_line, escape].into_iter().flatten()));
         }
     }

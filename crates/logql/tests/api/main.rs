@@ -8,6 +8,7 @@ mod grafana;
 mod kept;
 mod limits;
 mod logcli;
+mod numbers;
 mod peer;
 mod pipelines;
 mod rereads;
