@@ -43,24 +43,48 @@ class Node:
             self.call("/admin/empty-caches", body=b"")
             cpu, began = self.cpu_seconds(), time.monotonic()
             status, headers, body = self.call(path, params)
-            costs.append(f"{(self.cpu_seconds() - cpu) * 1e3:.0f} ({(time.monotonic() - began) * 1e3:.0f})")
+            costs.append(
+                f"{(self.cpu_seconds() - cpu) * 1e3:.0f} ({(time.monotonic() - began) * 1e3:.0f})"
+            )
         stats = json.loads(headers.get("X-Treering-Stats") or "{}")
         megabytes = stats.get("bytes_fetched", 0) / 1e6
-        print(f"{name}: {status}, {stats.get('requests')} GETs, {megabytes:.2f} MB, CPU ms (wall)", *costs, flush=True)
+        print(
+            f"{name}: {status}, {stats.get('requests')} GETs, {megabytes:.2f} MB, CPU ms (wall)",
+            *costs,
+            flush=True,
+        )
         return body
 
 
 @contextlib.contextmanager
 def node(binary, folder, port, latency, *flags):
-    env = {k: v for k, v in os.environ.items() if not re.match("AWS_|TREERING_|.*_proxy$", k, re.IGNORECASE)}
-    env |= {"AWS_ENDPOINT": f"http://127.0.0.1:{port}", "AWS_ALLOW_HTTP": "true", "AWS_ACCESS_KEY_ID": "test"}
+    env = {
+        k: v
+        for k, v in os.environ.items()
+        if not re.match("AWS_|TREERING_|.*_proxy$", k, re.IGNORECASE)
+    }
+    env |= {
+        "AWS_ENDPOINT": f"http://127.0.0.1:{port}",
+        "AWS_ALLOW_HTTP": "true",
+        "AWS_ACCESS_KEY_ID": "test",
+    }
     env |= {"AWS_SECRET_ACCESS_KEY": "treering-dev-secret", "RUST_LOG": "error"}
     store = ["store", "--dir", folder, "--listen", f"127.0.0.1:{port}", "--latency", latency]
-    serve = ["serve", "--store", "s3://treering/long", "--listen", f"127.0.0.1:{port + 1}", "--cache-disk-size", "0"]
+    serve = [
+        "serve",
+        "--store",
+        "s3://treering/long",
+        "--listen",
+        f"127.0.0.1:{port + 1}",
+        "--cache-disk-size",
+        "0",
+    ]
     children = [subprocess.Popen([binary, *store], env=env, stdout=subprocess.DEVNULL)]
     try:
         time.sleep(0.5)
-        children.append(subprocess.Popen([binary, *serve, *flags], env=env, stdout=subprocess.DEVNULL))
+        children.append(
+            subprocess.Popen([binary, *serve, *flags], env=env, stdout=subprocess.DEVNULL)
+        )
         started = Node(f"http://127.0.0.1:{port + 1}", children[1].pid, env)
         while children[1].poll() is None:
             with contextlib.suppress(OSError):

@@ -14,9 +14,22 @@ from concurrent.futures import ThreadPoolExecutor
 from cluster import node
 
 SERIES, DAYS, DAY = 30, 390, 86400
-FLAGS = ["--retention", "400d", "--memory", "4GiB", "--flush-interval", "10s", "--quiet-after", "10s"]
+FLAGS = [
+    "--retention",
+    "400d",
+    "--memory",
+    "4GiB",
+    "--flush-interval",
+    "10s",
+    "--quiet-after",
+    "10s",
+]
 # Each metric's replicas, and the days between rolling restarts of them.
-SENDERS = {"single_total": ([None], 0), "pair_total": (["a", "b"], 0), "restarted_total": (["a", "b"], 30)}
+SENDERS = {
+    "single_total": ([None], 0),
+    "pair_total": (["a", "b"], 0),
+    "restarted_total": (["a", "b"], 30),
+}
 
 
 def varint(number):
@@ -39,17 +52,34 @@ def send(server, start, day):
                 times = [second for scrape, second in enumerate(times) if scrape not in down]
             values = ((second, second - start + second * 7919 % 11) for second in times)
             samples = b"".join(
-                field(0x12, b"\x09" + struct.pack("<d", value) + b"\x10" + varint(second * 1000 + value % 3))
+                field(
+                    0x12,
+                    b"\x09"
+                    + struct.pack("<d", value)
+                    + b"\x10"
+                    + varint(second * 1000 + value % 3),
+                )
                 for second, value in values
             )
             plain = b""
             for route in range(SERIES):
-                labels = [("__name__", metric), ("prometheus_replica", replica), ("route", f"r{route}")]
-                names = [field(0x0A, field(0x0A, k.encode()) + field(0x12, v.encode())) for k, v in labels if v]
+                labels = [
+                    ("__name__", metric),
+                    ("prometheus_replica", replica),
+                    ("route", f"r{route}"),
+                ]
+                names = [
+                    field(0x0A, field(0x0A, k.encode()) + field(0x12, v.encode()))
+                    for k, v in labels
+                    if v
+                ]
                 plain += field(0x0A, b"".join(names) + samples)
             body = varint(len(plain)) + b"\xfc" + struct.pack("<I", len(plain) - 1) + plain
             headers = {"Content-Type": "application/x-protobuf", "Content-Encoding": "snappy"}
-            while (status := server.call("/api/v1/write", body=body, headers=headers)[0]) in (429, 503):
+            while (status := server.call("/api/v1/write", body=body, headers=headers)[0]) in (
+                429,
+                503,
+            ):
                 time.sleep(0.5)
             assert status == 204, status
 
@@ -64,11 +94,20 @@ def main():
             server.wait_until_idle(25)
     with node(binary, folder, port, "20ms..200ms", *FLAGS) as server:
         server.wait_until_idle(3)
-        for text, step in [("sum(rate(%s[1d]))", DAY), ("sum(%s)", 6 * 3600), ("sum(rate(%s[1000m]))", 60000)]:
+        for text, step in [
+            ("sum(rate(%s[1d]))", DAY),
+            ("sum(%s)", 6 * 3600),
+            ("sum(rate(%s[1000m]))", 60000),
+        ]:
             for metric in SENDERS:
                 params = {"query": text % metric, "start": start + DAY, "end": end, "step": step}
                 body = server.measure(text % metric, "/api/v1/query_range", params)
-                print("   ", hashlib.sha256(body).hexdigest()[:8], body[:100] if b"error" in body else "", flush=True)
+                print(
+                    "   ",
+                    hashlib.sha256(body).hexdigest()[:8],
+                    body[:100] if b"error" in body else "",
+                    flush=True,
+                )
 
 
 if __name__ == "__main__":
