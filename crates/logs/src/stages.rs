@@ -2,7 +2,7 @@
 
 use std::{cmp::Reverse, collections::VecDeque, sync::Arc};
 
-use futures::{TryStreamExt, stream::BoxStream};
+use futures::TryStreamExt;
 use hashbrown::HashMap;
 use treering_core::{Charge, Labels, Result, TimeRange, Timestamp, budget::give_way};
 use treering_engine::Shard;
@@ -14,7 +14,7 @@ use crate::{
     piece::Piece,
     scan::Context,
     summing::Summed,
-    survey::{Candidate, Found, Place, Survey},
+    survey::{Candidate, Found, Loading, Place, Survey},
     totals::{CELL_MINUTES, MINUTE_NANOS},
 };
 
@@ -42,7 +42,7 @@ pub struct Scans {
     /// About how many lines all stages have together.
     lines: Option<f64>,
     /// The pieces of those of `unread` that may have any.
-    loading: Option<BoxStream<'static, Result<(Place, Vec<Piece>)>>>,
+    loading: Option<Loading<Vec<Piece>>>,
 }
 
 impl Scans {

@@ -31,6 +31,9 @@ const PARALLEL_INDEX_BYTES: u64 = 64 << 20;
 /// How many files are asked for a number at once. A range has thousands in a month, and each gives a small page.
 const PARALLEL_LOOKUPS: usize = 512;
 
+/// What is made of some files, each with its place.
+pub(crate) type Loading<T> = BoxStream<'static, Result<(Place, T)>>;
+
 pub(crate) struct Survey {
     pub search: Arc<Search>,
     pub query: Query,
@@ -148,7 +151,7 @@ impl Survey {
         self: &Arc<Self>,
         candidates: Vec<Candidate>,
         work: fn(Vec<Piece>, TimeRange) -> F,
-    ) -> BoxStream<'static, Result<(Place, T)>> {
+    ) -> Loading<T> {
         let largest = candidates.iter().map(|candidate| {
             let all = candidate.summary.partitions.len() as u64;
             candidate.summary.index_memory_bytes * candidate.partitions.len() as u64 / all
