@@ -52,6 +52,7 @@ pub fn index(cursor: &mut Cursor<'_>) -> Result<Index> {
             extent,
             summary: Default::default(),
             hourly: Default::default(),
+            period: crate::codec::hours::Period::Hour,
         });
     }
     Ok(Index(blocks))

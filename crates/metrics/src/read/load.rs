@@ -115,7 +115,7 @@ impl Load {
         let mut blocks = Vec::new();
         let mut largest = 0;
         segment.visit_blocks(ids, |&block, block_ids| {
-            let Block { time, summary, hourly, series, .. } = block;
+            let Block { time, summary, hourly, period, series, .. } = block;
             if !time.overlaps(window) || windows.is_some_and(|windows| !windows.touch(time)) {
                 return;
             }
@@ -125,7 +125,7 @@ impl Load {
                 Some(windows) if summary.length > 0 && !windows.cut(time) => {
                     Block { extent: summary, weight: 16 * series, ..block }
                 }
-                Some(windows) if hourly.length > 0 && windows.are_hourly() => {
+                Some(windows) if hourly.length > 0 && windows.have_edges_of(period) => {
                     Block { extent: hourly, weight: block.weight / 8, ..block }
                 }
                 _ => block,

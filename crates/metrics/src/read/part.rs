@@ -349,8 +349,8 @@ impl<'a> StoredReader<'a> {
         self.read_replica(hits)?;
         let Buffers { floats, histograms } = &mut self.series;
         if !floats.skipped.is_empty() {
-            let needed = plan.needs.windows.and_then(|windows| windows.fidelity);
-            let short = floats.skipped.iter().filter(|skipped| Some(skipped.fidelity) < needed);
+            let accepts = |skipped| plan.needs.windows.is_some_and(|all| all.accept(skipped));
+            let short = floats.skipped.iter().filter(|&skipped| !accepts(skipped));
             let mut doubts = Vec::from_iter(
                 short.map(|skipped| Millis { first: skipped.first_ms, last: skipped.time_ms }),
             );

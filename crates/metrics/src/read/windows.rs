@@ -1,7 +1,10 @@
 //! The windows in which a reader looks at floats, which tell it what it can leave undecoded.
 
 use crate::{
-    codec::{hours, summary::Fidelity},
+    codec::{
+        hours::Period,
+        summary::{Fidelity, Skipped},
+    },
     samples::Millis,
 };
 
@@ -15,6 +18,8 @@ pub struct Windows {
     pub width_ms: i64,
     /// If set, a block that no window's edge cuts may be read from its summary.
     pub fidelity: Option<Fidelity>,
+    /// Whether the reader adds up what a summary leaves out.
+    pub needs_sums: bool,
     /// How far before and after each window floats are wanted too, for the choice among replicas.
     pub margins_ms: (i64, i64),
 }
@@ -33,11 +38,17 @@ impl Windows {
         [0, self.width_ms.into()].iter().any(|shift| self.any_ends(first + shift, last + shift))
     }
 
-    /// Whether an hourly summary has every edge.
-    pub(super) fn are_hourly(&self) -> bool {
+    /// Whether a summary may stand for these of its samples.
+    #[inline]
+    pub(super) fn accept(&self, skipped: &Skipped) -> bool {
+        Some(skipped.fidelity) >= self.fidelity && (!self.needs_sums || skipped.has_sum())
+    }
+
+    /// Whether a summary of this period has every edge.
+    pub(super) fn have_edges_of(&self, period: Period) -> bool {
         let edges = [self.first_end_ms, self.first_end_ms.saturating_sub(self.width_ms)];
-        (self.count == 1 || self.step_ms % hours::HOUR_MS == 0)
-            && edges.into_iter().all(|edge| hours::next_edge(edge) == edge)
+        (self.count == 1 || self.step_ms % period.millis() == 0)
+            && edges.into_iter().all(|edge| period.next_edge(edge) == edge)
     }
 
     /// Whether a window ends at or after `from`, and before `until`.
@@ -86,6 +97,7 @@ mod tests {
                 count: 3,
                 width_ms,
                 fidelity: None,
+                needs_sums: false,
                 margins_ms: (0, 0),
             };
             for (first, last) in

@@ -88,6 +88,11 @@ impl Definition {
         }
     }
 
+    /// Whether it takes the sum of what a summary leaves out.
+    pub fn adds_samples(&self) -> bool {
+        matches!(self.name, "avg_over_time" | "sum_over_time")
+    }
+
     pub fn returns(&self) -> Type {
         if matches!(self.evaluation, Number(_) | ToScalar) { S } else { V }
     }

@@ -59,7 +59,9 @@ impl Source {
                 replicas::with_history(extent).stored(None)
             }
             Read::Windows(windows) => {
-                windows.extent.stored(windows.function.and_then(|function| function.fidelity()))
+                let fidelity = windows.function.and_then(|function| function.fidelity());
+                let needs_sums = windows.function.is_some_and(|function| function.adds_samples());
+                treering_metrics::Windows { needs_sums, ..windows.extent.stored(fidelity) }
             }
         }
     }

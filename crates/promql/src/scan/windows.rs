@@ -64,6 +64,7 @@ impl Extent {
             count,
             width_ms,
             fidelity,
+            needs_sums: false,
             margins_ms: (0, 0),
         }
     }

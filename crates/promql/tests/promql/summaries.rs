@@ -110,6 +110,7 @@ async fn summaries_change_no_bit_of_an_answer_and_save_most_of_the_work() {
 #[tokio::test(flavor = "multi_thread")]
 async fn nor_do_hourly_summaries_whether_or_not_a_graph_has_their_edges() {
     const HOUR: i64 = 3_600_000;
+    const HALF: i64 = HOUR / 2;
     let [fresh, compacted] = stores().await;
     let mut random = StdRng::seed_from_u64(3);
     let over_time = ["avg", "count", "first", "last", "max", "min"];
@@ -124,12 +125,21 @@ async fn nor_do_hourly_summaries_whether_or_not_a_graph_has_their_edges() {
     ];
     for text in others.into_iter().chain(over_time.iter().map(|name| &**name)) {
         // The last of each list are just off an edge.
-        for width in [HOUR, HOUR + 15_000, HOUR + 60_000, 300_000, 7 * HOUR, HOUR + 67_000, 293_000]
-        {
+        for width in [
+            HOUR,
+            HALF,
+            HALF + 15_000,
+            HOUR + 15_000,
+            HOUR + 60_000,
+            300_000,
+            7 * HOUR,
+            HOUR + 67_000,
+            293_000,
+        ] {
             let text = text.replace('$', &format!("{width}ms"));
-            let start = random.random_range(1..9) * HOUR
+            let start = random.random_range(2..18) * HALF
                 + [0, 0, 0, -9000, 7000].choose(&mut random).unwrap();
-            let step = *[HOUR, HOUR, 3 * HOUR, HOUR + 7000].choose(&mut random).unwrap();
+            let step = *[HOUR, HALF, 3 * HOUR, HOUR + 7000].choose(&mut random).unwrap();
             let timing = Timing::range(start, start + 24 * HOUR, step);
             assert_eq!(
                 ask(&compacted, &text, timing).await.0,
@@ -139,10 +149,13 @@ async fn nor_do_hourly_summaries_whether_or_not_a_graph_has_their_edges() {
         }
     }
     for text in ["rate(m_total{n=~'8|9|16|24'}[1h15s])", "m_total{n=~'3|4|5|6'}"] {
-        let timing = Timing::range(0, 70 * HOUR, HOUR);
-        let whole = ask(&fresh, text, timing).await.1;
-        let thinned = ask(&compacted, text, timing).await.1;
-        assert!(thinned.records_scanned * 25 < whole.records_scanned, "{text}: {thinned:?}");
+        for step in [HOUR, HALF] {
+            let timing = Timing::range(0, 70 * HOUR, step);
+            let whole = ask(&fresh, text, timing).await.1;
+            let thinned = ask(&compacted, text, timing).await.1;
+            // A summary keeps 14 to 16 of a half hour's 300 samples.
+            assert!(thinned.records_scanned * 15 < whole.records_scanned, "{text}: {thinned:?}");
+        }
     }
 }
 

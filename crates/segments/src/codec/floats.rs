@@ -7,6 +7,7 @@ use super::{
     Effort, Encoded, Format, Opened, Value,
     cursor::Cursor,
     damaged,
+    half_hourly::{self, HalfHourly},
     hours::HOUR_MS,
     packed::{self, Packed},
     plain::{self, Plain},
@@ -21,13 +22,16 @@ use crate::{
 const PLAIN: u8 = 0;
 const PACKED: u8 = 1;
 const SUMMARY: u8 = 2;
+/// Only earlier releases wrote it.
 const HOURLY: u8 = 3;
+const HALF_HOURLY: u8 = 4;
 /// Shorter series take about as long to decode as their summaries.
 const MIN_SUMMARISED_SAMPLES: usize = 256;
 /// A block's bytes for each byte that its summary may take.
 const BYTES_PER_SUMMARY_BYTE: usize = 8;
-/// A block's samples for each byte that its hourly summary may take.
+/// A summary by the half hour may take a byte for so many of its block's samples, or else of its bytes.
 const SAMPLES_PER_HOURLY_BYTE: usize = 3;
+const BYTES_PER_HOURLY_BYTE: usize = 5;
 
 impl Value for f64 {
     const KIND: u8 = 6;
@@ -58,22 +62,21 @@ impl Value for f64 {
         out.block.push(PACKED);
         packed::encode(runs, &mut out.block);
         let samples: usize = runs.iter().map(|run| run.times.len()).sum();
-        let summarise = |kind: u8, grain, most_bytes: usize, summary: &mut Vec<u8>| {
-            summary.push(kind);
-            summary::encode(runs, grain, summary);
-            if summary.len() > most_bytes {
-                summary.clear();
-            }
-        };
-        if samples >= MIN_SUMMARISED_SAMPLES * runs.len() {
-            summarise(
-                SUMMARY,
-                Grain::Block,
-                out.block.len() / BYTES_PER_SUMMARY_BYTE,
-                &mut out.summary,
-            );
-            if runs.iter().any(|run| run.times[run.times.len() - 1] - run.times[0] > HOUR_MS) {
-                summarise(HOURLY, Grain::Hour, samples / SAMPLES_PER_HOURLY_BYTE, &mut out.hourly);
+        if samples < MIN_SUMMARISED_SAMPLES * runs.len() {
+            return;
+        }
+        out.summary.push(SUMMARY);
+        summary::encode(runs, &mut out.summary);
+        if out.summary.len() > out.block.len() / BYTES_PER_SUMMARY_BYTE {
+            out.summary.clear();
+        }
+        if runs.iter().any(|run| run.times[run.times.len() - 1] - run.times[0] > HOUR_MS) {
+            out.hourly.push(HALF_HOURLY);
+            half_hourly::encode(runs, &mut out.hourly);
+            let most_bytes =
+                (samples / SAMPLES_PER_HOURLY_BYTE).max(out.block.len() / BYTES_PER_HOURLY_BYTE);
+            if out.hourly.len() > most_bytes {
+                out.hourly.clear();
             }
         }
     }
@@ -86,6 +89,9 @@ impl Value for f64 {
             (PACKED, _) => Floats::Packed(Packed::open(&block, cursor, format, window)?.into()),
             (SUMMARY, Format::Two) => Floats::Summary(Summary::open(&block, cursor, Grain::Block)?),
             (HOURLY, Format::Two) => Floats::Summary(Summary::open(&block, cursor, Grain::Hour)?),
+            (HALF_HOURLY, Format::Two) => {
+                Floats::HalfHourly(HalfHourly::open(&block, cursor)?.into())
+            }
             _ => return Err(damaged("an unknown encoding")),
         })
     }
@@ -95,6 +101,7 @@ pub enum Floats {
     Plain(Plain),
     Packed(Box<Packed>),
     Summary(Summary),
+    HalfHourly(Box<HalfHourly>),
     Decoded((Samples<f64>, Millis)),
 }
 
@@ -104,6 +111,7 @@ macro_rules! with_block {
             Floats::Plain($block) => $body,
             Floats::Packed($block) => $body,
             Floats::Summary($block) => $body,
+            Floats::HalfHourly($block) => $body,
             Floats::Decoded($block) => $body,
         }
     };

@@ -1,10 +1,12 @@
 //! Block encodings, one for each kind of value that a segment can hold.
 
+mod bits;
 pub mod cursor;
 mod decimal;
 pub mod dictionary;
 mod floats;
 mod fraction;
+mod half_hourly;
 pub mod histograms;
 pub mod hours;
 pub mod ids;
@@ -61,7 +63,7 @@ pub struct Encoded {
     pub block: Vec<u8>,
     /// Empty unless it is worth its bytes.
     pub summary: Vec<u8>,
-    /// The hourly summary. Empty unless it is worth its bytes.
+    /// The summary by the half hour. Empty unless it is worth its bytes.
     pub hourly: Vec<u8>,
     /// The hash of each distinct label.
     pub terms: Vec<u64>,

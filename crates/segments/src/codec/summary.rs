@@ -3,7 +3,7 @@
 //! A summary is each series thinned to a few samples, with the count and the sum of the rest. It
 //! keeps the first and the last, the least and the greatest, stale markers, and both sides of each
 //! fall. So `rate` does the same arithmetic on the same numbers as it would with every sample.
-//! An hourly summary does the same for each stretch between the edges of [`super::hours`].
+//! [`super::half_hourly`] does the same for each stretch between the edges of [`super::hours`].
 
 use std::ops::Range;
 
@@ -13,7 +13,7 @@ use treering_core::Result;
 use super::{
     Opened,
     cursor::{Cursor, Put},
-    hours,
+    hours::Period,
     pace::Pace,
     plain::{self, Plain},
 };
@@ -29,8 +29,8 @@ const SAMPLES_PER_EVENT: usize = 512;
 /// Sums of smaller numbers cannot overflow.
 const MAX_MAGNITUDE: f64 = 1e250;
 const MAX_EXACT_INTEGER: f64 = (1u64 << 53) as f64;
-/// In place of a stretch's totals: a pace comes first, which holds for the series until the next.
-const NEW_PACE: u64 = 3;
+/// In place of the head of some totals: their pace comes first. Earlier releases stored none.
+const PACE: u64 = 3;
 
 /// What a thinned series can stand for. Each level includes those before it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -51,40 +51,46 @@ pub struct Skipped {
     /// The last time in their stretch.
     pub time_ms: i64,
     pub count: u32,
-    /// The samples' sum, and what rounding took from it.
+    /// The samples' sum, and what rounding took from it, if it [is known](Self::has_sum).
     pub sum: [f64; 2],
     pub fidelity: Fidelity,
     /// Means nothing if `count` is 0.
     pub pace: Pace,
 }
 
+impl Skipped {
+    pub(super) const NO_SUM: [f64; 2] = [f64::NAN; 2];
+
+    /// A counter's summary by the half hour has no sums.
+    #[inline]
+    pub fn has_sum(&self) -> bool {
+        !self.sum[0].is_nan()
+    }
+}
+
 /// Where a summary cuts its series into stretches.
 #[derive(Clone, Copy)]
 pub enum Grain {
     Block,
+    /// Only in files of earlier releases.
     Hour,
 }
 
 impl Grain {
     fn stretches(self, times: &[i64]) -> impl Iterator<Item = Range<usize>> {
-        let mut end = 0;
-        std::iter::from_fn(move || {
-            let start = end;
-            let &first_ms = times.get(end)?;
-            let edge_ms = if let Self::Hour = self { hours::next_edge(first_ms) } else { i64::MAX };
-            end += times[start..].iter().take_while(|&&time| time <= edge_ms).count();
-            Some(start..end)
-        })
+        let is_block = matches!(self, Self::Block);
+        let hours = Period::Hour.stretches(if is_block { &[] } else { times });
+        hours.chain(is_block.then_some(0..times.len()))
     }
 
     /// Whether a stretch with so many samples, before thinning or after, has totals.
     fn has_totals(self, samples: usize) -> bool {
-        matches!(self, Self::Block) || samples > 1
+        samples > usize::from(matches!(self, Self::Hour))
     }
 }
 
 /// Lists the positions of the samples to keep.
-fn thin(values: &[f64], kept: &mut Vec<usize>) -> Fidelity {
+pub(super) fn thin(values: &[f64], kept: &mut Vec<usize>) -> Fidelity {
     let mut stale = Vec::new();
     let mut falls = Vec::new();
     let mut is_tame = true;
@@ -123,7 +129,7 @@ fn thin(values: &[f64], kept: &mut Vec<usize>) -> Fidelity {
 }
 
 /// The compensated sum of the values between those that are kept.
-fn sum_between(values: &[f64], kept: &[usize]) -> [f64; 2] {
+pub(super) fn sum_between(values: &[f64], kept: &[usize]) -> [f64; 2] {
     let skipped = kept.array_windows().flat_map(|&[from, to]| &values[from + 1..to]);
     skipped.fold([0.0; 2], |[sum, lost], &term| {
         let rounded = sum + term;
@@ -132,9 +138,13 @@ fn sum_between(values: &[f64], kept: &[usize]) -> [f64; 2] {
     })
 }
 
+pub(super) fn is_whole([sum, lost]: [f64; 2]) -> bool {
+    lost == 0.0 && sum.fract() == 0.0 && sum.abs() < MAX_EXACT_INTEGER
+}
+
 fn put_totals(values: &[f64], kept: &[usize], fidelity: Fidelity, out: &mut Vec<u8>) {
     let sum = if fidelity > Fidelity::Presence { sum_between(values, kept) } else { [0.0; 2] };
-    let is_whole = sum[1] == 0.0 && sum[0].fract() == 0.0 && sum[0].abs() < MAX_EXACT_INTEGER;
+    let is_whole = is_whole(sum);
     let count = (values.len() - kept.len()) as u64;
     out.put_varint(count << 3 | u64::from(is_whole) << 2 | fidelity as u64);
     if is_whole {
@@ -144,13 +154,13 @@ fn put_totals(values: &[f64], kept: &[usize], fidelity: Fidelity, out: &mut Vec<
     }
 }
 
-/// `pace` is that of the series' stretch before, and becomes this one's.
 #[inline]
-fn take_totals(totals: &mut Cursor<'_>, time: Millis, pace: &mut Pace) -> Result<Skipped> {
+fn take_totals(totals: &mut Cursor<'_>, time: Millis) -> Result<Skipped> {
+    let mut pace = Pace::UNKNOWN;
     let mut head = totals.varint()?;
-    if head == NEW_PACE {
+    if head == PACE {
         let shortest_ms = totals.varint()? as i64;
-        *pace = Pace::between(shortest_ms, shortest_ms.wrapping_add(totals.varint()? as i64));
+        pace = Pace::between(shortest_ms, shortest_ms.wrapping_add(totals.varint()? as i64));
         head = totals.varint()?;
     }
     let sum = match head & 4 {
@@ -163,43 +173,25 @@ fn take_totals(totals: &mut Cursor<'_>, time: Millis, pace: &mut Pace) -> Result
         _ => Fidelity::Resets,
     };
     let count = (head >> 3) as u32;
-    Ok(Skipped { first_ms: time.first, time_ms: time.last, count, sum, fidelity, pace: *pace })
+    Ok(Skipped { first_ms: time.first, time_ms: time.last, count, sum, fidelity, pace })
 }
 
-pub fn encode(runs: &[Run<'_, f64>], grain: Grain, out: &mut Vec<u8>) {
+pub fn encode(runs: &[Run<'_, f64>], out: &mut Vec<u8>) {
     let mut thinned = Samples::default();
     let mut kept = Vec::new();
-    let mut all_totals = Vec::new();
+    let mut totals = Vec::new();
     for run in runs {
-        let mut times = Vec::new();
-        let mut values = Vec::new();
-        let mut totals = Vec::new();
-        let mut pace = Pace::UNKNOWN;
-        for stretch in grain.stretches(run.times) {
-            let of_stretch = &run.values[stretch.clone()];
-            let fidelity = thin(of_stretch, &mut kept);
-            if kept.len() < of_stretch.len()
-                && let exact = Pace::of(&run.times[stretch.clone()], of_stretch)
-                && !pace.stands_for(exact)
-            {
-                pace = exact;
-                totals.put_varint(NEW_PACE);
-                totals.put_varint(pace.shortest_ms.into());
-                totals.put_varint((pace.longest_ms - pace.shortest_ms).into());
-            }
-            if grain.has_totals(of_stretch.len()) {
-                put_totals(of_stretch, &kept, fidelity, &mut totals);
-            }
-            times.extend(kept.iter().map(|at| run.times[stretch.start + at]));
-            values.extend(kept.iter().map(|&at| of_stretch[at]));
-        }
-        match grain {
-            Grain::Block => all_totals.extend(totals),
-            Grain::Hour => all_totals.put_bytes(&totals),
-        }
+        let fidelity = thin(run.values, &mut kept);
+        let pace = Pace::of(run.times, run.values);
+        totals.put_varint(PACE);
+        totals.put_varint(pace.shortest_ms.into());
+        totals.put_varint((pace.longest_ms - pace.shortest_ms).into());
+        put_totals(run.values, &kept, fidelity, &mut totals);
+        let times = Vec::from_iter(kept.iter().map(|&at| run.times[at]));
+        let values = Vec::from_iter(kept.iter().map(|&at| run.values[at]));
         thinned.push(run.id, &times, &values);
     }
-    out.put_bytes(&all_totals);
+    out.put_bytes(&totals);
     plain::encode(&thinned.runs().collect::<Vec<_>>(), out);
 }
 
@@ -221,7 +213,7 @@ impl Summary {
         for _ in 0..thinned.rows() {
             let mut left = rest.0.len();
             match grain {
-                Grain::Block => _ = take_totals(&mut rest, Millis::ALL, &mut Pace::default())?,
+                Grain::Block => _ = take_totals(&mut rest, Millis::ALL)?,
                 Grain::Hour => left = rest.bytes()?.len() + rest.0.len(),
             }
             starts.push((totals.len() - left) as u32);
@@ -248,12 +240,11 @@ impl Opened<f64> for Summary {
         self.thinned.append(row, out)?;
         let mut totals = Cursor(&self.totals[self.starts[row] as usize..]);
         let times = &out.times[known..];
-        let mut pace = Pace::UNKNOWN;
         for stretch in
             self.grain.stretches(times).filter(|stretch| self.grain.has_totals(stretch.len()))
         {
             let time = Millis { first: times[stretch.start], last: times[stretch.end - 1] };
-            out.skipped.push(take_totals(&mut totals, time, &mut pace)?);
+            out.skipped.push(take_totals(&mut totals, time)?);
         }
         Ok(())
     }

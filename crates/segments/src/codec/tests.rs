@@ -189,3 +189,103 @@ fn gauges_that_return_to_their_values_or_are_fractions_take_few_bytes() {
         );
     }
 }
+
+/// Counters and gauges of some hours, which are scraped together, with jitter and pauses.
+fn scraped(random: &mut StdRng, interval_ms: i64, is_plain: bool) -> Samples<f64> {
+    let mut samples = Samples::default();
+    let mut times = Vec::new();
+    for ordinal in 0..32 {
+        if ordinal % 8 == 0 {
+            let first_ms = random.random_range(-hours::HOUR_MS..hours::HOUR_MS);
+            let due = (first_ms..first_ms + 5 * hours::HOUR_MS).step_by(interval_ms as usize);
+            let scrape = |due_ms| {
+                let late_ms = random.random_range(-90..30).max(0);
+                (is_plain || !random.random_ratio(1, 200)).then_some(due_ms + late_ms)
+            };
+            times = due.filter_map(scrape).collect();
+        }
+        let style = if is_plain { 63 } else { random.random_range(0..80) };
+        let most_step = 1 << (ordinal % 8);
+        let mut count = 0.0;
+        let value = |_| {
+            count += f64::from(random.random_range(0..=most_step));
+            match style {
+                ..=62 => number(random, style),
+                64.. if random.random_ratio(1, 300) => crate::STALE_NAN,
+                70.. => count / 100.0,
+                _ => count,
+            }
+        };
+        let values = Vec::from_iter((0..times.len()).map(value));
+        samples.push(Id { ordinal, ..Id::MIN }, &times, &values);
+    }
+    samples
+}
+
+#[test]
+fn a_summary_by_the_half_hour_tells_the_truth_of_each_stretch_and_survives_damage() {
+    let mut random = StdRng::seed_from_u64(7);
+    for round in 0..40 {
+        let samples = scraped(&mut random, [6000, 15_000, 60_000, 400_000][round % 4], false);
+        let mut stored = vec![4];
+        half_hourly::encode(&Vec::from_iter(samples.runs()), &mut stored);
+        let mut opened = open::<f64>(&stored, Format::Two, Millis::ALL).unwrap();
+        for row in (0..64).map(|_| random.random_range(0..32)) {
+            let run = samples.run(row);
+            let mut pieces = Pieces::default();
+            opened.append(row, &mut pieces).unwrap();
+            let position = |time: &i64| run.times.binary_search(time).unwrap();
+            let kept = Vec::from_iter(pieces.times.iter().map(position));
+            assert!(kept.iter().zip(&pieces.values).all(|(&at, value)| run.values[at].same(value)));
+            let left_out: u32 = pieces.skipped.iter().map(|skipped| skipped.count).sum();
+            assert_eq!(kept.len() + left_out as usize, run.times.len());
+            for skipped in &pieces.skipped {
+                let time = Millis { first: skipped.first_ms, last: skipped.time_ms };
+                let all = time.among(run.times);
+                let exact = pace::Pace::of(&run.times[all.clone()], &run.values[all.clone()]);
+                assert!(skipped.pace.stands_for(exact));
+                let fidelity = summary::thin(&run.values[all], &mut Vec::new());
+                assert_eq!(skipped.fidelity, fidelity);
+                let sum = summary::sum_between(run.values, &kept[time.among(&pieces.times)]);
+                let is_summed = skipped.has_sum() && fidelity > summary::Fidelity::Presence;
+                assert!(!is_summed || skipped.sum == sum);
+            }
+        }
+        for _ in 0..100 {
+            let mut bytes = stored.clone();
+            bytes[random.random_range(1..stored.len())] = random.random();
+            let _ = decode::<f64>(&bytes, Format::Two);
+        }
+    }
+}
+
+#[test]
+fn a_counters_summary_by_the_half_hour_adds_at_most_a_fifth() {
+    for interval_ms in [6000, 15_000] {
+        let samples = scraped(&mut StdRng::seed_from_u64(8), interval_ms, true);
+        let Encoded { block, hourly, .. } = encode(&samples, Effort::Packed);
+        assert!(
+            (1..=block.len() / 5).contains(&hourly.len()),
+            "{} of {}",
+            hourly.len(),
+            block.len()
+        );
+    }
+}
+
+#[test]
+fn an_earlier_releases_hourly_summary_is_read_with_no_pace() {
+    // Three of ten samples are kept before the first edge, and one after it. The rest add up to 21.
+    let totals = [2, 7 << 3 | 4 | 2, 42];
+    let mut stored = [&[3, totals.len() as u8][..], &totals].concat();
+    let times = [1000, 4000, 10_000, hours::HOUR_MS];
+    plain::encode(
+        &[Run { id: Id::MIN, times: &times, values: &[1.0, 9.0, 0.0, 5.0] }],
+        &mut stored,
+    );
+    let mut pieces = Pieces::default();
+    open::<f64>(&stored, Format::Two, Millis::ALL).unwrap().append(0, &mut pieces).unwrap();
+    let [skipped] = pieces.skipped[..] else { panic!("{:?}", pieces.skipped) };
+    assert_eq!((pieces.times, skipped.time_ms), (times.to_vec(), 10_000));
+    assert_eq!((skipped.count, skipped.sum, skipped.pace), (7, [21.0, 0.0], pace::Pace::UNKNOWN));
+}

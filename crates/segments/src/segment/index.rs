@@ -10,7 +10,9 @@ use crate::{
     codec::{
         Format,
         cursor::{Cursor, Put},
-        damaged, ids,
+        damaged,
+        hours::Period,
+        ids,
     },
     format1,
     id::Id,
@@ -21,6 +23,8 @@ use crate::{
 /// a dozen bytes of the manifest.
 const MAX_PAGES: usize = 8;
 const MIN_PAGE_BLOCKS: usize = 512;
+/// Comes before the offset of summaries by the half hour. No summary lies at this offset, in a file's header.
+const HALF_HOURS: u64 = 1;
 
 /// Blocks are in order of id. Those that split the same series by time have the same ids.
 #[derive(Clone, Copy, Debug)]
@@ -34,8 +38,9 @@ pub struct Block {
     pub extent: Extent,
     /// Of no length if it has no summary.
     pub summary: Extent,
-    /// The hourly summary. Of no length if the block has none.
+    /// The summary that has edges in each `period`. Of no length if the block has none.
     pub hourly: Extent,
+    pub period: Period,
 }
 
 impl Block {
@@ -74,6 +79,7 @@ impl Index {
         let has_hourly = blocks.iter().any(|block| block.hourly.length > 0);
         if has_hourly {
             out.put_varint(0);
+            out.put_varint(HALF_HOURS);
             out.put_varint(blocks[0].hourly.offset.into());
         }
         out.put_varint(blocks.len() as u64);
@@ -105,8 +111,14 @@ impl Index {
         }
         let mut count = cursor.count()?;
         let mut hourly_offset = None;
+        let mut period = Period::Hour;
         if count == 0 {
-            hourly_offset = Some(cursor.varint()? as u32);
+            let mut offset = cursor.varint()?;
+            if offset == HALF_HOURS {
+                period = Period::HalfHour;
+                offset = cursor.varint()?;
+            }
+            hourly_offset = Some(offset as u32);
             count = cursor.count()?;
         }
         let mut offsets = [cursor.varint()? as u32, cursor.varint()? as u32];
@@ -128,7 +140,17 @@ impl Index {
             let summary = next(cursor, &mut offsets[1])?;
             let hourly = hourly_offset.as_mut().map(|offset| next(cursor, offset));
             let hourly = hourly.transpose()?.unwrap_or_default();
-            blocks.push(Block { first_id, last_id, time, series, weight, extent, summary, hourly });
+            blocks.push(Block {
+                first_id,
+                last_id,
+                time,
+                series,
+                weight,
+                extent,
+                summary,
+                hourly,
+                period,
+            });
         }
         Ok(Self(blocks))
     }

@@ -10,7 +10,7 @@ use super::{
     terms::{self, Terms},
 };
 use crate::{
-    codec::{Effort, Encoded, Value},
+    codec::{Effort, Encoded, Value, hours::Period},
     id::Id,
     identity::whole_families,
     life::Mark,
@@ -167,6 +167,7 @@ impl<'a, V: Value> SegmentWriter<'a, V> {
                 extent,
                 summary: Default::default(),
                 hourly: Default::default(),
+                period: Period::HalfHour,
             });
             notes.series += u64::from(series);
         }
