@@ -20,8 +20,8 @@ use super::{
     tally::{Cells, Tally},
 };
 use crate::{
-    engine::{Condition, Fold, Frame, Program, Row, Source},
-    syntax::{AttributeScope, Expr, Field, Intrinsic},
+    engine::{Condition, Fold, Frame, Program, Row, Source, scan},
+    syntax::{AttributeScope, Expr, Field, Intrinsic, Stage},
     value::Datum,
 };
 
@@ -40,7 +40,44 @@ const INTRINSICS: [Intrinsic; 8] = [
     Intrinsic::InstrumentationVersion,
 ];
 
-pub struct Counter {
+/// Counts a shard's spans that come out of a pipeline.
+///
+/// The fields of a trace's root need whole traces, and one batch of those can have most spans of the
+/// time. So they get a scan of their own, in which such a batch has few columns.
+pub async fn run(
+    shard: &Shard,
+    pipeline: &[Stage],
+    (selection, window): (&Expr, Option<(i64, i64)>),
+    steps: Steps,
+    total: Total,
+) -> Result<Tally> {
+    use AttributeScope::{Resource, Span};
+    let attributes = tags::attributes(shard, steps.time).await?.into_iter();
+    let mut unread = Vec::from_iter(
+        attributes
+            .filter(|field| matches!(field, Field::Attribute(Some(Span | Resource), _)))
+            .chain(INTRINSICS.map(Field::from)),
+    );
+    let mut total = Bounded { total, value_counts: HashMap::default() };
+    let mut is_first = true;
+    while !unread.is_empty() {
+        let mut program = Program::matching(pipeline)?;
+        let selection = Condition::new(selection, &mut program.projection)?;
+        let takes_all = !std::mem::take(&mut is_first) || program.projection.whole_traces;
+        let fields =
+            unread.extract_if(.., |field| takes_all || !field.needs_trace()).map(|field| {
+                (Datum::Text(field.to_string()), program.projection.bind(&field), false.into())
+            });
+        let fields = fields.collect();
+        let window = window.unwrap_or((i64::MIN, i64::MAX));
+        let counter = Counter { fields, selection, window, steps };
+        let digest = move |frame: &Frame, rows| counter.tally(frame, rows);
+        scan(shard, program, steps.time, digest, &mut total).await?;
+    }
+    Ok(total.into_tally())
+}
+
+struct Counter {
     /// Each with whether some batch has found it crowded, so that others count only totals.
     fields: Vec<(Datum, Source, AtomicBool)>,
     selection: Condition,
@@ -49,27 +86,7 @@ pub struct Counter {
 }
 
 impl Counter {
-    pub async fn new(
-        shard: &Shard,
-        program: &mut Program,
-        selection: &Expr,
-        window: Option<(i64, i64)>,
-        steps: Steps,
-    ) -> Result<Self> {
-        use AttributeScope::{Resource, Span};
-        let attributes = tags::attributes(shard, steps.time).await?.into_iter();
-        let fields = attributes
-            .filter(|field| matches!(field, Field::Attribute(Some(Span | Resource), _)))
-            .chain(INTRINSICS.map(Field::from))
-            .map(|field| {
-                (Datum::Text(field.to_string()), program.projection.bind(&field), false.into())
-            })
-            .collect();
-        let selection = Condition::new(selection, &mut program.projection)?;
-        Ok(Self { fields, selection, window: window.unwrap_or((i64::MIN, i64::MAX)), steps })
-    }
-
-    pub fn tally(&self, frame: &Frame, rows: Vec<Row>) -> Result<Tally> {
+    fn tally(&self, frame: &Frame, rows: Vec<Row>) -> Result<Tally> {
         let mask = self.selection.mask(frame).0;
         let (after, until) = self.window;
         let (selected, baseline): (Vec<Row>, Vec<Row>) = rows.into_iter().partition(|&row| {
@@ -118,18 +135,14 @@ impl Counter {
 }
 
 /// A total that stops counting the values of crowded fields.
-pub struct Bounded {
+struct Bounded {
     total: Total,
     /// By field and side.
     value_counts: HashMap<Vec<Datum>, usize>,
 }
 
 impl Bounded {
-    pub fn new(total: Total) -> Self {
-        Self { total, value_counts: HashMap::default() }
-    }
-
-    pub fn into_tally(self) -> Tally {
+    fn into_tally(self) -> Tally {
         let mut tally = self.total.tally;
         tally.groups.retain(|key, _| key.len() == 2 || !tally.crowded.contains(&key[0]));
         tally

@@ -170,12 +170,8 @@ impl Measure {
         let counts = Counts::new(steps.grid.len);
         let total = Total { tally: Tally::default(), held: Charge::new(&shard.query) };
         if let Function::Compare { selection, window, .. } = &metrics.function {
-            let counter = compare::Counter::new(shard, &mut program, selection, *window, steps);
-            let counter = counter.await?;
-            let mut total = compare::Bounded::new(total);
-            let digest = move |frame: &Frame, rows| counter.tally(frame, rows);
-            scan(shard, program, steps.time, digest, &mut total).await?;
-            return Ok((total.into_tally(), counts));
+            let tally = compare::run(shard, &pipeline, (selection, *window), steps, total).await?;
+            return Ok((tally, counts));
         }
         let mut bind = |field, is_summed| {
             let source = program.projection.bind(field);

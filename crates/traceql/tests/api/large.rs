@@ -83,3 +83,46 @@ async fn the_newest_traces_are_found_although_one_shard_has_more_than_its_share(
         );
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_comparison_does_not_hold_every_attribute_of_whole_traces() {
+    const TRACES: u64 = 50_000;
+    const SERVICES: [&str; 8] = ["a", "b", "c", "d", "e", "f", "g", "h"];
+    let mut server = Server::new().await;
+    let attributes = serde_json::Map::from_iter((0..24).map(|key| (format!("k{key}"), json!(1))));
+    for first in (0..TRACES).step_by(TRACES as usize / 10) {
+        for (rank, service) in (0..).zip(SERVICES) {
+            let spans = (first..first + TRACES / 10).map(|trace| Span {
+                attributes: attributes.clone().into(),
+                ..span(
+                    u128::from(trace) + 1,
+                    8 * trace + rank + 1,
+                    rank.min(1) * (8 * trace + 1),
+                    service,
+                    "work",
+                )
+            });
+            server.write(&Vec::from_iter(spans)).await;
+        }
+        server.local.flush().await.unwrap();
+    }
+    server.local.compact(Phase::Closed).await.unwrap();
+    let start = T0.to_string();
+    let end = (T0 + 86_400).to_string();
+    // One scan of whole traces with all their columns needs over 140 MiB, and two scans under 60.
+    server.limits.memory_bytes = 120 << 20;
+    let query = "{} | compare({ resource.service.name = `b` })";
+    let reply =
+        server.json("/api/metrics/query", &[("q", query), ("start", &start), ("end", &end)]).await;
+    for field in ["span.k7", "rootServiceName"] {
+        let is_of_field = |series: &&serde_json::Value| {
+            items(&series["labels"]).iter().any(|label| label["key"] == field)
+        };
+        let counts = items(&reply["series"])
+            .iter()
+            .filter(is_of_field)
+            .map(|series| series["value"].as_f64().unwrap());
+        // Each span is in its side's total, and under its value.
+        assert_eq!(counts.sum::<f64>(), 2.0 * 8.0 * TRACES as f64, "{field}");
+    }
+}
