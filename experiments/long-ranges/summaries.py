@@ -12,9 +12,22 @@ import time
 
 from cluster import node
 
-FLAGS = ["--ranges-per-writer", "1", "--memory", "8GiB", "--quiet-after", "5s", "--flush-interval", "10s"]
+FLAGS = [
+    "--ranges-per-writer",
+    "1",
+    "--memory",
+    "8GiB",
+    "--quiet-after",
+    "5s",
+    "--flush-interval",
+    "10s",
+]
 SECONDS = 12 * 3600
-SELECTORS = ["http_requests_total", "http_request_duration_seconds_bucket", "process_cpu_seconds_total"]
+SELECTORS = [
+    "http_requests_total",
+    "http_request_duration_seconds_bucket",
+    "process_cpu_seconds_total",
+]
 
 
 def main():
@@ -25,16 +38,26 @@ def main():
             first = time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime(start))
             load = f"bench --url {server.url} --scale 0.0005 --start {first} --duration {SECONDS}s --flat-out"
             load += " --signals metrics --steps send --in-flight 64 --request-size 10000,1,1 --settle 1s"
-            subprocess.run([binary, *load.split()], env=server.env, stdout=subprocess.DEVNULL, check=True)
+            subprocess.run(
+                [binary, *load.split()], env=server.env, stdout=subprocess.DEVNULL, check=True
+            )
             server.wait_until_idle()
-            print(f"writing, flushing and compacting took {server.cpu_seconds():.1f} CPU-s", flush=True)
+            print(
+                f"writing, flushing and compacting took {server.cpu_seconds():.1f} CPU-s",
+                flush=True,
+            )
     with node(binary, folder, port, "20ms..200ms", *FLAGS) as server:
         server.wait_until_idle(3)
         texts = [f"sum(rate({selector}[%ds]))" for selector in SELECTORS]
         for text in [*texts, 'sum by (__name__) ({__name__=~"go_.+"}) # %d']:
             # No summary has the edges of the last.
             for step in [3600, 1800, 1700]:
-                params = {"query": text % step, "start": start + step, "end": start + SECONDS, "step": step}
+                params = {
+                    "query": text % step,
+                    "start": start + step,
+                    "end": start + SECONDS,
+                    "step": step,
+                }
                 body = server.measure(text % step, "/api/v1/query_range", params)
                 print("   ", hashlib.sha256(body).hexdigest()[:8], flush=True)
 

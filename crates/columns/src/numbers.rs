@@ -9,8 +9,8 @@ use std::ops::Range;
 use crate::classes::Classes;
 
 pub const MIN_NUMBER_DIGITS: usize = 6;
-/// A block of 5,000 numbers is read by mistake in one search of 1,700.
-pub const NUMBER_KEY_BITS: u32 = 23;
+/// A block of 5,000 numbers is read by mistake in one search of 6,700.
+pub const NUMBER_KEY_BITS: u32 = 25;
 /// Longer numbers count as this long.
 const MAX_DIGITS: usize = MIN_NUMBER_DIGITS + LENGTHS - 1;
 const LENGTHS: usize = 16;
@@ -75,7 +75,7 @@ pub struct NumberKeys {
 }
 
 impl NumberKeys {
-    #[inline]
+    #[inline(never)]
     pub(crate) fn add_row(&mut self, row: &[u8], classes: &Classes) {
         classes.each_number(|number| {
             let sort = Sort::of(row, &number);

@@ -114,6 +114,8 @@ pub struct StoredReader<'a> {
     revised: Revised,
     histograms: Vec<Histogram>,
     others: Vec<Replica>,
+    /// The emptied lists of earlier replicas, which need not grow again.
+    spare: Vec<Pieces<f64>>,
     turn_weight: usize,
     scanned: usize,
     /// For the open blocks.
@@ -193,6 +195,7 @@ impl StoredPart {
             revised: Revised::default(),
             histograms: Vec::new(),
             others: Vec::new(),
+            spare: Vec::new(),
             turn_weight: 0,
             scanned: 0,
             longest: Longest {
@@ -248,7 +251,13 @@ impl<'a> StoredReader<'a> {
             let hits;
             (hits, self.hits) = self.hits.split_at(count);
             self.longest.weight = 0;
-            self.others.clear();
+            let lists = |Replica { times, values, skipped, .. }| Pieces {
+                times,
+                values,
+                skipped,
+                overlap: false,
+            };
+            self.spare.extend(self.others.drain(..).map(lists));
             let is_alone = first.replica == hits[count - 1].replica;
             let has_samples =
                 if is_alone { self.read(hits)? } else { Box::pin(self.read_pair(hits)).await? };
@@ -315,13 +324,16 @@ impl<'a> StoredReader<'a> {
             if self.read(replica)? {
                 if first.is_none() {
                     first = Some(mem::take(&mut self.series));
+                    self.series.floats = self.spare.pop().unwrap_or_default();
                     continue;
                 }
                 let Buffers { floats, histograms } = &mut self.series;
+                let Pieces { times, values, skipped, .. } =
+                    mem::replace(floats, self.spare.pop().unwrap_or_default());
                 self.others.push(Replica {
-                    times: mem::take(&mut floats.times),
-                    values: mem::take(&mut floats.values),
-                    skipped: mem::take(&mut floats.skipped),
+                    times,
+                    values,
+                    skipped,
                     histogram_times: mem::take(&mut histograms.times),
                     histograms: histograms
                         .values

@@ -22,6 +22,11 @@ fn low_bits(number: u64, count: u32) -> u64 {
     number & !u64::MAX.unbounded_shl(count)
 }
 
+#[inline]
+fn unzigzag(number: u64) -> i64 {
+    (number >> 1) as i64 ^ -((number & 1) as i64)
+}
+
 #[derive(Default)]
 pub struct BitWriter {
     bytes: Vec<u8>,
@@ -133,17 +138,45 @@ impl<'a> BitReader<'a> {
 
     #[inline(always)]
     pub fn take_signed(&mut self, order: u32) -> i64 {
-        let number = self.take_number(order);
-        (number >> 1) as i64 ^ -((number & 1) as i64)
+        unzigzag(self.take_number(order))
     }
 
     /// Replaces `out` by a list of `count` numbers.
     #[inline]
     pub fn take_list(&mut self, count: usize, out: &mut Vec<i64>) {
         out.clear();
-        match self.take_number(ORDER_OF_ORDERS).checked_sub(1) {
-            None => out.resize(count, 0),
-            Some(order) => out.extend((0..count).map(|_| self.take_signed(order as u32 % WORD))),
+        out.resize(count, 0);
+        let Some(order) = self.take_number(ORDER_OF_ORDERS).checked_sub(1) else { return };
+        let order = order as u32 % WORD;
+        let mut at = 0;
+        while at < count {
+            // The numbers that lie in one word are taken without reading it again.
+            let mut word = self.peek();
+            let mut used = 0;
+            while at < count {
+                if order == 0 && word & 0xff == 0xff && used + 8 <= MAX_READ && at + 8 <= count {
+                    // Eight zeros, of which most lists of this order are made.
+                    word >>= 8;
+                    used += 8;
+                    at += 8;
+                    continue;
+                }
+                let length = word.trailing_zeros();
+                let stored = length.saturating_sub(1) + order;
+                if used + length + 1 + stored > MAX_READ {
+                    break;
+                }
+                let leading = u64::from(length > 0) << stored;
+                out[at] = unzigzag(leading | word >> (length + 1) & ((1 << stored) - 1));
+                word >>= length + 1 + stored;
+                used += length + 1 + stored;
+                at += 1;
+            }
+            self.position += used as usize;
+            if used == 0 {
+                out[at] = self.take_signed(order);
+                at += 1;
+            }
         }
     }
 
@@ -164,6 +197,7 @@ mod tests {
         let mut random = StdRng::seed_from_u64(1);
         let mut writer = BitWriter::default();
         let mut lists = vec![vec![i64::MIN, 0, 0, 0], vec![i64::MIN; 3], vec![0; 5], vec![]];
+        lists.push((0..500).map(|at| i64::from(at % 83 == 0) << (at / 20)).collect());
         for _ in 0..2000 {
             let least_shift = random.random_range(0..64);
             let count = random.random_range(0..9);

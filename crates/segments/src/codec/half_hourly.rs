@@ -57,21 +57,21 @@ struct Stretch {
     skipped: i64,
 }
 
-impl Column {
-    /// The gap that leads from a sample to the last of its stretch, or else to the next.
-    #[inline]
-    fn expected_gap(&self, time_ms: i64) -> i64 {
-        let left_ms = PERIOD.next_edge(time_ms) - time_ms;
-        if left_ms < 2 * self.interval_ms { 1 } else { left_ms / self.interval_ms }
-    }
+/// The gap that leads from a sample to the last of its stretch, or else to the next.
+#[inline(always)]
+fn expected_gap(time_ms: i64, interval_ms: i64) -> i64 {
+    let left_ms = PERIOD.next_edge(time_ms) - time_ms;
+    if left_ms < 2 * interval_ms { 1 } else { (left_ms as u32 / interval_ms as u32).into() }
+}
 
+impl Column {
     fn put(&self, base_ms: i64, out: &mut BitWriter) {
         out.put_number(self.times.len() as u64, LONE_ORDER);
         out.put_signed(self.times[0].wrapping_sub(base_ms), LONE_ORDER);
         out.put_number(self.interval_ms as u64, LONE_ORDER);
         let steps = self.times.array_windows().zip(&self.gaps);
         let code = |(&[from, _], &gap): (&[i64; 2], &i64)| {
-            if gap == self.expected_gap(from) { 0 } else { gap }
+            if gap == expected_gap(from, self.interval_ms) { 0 } else { gap }
         };
         out.put_list(&Vec::from_iter(steps.clone().map(code)));
         let lateness = |(&[from, to], &gap): (&[i64; 2], &i64)| {
@@ -88,21 +88,30 @@ impl Column {
         input.take_list(count - 1, scratch);
         self.times.clear();
         self.times.push(time_ms);
-        for (at, &lateness) in scratch.iter().enumerate() {
-            if self.gaps[at] <= 0 {
-                self.gaps[at] = self.expected_gap(time_ms);
+        let interval_ms = self.interval_ms;
+        self.times.extend(self.gaps.iter_mut().zip(&*scratch).map(|(gap, &lateness)| {
+            if *gap <= 0 {
+                *gap = expected_gap(time_ms, interval_ms);
             }
-            time_ms = time_ms.wrapping_add(self.gaps[at].wrapping_mul(self.interval_ms));
-            time_ms = time_ms.wrapping_add(lateness);
-            self.times.push(time_ms);
-        }
+            time_ms = time_ms.wrapping_add(gap.wrapping_mul(interval_ms)).wrapping_add(lateness);
+            time_ms
+        }));
     }
 
     fn stretches(&self) -> impl Iterator<Item = Stretch> {
-        PERIOD.stretches(&self.times).filter_map(|kept| {
-            let gaps = self.gaps[kept.start..kept.end - 1].iter();
+        let mut end = 0;
+        std::iter::from_fn(move || {
+            // Only a stretch that has lost samples has a gap in it.
+            let lost = end + self.gaps.get(end..)?.iter().position(|&gap| gap > 1)?;
+            let edge_ms = PERIOD.next_edge(self.times[lost]);
+            let is_within = |time_ms: &&i64| PERIOD.next_edge(**time_ms) == edge_ms;
+            let start = lost - self.times[end..lost].iter().rev().take_while(is_within).count();
+            end = lost
+                + 2
+                + self.times[lost + 2..].iter().take_while(|&&time| time <= edge_ms).count();
+            let gaps = self.gaps[lost..end - 1].iter();
             let skipped = gaps.fold(0, |sum: i64, gap| sum.wrapping_add(gap - 1));
-            (skipped > 0).then_some(Stretch { kept, skipped })
+            Some(Stretch { kept: start..end, skipped })
         })
     }
 }

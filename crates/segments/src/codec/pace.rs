@@ -35,6 +35,7 @@ impl Pace {
         Self::between(shortest_ms, longest_ms)
     }
 
+    #[inline]
     pub fn between(shortest_ms: i64, longest_ms: i64) -> Self {
         match (shortest_ms.try_into(), longest_ms.try_into()) {
             (Ok(shortest_ms), Ok(longest_ms)) => Self { shortest_ms, longest_ms },

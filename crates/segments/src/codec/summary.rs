@@ -118,7 +118,13 @@ pub(super) fn thin(values: &[f64], kept: &mut Vec<usize>) -> Fidelity {
         () => Fidelity::Resets,
     };
     if fidelity >= Fidelity::Totals {
-        kept.extend(stale.into_iter().chain(seen.into_iter().flatten()));
+        kept.extend(stale);
+        if let Some([first, last, least, most]) = seen {
+            // Otherwise a counter that rests would keep other samples than those scraped with it.
+            let differs =
+                |&at: &usize| values[at].to_bits() != values[last].to_bits() || values[at] == 0.0;
+            kept.extend([first, last].into_iter().chain([least, most].into_iter().filter(differs)));
+        }
     }
     if fidelity == Fidelity::Resets {
         kept.extend(falls);
