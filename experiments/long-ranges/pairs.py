@@ -11,7 +11,7 @@ import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from cluster import node
+from one_node import node
 
 SERIES, DAYS, DAY = 30, 390, 86400
 FLAGS = [

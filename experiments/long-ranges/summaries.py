@@ -10,7 +10,7 @@ import subprocess
 import sys
 import time
 
-from cluster import node
+from one_node import node
 
 FLAGS = [
     "--ranges-per-writer",
