@@ -1,6 +1,6 @@
 # A cluster whose first node starts early is founded with one range
 
-**This is open.**
+**This is fixed for nodes that listen beyond loopback.**
 
 **Found by** a run at full size, and the outside test of overload.
 
@@ -8,7 +8,7 @@
 
 **Cause.** A lone writer founds the cluster with one range, so there is nothing to move. The next epoch starts at the horizon, 30 to 45 s later.
 
-**Options,** of which none has been built.
+**Options.**
 
 | Option | Against it |
 | --- | --- |
@@ -21,4 +21,7 @@
 
 The first would do for this case. On a bucket that `treering init --history` had given four ranges, the outside script had no failed request, against 115 with one range, in one run each.
 
-**Test.** `sim::balance::known_issue_writers_that_start_just_after_the_first_take_work_within_20_s` is expected to fail.
+**Fix.** The first option, for a node that other machines can reach: alone, it founds a cluster with the ranges of three writers. If no peer comes, an epoch of one range follows after five minutes.
+A node on loopback is nearly always alone for good, and keeps its one range. Start several of those with `treering dev`, or after `treering init --history`.
+
+**Tests.** `sim::balance::writers_that_start_just_after_the_first_take_work_within_20_s` and `a_founder_whose_peers_never_come_ends_with_one_range`.

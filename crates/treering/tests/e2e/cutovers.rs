@@ -73,13 +73,22 @@ fn a_jobs_files_are_read_once_after_a_cutover_has_cut_its_histogram_anew() {
             cluster.nodes.iter().map(|node| counter(&node.url, "treering_unflushed_bytes"));
         (unflushed.sum::<u64>() == 0).then_some(())
     });
-    let bytes_at = |millis| {
-        let queries =
-            (0..5).map(|job| format!("sum(sum_over_time(large_bucket{{job='{job}'}}[5m]))"));
-        queries.map(|query| cold_read(&cluster, &query, millis).bytes_fetched).sum::<u64>()
+    let cost_at = |millis| {
+        let mut bytes = 0;
+        let mut databases = 0;
+        for job in 0..5 {
+            let query = format!("sum(sum_over_time(large_bucket{{job='{job}'}}[5m]))");
+            let stats = cold_read(&cluster, &query, millis);
+            bytes += stats.bytes_fetched;
+            databases += stats.databases.len();
+        }
+        (bytes, databases)
     };
-    let [after, before] = [cutover + 1, cutover - 1].map(bytes_at);
-    assert!(after < 2 * before, "{before} bytes before the cutover, and {after} after it");
+    let (bytes_after, databases_after) = cost_at(cutover + 1);
+    let (bytes_before, databases_before) = cost_at(cutover - 1);
+    assert!(bytes_after < 2 * bytes_before, "{bytes_before} bytes, and then {bytes_after}");
+    // Those of both epochs, and at most one more for each interval that was heavy enough to be cut.
+    assert!(databases_after <= 3 * databases_before, "{databases_before}, then {databases_after}");
 }
 
 #[test]
