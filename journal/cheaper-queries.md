@@ -29,9 +29,11 @@ Times are CPU ms, of builds without LTO on a busy machine, in turns. The two bui
 | | 64,800 series by bucket | 211, 252, 253 | 89, 117, 116 |
 | **Neighbours in a hot view share a window's ends,** if they were scraped together | One instant of those 64,800 series | 2.06, 2.06, 2.08 | 2.17, 1.41, 1.45 |
 | **A task waits for its standby's word once,** before it takes a core | The mix on 4 nodes with next to no data: ms a task, one run | 0.41 | 0.34 |
-| **Streams' signatures are stored by bit,** and a label has 5 bits and not 3 | SIGNATURES |
+| **Streams' signatures are stored by bit,** and a label has 5 bits and not 3 | Searches by pod among 5,600 live streams, one run: the profile's samples in finding streams | 244 | 143 |
 
 - A read had needed a new word whenever any task had arrived since the last one. On a busy node that is every read, so a task waited two to four times, for up to 22 ms each, and some held a lock meanwhile.
+- The whole search by pod did not get cheaper in that run: 1.06 ms before and 1.15 after, most of it in reading the lines. On 47 nodes of 48 there are none to read.
+- An empty task took 0.11 ms when tasks came together, and 0.36 when they came apart. So most of its cost is probably cold processor caches, and its profile is flat.
 - Counters are added up only if they are whole numbers, so the sums are exact. A counter near zero is extrapolated less, and that difference is added for each series. Results agree with each series' own rate to 1e-13.
 - A task for each range, which [keeps caches warm](room-by-pace.md), added 12% to the tasks of 4 nodes with 4 ranges each.
 

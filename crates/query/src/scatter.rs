@@ -194,7 +194,7 @@ impl Job {
     async fn until_moved(&self, share: &Share) -> Vec<Share> {
         let stand_in = async |Movable { keys, stand_ins }| {
             for worker in stand_ins {
-                if self.here.stands_in(worker, &keys, self.scope.signal, &self.query).await {
+                if self.here.stands_in(worker, &keys, Some(self.scope.signal), &self.query).await {
                     let moved = Share::new(keys, worker, &share.tried);
                     return Ok(Share { is_moved: true, ..moved });
                 }

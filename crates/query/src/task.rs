@@ -42,8 +42,9 @@ pub struct Assignment {
 pub enum Request {
     /// Asks for room, and waits in the worker's line.
     Room(Order),
-    /// Asks whether the worker could at once stand in for another on these keys.
-    SpareRoom(KeySet, Signal),
+    /// Asks whether the worker could at once stand in for another on these keys, with the signal whose
+    /// unflushed records it would need.
+    SpareRoom(KeySet, Option<Signal>),
     Task(Box<Assignment>),
 }
 
@@ -131,7 +132,7 @@ impl Worker {
         &self,
         worker: MemberId,
         keys: &KeySet,
-        signal: Signal,
+        signal: Option<Signal>,
         query: &Query,
     ) -> bool {
         if worker == self.node.id() {

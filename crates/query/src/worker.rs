@@ -55,13 +55,22 @@ struct Surroundings {
 }
 
 impl Worker {
-    /// Whether this node takes a task that is usually another's. A follower that is not warm takes none.
-    pub(super) async fn has_spare_room(&self, keys: &KeySet, signal: Signal, rank: Rank) -> bool {
+    /// Whether this node takes a task that is usually another's. A follower that is not warm takes none
+    /// that needs its records of a `signal`.
+    pub(super) async fn has_spare_room(
+        &self,
+        keys: &KeySet,
+        signal: Option<Signal>,
+        rank: Rank,
+    ) -> bool {
         if !self.budget.spare_room(rank) {
             count_stand_in("busy");
             return false;
         }
-        let is_warm = self.node.is_warm_for(keys, signal).await;
+        let is_warm = match signal {
+            Some(signal) => self.node.is_warm_for(keys, signal).await,
+            None => true,
+        };
         count_stand_in(if is_warm { "granted" } else { "cold" });
         is_warm
     }
@@ -210,7 +219,8 @@ impl Helpers for Surroundings {
         let helper = assignment.helpers[helper];
         let keys = &assignment.keys;
         let unavailable = || Error::Unavailable("a helper is busy or silent".into());
-        if !worker.stands_in(helper, keys, assignment.signal, query).await {
+        // The newest piece stays here, so a helper reads files.
+        if !worker.stands_in(helper, keys, None, query).await {
             return Err(unavailable());
         }
         metrics::counter!("treering_query_tasks_shared_total").increment(1);

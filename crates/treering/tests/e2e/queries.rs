@@ -58,14 +58,24 @@ fn assert_work_has_stopped(cluster: &Cluster) {
 #[test]
 fn a_heavy_query_is_shared_by_time_and_stops_everywhere_when_its_client_leaves() {
     let (cluster, start) = with_history(&[]);
-    let (status, text) = deliver(heavy(cluster.url(0), start, "30m"));
-    assert_eq!(status, 200, "{text}");
-    let answer: Value = serde_json::from_str(&text).unwrap();
-    let points = answer["data"]["result"][0]["values"].as_array().unwrap();
-    let sums = points.iter().map(|point| point[1].as_str().unwrap().parse::<u64>().unwrap());
-    assert!(sums.eq((0..=SECONDS as u64).map(|at| at / 10 * SERIES)));
-    let shared = (0..3).map(|n| counter(cluster.url(n), "treering_query_tasks_shared_total"));
-    assert_eq!(shared.sum::<u64>(), 2);
+    let shared = || {
+        (0..3)
+            .map(|node| counter(cluster.url(node), "treering_query_tasks_shared_total"))
+            .sum::<u64>()
+    };
+    let mut minutes = 30..;
+    // On a busy machine a helper may seem silent, and its piece then stays. Each window is a new question.
+    eventually("a query that both other nodes help with", || {
+        let before = shared();
+        let window = format!("{}m", minutes.next()?);
+        let (status, text) = deliver(heavy(cluster.url(0), start, &window));
+        assert_eq!(status, 200, "{text}");
+        let answer: Value = serde_json::from_str(&text).unwrap();
+        let points = answer["data"]["result"][0]["values"].as_array().unwrap();
+        let sums = points.iter().map(|point| point[1].as_str().unwrap().parse::<u64>().unwrap());
+        assert!(sums.eq((0..=SECONDS as u64).map(|at| at / 10 * SERIES)));
+        (shared() - before == 2).then_some(())
+    });
 
     let before = heavy_seconds(&cluster);
     thread::scope(|scope| {
