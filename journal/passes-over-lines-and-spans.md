@@ -27,10 +27,38 @@ CPU ns a record, in `log_stages 8` and `span_stages 1 16 40`, without link-time 
 
 Pages past that sixteenth are compressed as before, so a small or crowded node holds little more than it did. A page that goes to another node is compressed on its way.
 
-**A wrong guess:** that dense spans would be as small as the blocks. A chunk of 16,000 spans meets thousands of pods, and their resources compress well.
+**A wrong guess:** that dense spans would be as small as the blocks. A chunk of 16,000 spans meets thousands of pods, and their resources compress well. A table now keeps each resource once.
+
+The later changes were small, so both builds ran at once on one core, to share its noise. One run of each pair.
+
+| Change | Stage | Before | After |
+| --- | --- | --- | --- |
+| A record of spans has no list of places, and takes 262 bytes a span, from 278 | Write | 125 | 113 |
+| A flush deals spans by service instead of sorting them | Flush of spans | 1,368 | 1,299 |
+| Binned integers without division, and traces looked up in batches | Compaction of spans | 2,491 | 2,355 |
+| Binned integers alone | Flush of lines | 1,953 | 1,853 |
+| A column's values are hashed, and not its rows | Searches between writes | 310 | 224 |
+| Each resource once in a table: 246 bytes a span, from 296 | Packing | 336 | **454** |
+
+A standby of lines no longer splits a large service into templates, which its owner's flush made useless. That was not measured alone.
+Files kept their sizes throughout: 23.20 bytes a line, and 71.74 and 26.25 a span as flushed and compacted. So did all 16 of Loghub's samples, whose encoding gained about 2%. No real traces were tried.
 
 ## The disk cache is written past the page cache
 
 On the test machines the first touch of a page takes about 25 µs. In the surge that was 15% of the nodes' CPU, and two fifths of it was the kernel taking fresh pages for the copies of new files.
 Those files are in the node's own cache at that moment, so the page cache held them twice. They are now written directly, from one buffer of 1 MiB. Reads still go through the page cache, since a cloud disk allows few of them,
 but a long read gives its pages back as it goes. A file system without direct writes gets plain ones.
+
+## What is left
+
+The profiles of flushes and compactions are flat. Splitting lines into templates is the largest part, at a fifth of a line's storage.
+
+| Idea | Why not |
+| --- | --- |
+| Merge small services' blocks by their tokens, without rendering them | An estimated 5% of a line, for a second path through the codec |
+| Pack the tail of a table of lines once, and not for each query | 28% of the CPU of log queries, but 1% of a node's |
+| Let a flush read dense spans in place | Each would need its header, on owner and standby. That is about as much memory as the copy takes |
+| Grow large buffers in mimalloc's arenas (`remap_threshold` of 0) | 671,000 page faults against 591,000, in one pair of runs |
+
+**Resident memory is 1.4 to 1.8 times the live heap** in the full incident, and 1.5 to 2 on small nodes. The aim was 1.4. Tables fill and empty, and a flush needs about as much again as its table.
+Giving those pages back between flushes would meet the aim, and cost a fault for each of them every time.
