@@ -49,6 +49,26 @@ On the test machines the first touch of a page takes about 25 µs. In the surge 
 Those files are in the node's own cache at that moment, so the page cache held them twice. They are now written directly, from one buffer of 1 MiB. Reads still go through the page cache, since a cloud disk allows few of them,
 but a long read gives its pages back as it goes. A file system without direct writes gets plain ones.
 
+## End to end
+
+The aim was two thirds of the CPU, and **it was missed**. Two nodes took 21,000 lines or 33,000 spans a second for 60 s, with dashboards, flushes every 25 s and a last compaction:
+`treering bench --signals logs --scale 0.083 --dashboards 4`, or `traces` and 3. Old and new ran at once on the same three cores. Each figure is the median of three pairs' ratios, against 9011a1da.
+
+| New over old | Lines | Spans |
+| --- | --- | --- |
+| CPU, these changes alone, without link-time optimisation | 0.92 (0.91 to 0.92) | 0.88 (0.85 to 0.88) |
+| The same: CPU of queries | 0.83 (0.82 to 0.97) | 0.69 (0.64 to 0.70) |
+| The same: bytes in files | 1.00 | 1.00 |
+| The same: **peak resident memory** | **1.28** | **1.17** |
+| CPU of the release build 573c6385, with all else that had changed | 0.91: 15.9 µs, from 17.5 | 0.84: 10.6 µs, from 12.4 |
+| The same: CPU of queries | 1.04 (0.72 to 1.07) | 0.60 |
+| The same: **page faults** | **1.34** | **1.11** |
+
+At this rate half of the CPU is outside flushes and compactions: in the gateway, the log and fixed work.
+
+In the full incident, one run of each, and with many other changes: at the peak flushes took 5.5 cores, from 7.6, and compactions and preheating 8.3, from 9.4. LZ4's compressor had 100 samples, from 743.
+Peak memory of the first 12 nodes rose from 37 to 46 GiB, and files had 35.0 bytes a span, from 34.0. In the surge, the kernel's taking of fresh pages fell from 914 samples to 25 on the threads that write files, and rose from 95 to 363 on those that flush and query.
+
 ## What is left
 
 The profiles of flushes and compactions are flat. Splitting lines into templates is the largest part, at a fifth of a line's storage.
@@ -60,5 +80,5 @@ The profiles of flushes and compactions are flat. Splitting lines into templates
 | Let a flush read dense spans in place | Each would need its header, on owner and standby. That is about as much memory as the copy takes |
 | Grow large buffers in mimalloc's arenas (`remap_threshold` of 0) | 671,000 page faults against 591,000, in one pair of runs |
 
-**Resident memory is 1.4 to 1.8 times the live heap** in the full incident, and 1.5 to 2 on small nodes. The aim was 1.4. Tables fill and empty, and a flush needs about as much again as its table.
+**Resident memory is 1.4 to 1.8 times the live heap** in the full incident, as measured before these changes, and 1.5 to 2 on small nodes after them. The aim was 1.4. Tables fill and empty, and a flush needs about as much again as its table.
 Giving those pages back between flushes would meet the aim, and cost a fault for each of them every time.
