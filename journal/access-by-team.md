@@ -39,6 +39,11 @@ A probe whose answer would be the same without confinement fails too.
 A rule outlives its author's token, so the group stores selectors of its own. An aggregate drops the team's label, which would hide a team's recorded series from the team.
 Adding labels during evaluation was the first idea, but the recorder reasons from a group's text about which series a rule can give. So they are added to the group when it is stored.
 
+Two holes were found afterwards, both where rules share state.
+
+- Alerts of one name are kept together, and a new rule with `keep_firing_for` goes on with a removed namesake's. With a template for its team's label, a team's rule so took over another team's alert. It now takes only those within its selectors.
+- Whose group a request replaces was checked before the conditional write. Two teams that stored one namespace at once both got 202, six times of six. The check is now part of each attempt to write.
+
 `source_tenants` is checked against its author at every evaluation, which an expired token cannot support. Such groups need listed credentials.
 
 ## Tokens

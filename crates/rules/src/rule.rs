@@ -229,8 +229,9 @@ impl Rule {
         ["start()", "end()", "step()", "range()"].iter().any(|call| text.contains(call))
     }
 
+    /// Whether it may go on with an alert of a removed namesake, which may have been another team's.
     pub fn may_give(&self, alert: &Labels) -> bool {
-        may_give([&self.labels[0], &self.labels[1]], alert)
+        may_give([&self.labels[0], &self.labels[1]], alert) && self.visible.has(&alert.iter())
     }
 
     /// At several times, in milliseconds, for the price of one query.

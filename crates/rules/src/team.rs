@@ -60,12 +60,13 @@ fn text_of(selector: &[Matcher]) -> String {
     format!("{{{}}}", Vec::from_iter(matchers).join(", "))
 }
 
-/// Whether a rule may give a series, or an alert. An alert may lack the labels that are tested: it is
-/// then no other team's, and must still fire.
+/// Whether a rule may give a series, or an alert. An alert may lack a label that is tested but not fixed:
+/// it is then no other team's, and must still fire.
 pub fn may_give(visible: &Selectors, labels: &Labels, is_alert: bool) -> bool {
     let passes = |matcher: &Matcher| match labels.get(matcher.name()) {
         Some(value) => matcher.matches(value),
         None => is_alert || matcher.matches(""),
     };
-    visible.each().iter().any(|selector| selector.iter().all(passes))
+    visible.fixed_labels().all(|(name, _)| name == METRIC_NAME || labels.get(name).is_some())
+        && visible.each().iter().any(|selector| selector.iter().all(passes))
 }

@@ -95,16 +95,6 @@ impl Api {
     }
 }
 
-/// Refuses to replace or delete another team's groups.
-fn check_all_shown(groups: &[Arc<Stored>], caller: &Confinement) -> Result<(), Failure> {
-    if groups.iter().all(|stored| stored.group.is_shown_to(caller, &stored.key.tenant)) {
-        return Ok(());
-    }
-    let cause =
-        "that would change a group outside these credentials' selectors: use another namespace";
-    Err(Failure(StatusCode::FORBIDDEN, cause.into()))
-}
-
 fn accepted<'a>(verb: &str, groups: impl IntoIterator<Item = &'a Group>) -> Response {
     let names = Vec::from_iter(groups.into_iter().map(|group| &group.name));
     let logged = &names[..names.len().min(LOGGED_GROUPS)];
@@ -223,7 +213,6 @@ async fn store(
     let is_replaced = |key: &GroupKey| {
         key.is_beside(&namespace) && (is_file || groups.iter().any(|group| group.name == key.name))
     };
-    check_all_shown(&catalog.groups(|stored| is_replaced(&stored.key)), &caller)?;
     let kept =
         catalog.groups(|stored| stored.key.tenant == namespace.tenant && !is_replaced(&stored.key));
     let all = kept.iter().map(|stored| &stored.group).chain(groups);
@@ -235,7 +224,7 @@ async fn store(
     }
     catalog.check_room(&namespace, groups, api.0.now_millis())?;
     let author = author.as_ref().map(|author| author.name.as_str());
-    let editor = Editor { author, now_ms: &|| api.0.now_millis() };
+    let editor = Editor { author, confinement: &caller, now_ms: &|| api.0.now_millis() };
     // An unchanged group is written too, or a delayed write of an earlier request could still land.
     match &groups[..] {
         [group] if !is_file => {
@@ -254,8 +243,7 @@ async fn remove(
 ) -> Result<Response, Failure> {
     let found = api.find(&tenant, &place).await?;
     let key = &found.first().ok_or_else(|| absent(&place))?.key;
-    check_all_shown(&found, &caller)?;
-    let editor = Editor { author: None, now_ms: &|| api.0.now_millis() };
+    let editor = Editor { author: None, confinement: &caller, now_ms: &|| api.0.now_millis() };
     match place.group {
         Some(_) => api.0.catalog.change(key, None, editor).await?,
         None => {

@@ -15,7 +15,13 @@ struct Failure(StatusCode, String);
 
 impl From<Error> for Failure {
     fn from(error: Error) -> Self {
-        Self(treering_eval::http::status(&error), error.to_string())
+        let status = match &error {
+            Error::Invalid(cause) if cause == crate::catalog::OF_ANOTHER_TEAM => {
+                StatusCode::FORBIDDEN
+            }
+            error => treering_eval::http::status(error),
+        };
+        Self(status, error.to_string())
     }
 }
 

@@ -7,7 +7,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    sync::Arc,
+    sync::{Arc, OnceLock},
     time::Duration,
 };
 
@@ -15,7 +15,7 @@ use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 use treering_bucket::Swap;
-use treering_core::{Error, Result};
+use treering_core::{Confinement, Error, Result};
 
 use super::{
     Catalog, Groups, Shard, Stored, changed_path, encode, former::trim_former, path_of, patiently,
@@ -31,6 +31,10 @@ use crate::{
 /// Far longer than a request goes on trying, even by a wrong clock.
 const DECIDED_FOR_MS: i64 = 300_000;
 const RETRY_AFTER: Duration = Duration::from_millis(300);
+
+/// The text of the [`Error::Invalid`] that refuses a change of another team's group.
+pub const OF_ANOTHER_TEAM: &str =
+    "that would change a group outside these credentials' selectors: use another namespace";
 
 /// A group to store or delete.
 #[derive(Serialize, Deserialize)]
@@ -85,6 +89,8 @@ impl Decided {
 #[derive(Clone, Copy)]
 pub struct Editor<'a> {
     pub author: Option<&'a str>,
+    /// They may replace and delete only the groups within this.
+    pub confinement: &'a Confinement,
     pub now_ms: &'a (dyn Fn() -> i64 + Sync),
 }
 
@@ -98,14 +104,19 @@ impl Catalog {
     ) -> Result<()> {
         let shard = shard_of(key);
         let nonce = rand::random();
+        let refusal = OnceLock::new();
         let edit = |next: &mut Shard| {
-            (!next.decided.has(nonce)).then(|| {
-                let intent = self.plan(nonce, vec![(key.clone(), group.cloned())], editor);
-                intent.apply(shard, &mut next.groups);
-                next.decided.note(key, &intent);
-            })
+            if next.decided.has(nonce) {
+                return None;
+            }
+            let planned = self.plan(nonce, vec![(key.clone(), group.cloned())], editor);
+            let intent = planned.map_err(|error| refusal.set(error)).ok()?;
+            intent.apply(shard, &mut next.groups);
+            next.decided.note(key, &intent);
+            Some(())
         };
-        patiently(self.keep_swapping(shard, edit)).await.and(self.touch().await)
+        patiently(self.keep_swapping(shard, edit)).await.and(self.touch().await)?;
+        refusal.into_inner().map_or(Ok(()), Err)
     }
 
     /// Changes several groups of a namespace. After an error, either all will change or none.
@@ -142,6 +153,7 @@ impl Catalog {
             let last = last_file(&self.shard(home));
             self.refresh().await?;
             self.finish_changes(|key| key.is_beside(namespace)).await?;
+            let refusal = OnceLock::new();
             let edit = |next: &mut Shard| {
                 if last_file(next) != last || matches!(last, Some((_, true))) {
                     return None;
@@ -155,7 +167,8 @@ impl Catalog {
                         .iter()
                         .map(|group| (namespace.beside(&group.name), Some(group.clone()))),
                 );
-                let intent = Arc::new(self.plan(nonce, changes.into_iter().collect(), editor));
+                let planned = self.plan(nonce, changes.into_iter().collect(), editor);
+                let intent = Arc::new(planned.map_err(|error| refusal.set(error)).ok()?);
                 intent.apply(home, &mut next.groups);
                 let others = intent.by_shard.iter().filter(|entry| *entry.0 != home);
                 if others.flat_map(|entry| entry.1).any(|change| self.is_altered_by(change)) {
@@ -167,17 +180,25 @@ impl Catalog {
             if let Some(intent) = self.keep_swapping(home, edit).await? {
                 return Ok(Some(intent));
             }
+            refusal.into_inner().map_or(Ok(()), Err)?;
         }
         Ok(None)
     }
 
-    /// Dates some changes to this node's copy. Each attempt does so anew, since it may follow a pause.
+    /// Dates some changes to this node's copy. Each attempt does so anew, since it may follow a pause,
+    /// or another team's write.
     fn plan(
         &self,
         nonce: u64,
         changes: Vec<(GroupKey, Option<Group>)>,
         editor: Editor<'_>,
-    ) -> Intent {
+    ) -> Result<Intent> {
+        let mut replaced = changes.iter().filter_map(|(key, _)| self.get(key));
+        if replaced.any(|old| {
+            !old.is_deleted && !old.group.is_shown_to(editor.confinement, &old.key.tenant)
+        }) {
+            return Err(Error::Invalid(OF_ANOTHER_TEAM.into()));
+        }
         let tenants = BTreeSet::from_iter(changes.iter().map(|change| &change.0.tenant));
         let known = self.with_deleted(|stored| tenants.contains(&stored.key.tenant));
         let now_ms = (editor.now_ms)();
@@ -188,7 +209,7 @@ impl Catalog {
             let shard = shard_of(&key);
             by_shard.entry(shard).or_default().push(Change { key, group, moved, replaces_ms });
         }
-        Intent { nonce, now_ms, author: editor.author.map(Into::into), by_shard }
+        Ok(Intent { nonce, now_ms, author: editor.author.map(Into::into), by_shard })
     }
 
     fn is_altered_by(&self, Change { key, group, .. }: &Change) -> bool {

@@ -26,7 +26,7 @@ use tokio::time::{Instant, sleep, timeout};
 use treering_bucket::{Bucket, Object};
 use treering_core::{Error, Result};
 
-pub use self::change::Editor;
+pub use self::change::{Editor, OF_ANOTHER_TEAM};
 use self::{
     change::{Decided, Intent},
     known::Known,
@@ -510,7 +510,7 @@ mod tests {
         let key = json!({"tenant": "t", "language": "promql", "namespace": "n", "name": "g"});
         let change = json!([key, {"name": "g", "rules": [{"alert": "A", "expr": "up"}]}]);
         let (key, group): (GroupKey, Group) = serde_json::from_value(change).unwrap();
-        let editor = Editor { author: None, now_ms: &|| 1 };
+        let editor = Editor { author: None, confinement: &Default::default(), now_ms: &|| 1 };
         let catalog = Catalog::new(store.clone());
         catalog.change(&key, Some(&group), editor).await.unwrap();
         let listed = catalog.bucket.list(&folder()).await.unwrap();

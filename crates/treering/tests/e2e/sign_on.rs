@@ -152,6 +152,7 @@ fn a_tokens_claims_give_its_rights_and_a_bad_token_is_told_its_fault() {
         (changed("exp", Value::Null), 401, "lacks a valid exp"),
         (changed("exp", json!("never")), 401, "lacks a valid exp"),
         (changed("nbf", json!(now + 3000)), 401, "not valid yet"),
+        (changed("nbf", json!("tomorrow")), 401, "lacks a valid nbf"),
         (changed("aud", json!("grafana")), 401, "not for the audience treering"),
         (changed("aud", Value::Null), 401, "lacks a valid aud"),
         (changed("iss", json!("https://example.com")), 401, "unknown issuer"),

@@ -557,6 +557,65 @@ fn a_teams_rules_read_and_give_only_its_records_and_each_change_is_logged() {
     assert!(!log.contains("hunter2"));
 }
 
+/// A new rule with `keep_firing_for` goes on with the alerts of a namesake that has just been removed.
+#[test]
+fn a_teams_rule_takes_over_no_alert_of_others_and_cannot_shed_its_label() {
+    let cluster = start(1, &[]);
+    let url = cluster.url(0);
+    let loads = ["cart", "bank"].map(|namespace| {
+        series(&[("__name__", "load"), ("k8s_namespace_name", namespace)], &[(now_millis(), 1.0)])
+    });
+    assert_eq!(deliver(as_reader("all", "shared", remote_write(url, loads.into()))).0, 204);
+    let rules = |namespace: &str| format!("{url}/config/v1/rules/{namespace}");
+    let store = |token, text: &'static str| {
+        assert_eq!(deliver(as_reader(token, "shared", HTTP.post(rules(token)).body(text))).0, 202);
+    };
+    let await_listed = |token, words: &[&str]| {
+        eventually("the rules' states", || {
+            let listed =
+                deliver(as_reader(token, "shared", HTTP.get(format!("{url}/api/v1/rules")))).1;
+            words.iter().all(|word| listed.contains(word)).then_some(listed)
+        })
+    };
+    store("all", "{name: g, interval: 1s, rules: [{alert: Busy, expr: load}]}");
+    await_listed("all", &["firing", "bank"]);
+    assert_eq!(deliver(as_reader("all", "shared", HTTP.delete(rules("all")))).0, 202);
+    let team = r#"
+        name: g
+        interval: 1s
+        rules:
+          - alert: Busy
+            expr: load
+            keep_firing_for: 1h
+            labels: {k8s_namespace_name: '{{ $labels.k8s_namespace_name }}'}
+          - {alert: Unsigned, expr: sum(load), labels: {k8s_namespace_name: ''}}
+    "#;
+    store("cart", team);
+    let listed = await_listed("cart", &[r#""alertname":"Busy""#]);
+    assert!(!listed.contains("bank"), "{listed}");
+    await_listed("cart", &["outside the group's selectors"]);
+}
+
+#[test]
+fn of_two_teams_that_store_one_group_at_once_one_is_refused() {
+    let cluster = start(2, &[]);
+    set_store_latency(&cluster, "50ms");
+    for (namespace, text) in
+        [("lone", "{name: g, rules: []}"), ("file", "groups: [{name: g, rules: []}]")]
+    {
+        let store = |node: usize, team: &str| {
+            let request = HTTP.post(format!("{}/config/v1/rules/{namespace}", cluster.url(node)));
+            let policy = format!("shared:{{team=\"{team}\"}}");
+            deliver(as_reader("all", "shared", request.body(text)).header(POLICY_HEADER, policy)).0
+        };
+        let statuses = std::thread::scope(|scope| {
+            let other = scope.spawn(|| store(1, "pay"));
+            BTreeSet::from([store(0, "cart"), other.join().unwrap()])
+        });
+        assert_eq!(statuses, [202, 403].into(), "{namespace}");
+    }
+}
+
 #[test]
 fn a_query_may_span_a_thousand_tenants() {
     let cluster = start(2, &[]);

@@ -133,6 +133,10 @@ impl Provider {
                 return Err((StatusCode::SERVICE_UNAVAILABLE, cause));
             }
         };
+        // The library takes one that is no number for none.
+        if !claims["nbf"].is_null() && !claims["nbf"].is_number() {
+            return Err(refusal("lacks a valid nbf claim"));
+        }
         let subject = claims["sub"].as_str().unwrap_or_default();
         let label = ["email", "preferred_username"].iter().find_map(|&name| claims[name].as_str());
         let grants =
