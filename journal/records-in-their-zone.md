@@ -38,4 +38,4 @@ The gain in the cold start was not foreseen. The likely cause is that a request 
 
 - With three zones the fourth quarter holds only spans, and a service lies in three ranges. So the busiest range is a fifth larger until a cut.
 - A cut may merge ranges across the end of a quarter. Such a range goes by its middle key, and some records then cross.
-- It was measured without a join or a lost zone. Those are tested on the planner alone.
+- The figures are of a steady load. In one small run of `scripts/fleet/rehearse --zones 3`, with a join, a kill and a pause, every quarter was in its zone at each look. The loss of a whole zone has not been run with the label.
