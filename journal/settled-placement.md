@@ -60,3 +60,24 @@ That the scan was the 1.3 s is inferred. On nine small local nodes, one run each
 
 **Not built: handing kept results over.** They would stay true, since the owner's marks of changes move with the database. But a result is named by all the keys of its task, and a task has all of a worker's ranges.
 So the wide selectors, whose results are the dear ones, would find nothing under their new name. In that run, being cold cost a promoted node only 4 to 6 CPU-seconds.
+
+## At full size
+
+One run, with everything above but the new deal of waiting queries, and with others' changes too. Its machines had two to three times the steal of the run before, some over 50%, so the two compare poorly.
+
+| | The run before | This one |
+| --- | --- | --- |
+| Leaving: the last handoff, after the signal | About 17 s | 9 s |
+| Leaving: failed queries, and the acknowledgments' p99 | 2,397 and 1,110 ms | 501 and 593 ms |
+| A slow owner's database opened in | 1.4 and 1.6 s | 0.4 s |
+| Followers that started over | 5 | 0, and one loaded its series anew |
+| Changes of owner between the join and the departure | 36 | 33 |
+| Failed queries in the kill's phase | 5 | **1,590** |
+
+**Placement did not come to rest.** Most moves were urgent ones, away from machines that lost half of their time, and back to those once they were empty. The killed node and its standby both had one of the heaviest ranges.
+The log of moves showed three faults, whose fixes have been tested only in the planner and the simulation:
+
+- **Relief was too eager and too slow to end.** Five seconds under a quarter to spare were enough, which a flush can cause. Such nodes held all places while one with heavy steal made most writes late for 10 s, and two stayed out of the balancer when the surge filled all twelve.
+  It now needs under a fifth, goes to the worst first, and ends at once when it is not needed.
+- **An empty node took a database for any gain,** even with a sixth of its capacity, and lost it again. It now needs the usual gain.
+- **A pair of ranges was passed on** from node to node, for gains of 5 to 10%. That now needs 15%.

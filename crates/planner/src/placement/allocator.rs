@@ -283,13 +283,18 @@ fn gains(giver: &Share, taker: &Share, database: &Database, gain: f64) -> bool {
     let cost = database.cost;
     let high = (giver.cost.least - cost.least + cost.most) / giver.node.most_cores;
     let after = taker.level_with(cost.most);
-    let is_alone = giver.ranges.len() == 1;
-    if taker.ranges.is_empty() && !is_alone {
-        return after < giver.cost.most / giver.node.most_cores;
+    if taker.ranges.is_empty() && giver.ranges.len() > 1 {
+        return after < giver.cost.most / giver.node.most_cores * (1.0 - gain);
     }
+    // The fewer databases a giver has, the more a move only changes which node is the high one.
+    let excused = match giver.ranges.len() {
+        1 => 0.0,
+        2 => MARGIN,
+        _ => GAIN - MARGIN,
+    };
     (taker.node.has_room || database.place == Place::Wanted)
         && taker.level_with(0.0) < high * (1.0 - gain)
-        && after < high * (1.0 - gain + if is_alone { 0.0 } else { GAIN - MARGIN })
+        && after < high * (1.0 - gain + excused)
 }
 
 #[cfg(test)]
@@ -335,6 +340,12 @@ mod tests {
         let moves = allocate(&nodes([4.0; 4]), &databases, GAIN);
         assert_eq!(moves[0], (1, MemberId(3)));
         assert!((8..=10).contains(&moves.len()), "{moves:?}");
+    }
+
+    #[test]
+    fn a_pair_is_not_passed_on_for_a_small_gain_nor_to_an_empty_node_that_is_weak() {
+        assert_eq!(allocate(&nodes([4.0; 2]), &[on(0, 1.3), on(0, 1.0), on(1, 1.0)], GAIN), []);
+        assert_eq!(allocate(&nodes([4.0, 1.1]), &vec![on(0, 1.0); 4], GAIN), []);
     }
 
     #[test]

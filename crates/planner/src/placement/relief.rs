@@ -14,7 +14,10 @@ use super::{
     machines::{Machines, is_bottleneck},
 };
 
-/// A relieved member takes requests again once it has had more to spare than most for this long.
+/// About the share of its cores that relief frees. A member is relieved only if it has less than that to spare.
+const FREED: f64 = 0.2;
+/// A relieved member takes requests again at once if it would be about as well off as most, or else once it has had
+/// more to spare than they for this long.
 const RETURN_AFTER: Duration = Duration::from_secs(20);
 
 #[derive(Default)]
@@ -35,17 +38,19 @@ impl Relief {
         let mut needy = Vec::new();
         for (&id, _) in writers {
             let Some(machine) = machines.by_member.get(&id) else { continue };
-            let is_easy = machine.spare.recent > CALM.min(usual.recent * (1.0 + GAIN));
             let mut streak = self.0.get(&id).copied();
-            streak.take_if(|streak| streak.has_lasted(is_easy, RETURN_AFTER, now));
-            if streak.is_some() || is_bottleneck(machine.spare.recent, usual.recent) {
-                needy.push((id, streak, machine.spare.recent));
+            let unaided_spare = machine.spare.recent - if streak.is_some() { FREED } else { 0.0 };
+            let is_easy = machine.spare.recent > CALM.min(usual.recent * (1.0 + GAIN));
+            streak.take_if(|streak| {
+                unaided_spare >= usual.recent - FREED / 2.0
+                    || streak.has_lasted(is_easy, RETURN_AFTER, now)
+            });
+            let is_short = unaided_spare < FREED && is_bottleneck(unaided_spare, usual.recent);
+            if streak.is_some() || is_short && !self.0.contains_key(&id) {
+                needy.push((id, streak, unaided_spare));
             }
         }
-        // One that is relieved has more to spare for just that reason, so it keeps its place.
-        needy.sort_by(|(_, a_streak, a_spare), (_, b_streak, b_spare)| {
-            b_streak.is_some().cmp(&a_streak.is_some()).then(a_spare.total_cmp(b_spare))
-        });
+        needy.sort_by(|(.., a), (.., b)| a.total_cmp(b));
         let cordoned = gateways.filter(|(_, member)| member.cordon.is_some()).count();
         let places = (well.count() + cordoned) / (WELL_PER_ABSENT + 1);
         needy.truncate(places.saturating_sub(cordoned));

@@ -132,3 +132,17 @@ fn queries_that_queue_get_no_replica_on_a_machine_that_is_nearly_full() {
         assert_eq!(!bench.map().replicas.is_empty(), has_replicas);
     }
 }
+
+#[test]
+fn relief_goes_to_a_worse_member_when_places_are_short_and_ends_at_once_when_all_are_full() {
+    let mut bench = Bench::with_members(6);
+    bench.set_spare(|id| if id == 1 { 0.15 } else { 0.5 });
+    bench.run(seconds(2));
+    assert_eq!(bench.relieved(), [1]);
+    bench.set_spare(|id| [0.5, 0.15, 0.05, 0.5, 0.5, 0.5][id as usize]);
+    bench.run(seconds(2));
+    assert_eq!(bench.relieved(), [2]);
+    bench.set_spare(|_| 0.1);
+    bench.run(seconds(2));
+    assert_eq!(bench.relieved(), [0; 0]);
+}
