@@ -42,13 +42,13 @@ Adding labels during evaluation was the first idea, but the recorder reasons fro
 Two holes were found afterwards, both where rules share state.
 
 - Alerts of one name are kept together, and a new rule with `keep_firing_for` goes on with a removed namesake's. With a template for its team's label, a team's rule so took over another team's alert. It now takes only those within its selectors.
-- Whose group a request replaces was checked before the conditional write. Two teams that stored one namespace at once both got 202, six times of six. The check is now part of each attempt to write.
+- Whose group a request replaces was checked before the conditional write. Two teams that stored one namespace at once both got 202, six times of six. The check is now part of each attempt to write. By reading, a file and a lone group of one name can still both get 202 if they come at the same instant: the lone one stays.
 
 `source_tenants` is checked against its author at every evaluation, which an expired token cannot support. Such groups need listed credentials.
 
 ## Tokens
 
-`jsonwebtoken` checks signatures and standard claims. The `openidconnect` crate is for clients that log users in, which Treering does not do.
+`jsonwebtoken` checks signatures and standard claims. It is version 9, on `ring`, because 12 turns on features of `aws-lc-rs` and `zeroize` that rebuild the whole tree. That version ignores an `nbf` of the wrong type, which is checked here instead, and a `crit` header. It should be raised. The `openidconnect` crate is for clients that log users in, which Treering does not do.
 A claim's text enters a selector after parsing and as a literal, so a group named `team-.*` or `team-*` gets nothing.
 A provider's outage gives 503 and not 401 for an unknown key, since agents drop a batch on 401. A token with an unknown key waits for the next fetch, of which there is one a second at most. Refusing it in between would lose writes at each rotation.
 

@@ -119,7 +119,7 @@ fn write(url: &str, tenant: &str, services: &[usize], end: i64) {
 
         let labels = json!({"service_name": service, "tier": tier, "k8s_namespace_name": namespace, &secret: "x"});
         let lines = times().map(|(at, millis)| {
-            json!([nanos(millis), format!("who={service} {secret}_field={at}")])
+            json!([nanos(millis), format!("who={service} {secret}_field={at} order=7654321{at}")])
         });
         streams.push(json!({"stream": labels, "values": Vec::from_iter(lines)}));
 
@@ -171,6 +171,7 @@ const PROBES: &[&str] = &[
     "/loki/api/v1/query_range?query={tier=\"back\"} |= \"who\"",
     "/loki/api/v1/query_range?query=sum by (tier) (bytes_over_time({tier=~\".%2B\"}[1m]))&step=60",
     "/loki/api/v1/query_range?query=sum by (who) (count_over_time({tier=~\".%2B\"} | logfmt [1m]))&step=15",
+    "/loki/api/v1/query_range?query={tier=~\".%2B\"} |= \"order=76543213\"",
     "/loki/api/v1/labels?",
     "/loki/api/v1/label?",
     "/loki/api/v1/label/service_name/values?",
@@ -197,6 +198,7 @@ const PROBES: &[&str] = &[
     "/api/v2/search/tag/name/values?q={resource.tier=\"back\"}",
     "/api/metrics/query_range?q={} | count_over_time() by (resource.service.name)&step=60s&exemplars=0",
     "/api/metrics/query?q={} | max_over_time(duration)&exemplars=0",
+    "/api/metrics/query?q={} | compare({resource.tier=\"back\"}, 100)&exemplars=0",
     "/jaeger/api/services?",
     "/jaeger/api/services/bank-api/operations?",
     "/jaeger/api/operations?service=bank-api",
