@@ -165,3 +165,7 @@ Half of the founders acknowledged in time after 20 s, and the last after 45. Hal
 - **Fresh pages are a seventh of the surge's CPU.** The kernel's `post_alloc_hook` and `init_pages_in_batches` lead its profile, and two fifths of that is on the threads that fill the disk cache.
 - **In the surge, queries got 4 cores of 48** while 18% of the time was idle, and 71% of them failed.
 - **Queries fail more as the run goes on:** 9% in the ramp, 20% at the peak, and 41 to 52% from the slow machine on. Heavy queries grew from 5 to 15 cores.
+
+### The fifth run: 0b9bef3a
+
+**The question.** With the job in the key, the kernel putting writes first, locks that do not yield, and one message a tick, is the hot owner gone, and what takes its place? None of the four shows on one machine, whose nodes share their cores and have no tunnel.
