@@ -169,3 +169,31 @@ Half of the founders acknowledged in time after 20 s, and the last after 45. Hal
 ### The fifth run: 0b9bef3a
 
 **The question.** With the job in the key, the kernel putting writes first, locks that do not yield, and one message a tick, is the hot owner gone, and what takes its place? None of the four shows on one machine, whose nodes share their cores and have no tunnel.
+
+The same seed and load as the fourth, **on machines with AVX-512, so some of the gain is theirs.** The audit was exact, and no answer was wrong. **The acknowledgment p99 was 1.7 s, and 1.3% of the queries failed.** The nodes used 30,500 CPU-seconds.
+
+| Phase | Acknowledgments | Queries | Failed | Cores | Computing | Node's kernel time | Tunnel and interrupts | Stolen | Idle |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Cold start | 430; 6,850 | 135; 485 | 0 | 22 | 33 | 12 | 12 | 6 | 37 |
+| Steady | 351; 507 | 131; 281 | 0 | 16 | 28 | 5 | 11 | 4 | 52 |
+| Surge, on 12 | 439; 1,830 | 2,300; 7,380 | 2,713 | 27 | 44 | 13 | 17 | 5 | 22 |
+| 36 join | 327; 1,200 | 159; 3,660 | 162 | 58 | 23 | 8 | 14 | 2 | 54 |
+| Ramp | 338; 1,110 | 149; 4,180 | 536 | 63 | 27 | 6 | 14 | 3 | 50 |
+| Peak | 328; 478 | 138; 436 | 0 | 69 | 30 | 5 | 14 | 3 | 48 |
+| One is slow | 336; 1,800 | 148; 3,700 | 6 | 73 | 32 | 6 | 14 | 3 | 45 |
+| One is killed | 334; 617 | 148; 2,990 | 5 | 67 | 30 | 5 | 14 | 4 | 46 |
+| One is paused | 339; 2,110 | 163; 2,840 | 328 | 76 | 33 | 6 | 14 | 3 | 42 |
+| The load falls | 320; 399 | 132; 230 | 0 | 38 | 17 | 3 | 11 | 2 | 67 |
+| 35 leave | 389; 1,110 | 750; 6,670 | 2,397 | 30 | 18 | 4 | 9 | 3 | 66 |
+
+Half of the founders acknowledged in time after 20 s, and the last after 25. The added writers all logged after 10 s. Half of those that left took 8 s, and the last 18.
+
+The peak without a fault is inside both gates, for the first time. What is left comes in episodes, with over two fifths of the time idle around them:
+
+| Seconds | Event | Failed | Worst second's p99: acknowledgments; queries | What they waited for |
+| --- | --- | --- | --- | --- |
+| 0 to 20 | The cold start | 0 | 10,200; 1,230 | One table, on a machine that lost 19% to its host |
+| 150 to 170 | The surge meets 12 writers | 2,875 | 2,110; 8,030 | Cores. Queries got 7, and need 16 |
+| 220 to 270 | The ramp | 536 | 2,130; 7,010 | Two owners in turn |
+| 330, 420 and 480 | Each fault | 339 | 2,830; 7,190 | One or two nodes each time, probably the standby that took over with cold caches |
+| 560 to 600 | 35 leave | 2,397 | 1,470; 8,550 | Three of the 12 that stay, while flushes and compactions took 22 cores |
