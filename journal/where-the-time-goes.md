@@ -197,3 +197,7 @@ The peak without a fault is inside both gates, for the first time. What is left 
 | 220 to 270 | The ramp | 536 | 2,130; 7,010 | Two owners in turn |
 | 330, 420 and 480 | Each fault | 339 | 2,830; 7,190 | One or two nodes each time, probably the standby that took over with cold caches |
 | 560 to 600 | 35 leave | 2,397 | 1,470; 8,550 | Three of the 12 that stay, while flushes and compactions took 22 cores |
+
+### The sixth run: 573c6385
+
+**The question.** Lines and spans are now cheaper, compaction waits for spare cores, the disk cache passes the page cache, standbys have their files, and moves need a lasting gain. Do the episodes of the fifth run remain?
