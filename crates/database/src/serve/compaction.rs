@@ -296,7 +296,8 @@ impl Database {
                     taken.iter().all(|other| *other != job && !other.inputs.iter().any(is_input));
                 if is_free && running.len() < JOBS_PER_TABLE {
                     taken.push(job.clone());
-                    running.push(self.compact(signal, job));
+                    // The set keeps room for one of its futures even while it is empty.
+                    running.push(Box::pin(self.compact(signal, job)));
                 }
             }
             tokio::select! {
