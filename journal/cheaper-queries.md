@@ -37,6 +37,8 @@ Times are CPU ms, of builds without LTO on a busy machine, in turns. The two bui
 - Counters are added up only if they are whole numbers, so the sums are exact. A counter near zero is extrapolated less, and that difference is added for each series. Results agree with each series' own rate to 1e-13.
 - A task for each range, which [keeps caches warm](room-by-pace.md), added 12% to the tasks of 4 nodes with 4 ranges each.
 
+The next full run had the first three, with cheaper tables of lines and spans, on other machines. The peak took 12.8 cores, and the dearest kind 1.5. That misses the 10. An hour of history has not been measured again.
+
 ## Not built
 
 | Option | Why not |

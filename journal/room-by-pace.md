@@ -65,4 +65,5 @@ What was left were episodes: the surge on 12 nodes, a machine that lost half of 
 | Every query of an episode was late | A backlog was served oldest first for 8 s | Newest first once three queries are late |
 
 In a simulated surge of 1.3 times the capacity for 12 s, the queries that were late or refused fell from 2.8 times the excess to 0.9. The other three changes were not measured alone.
+On two real nodes at 400 queries a second, one was stopped for 90 ms of every 100 until its standby took over. No query failed, before or after these changes, and the p99 was 1,090 and 913 ms before, and 1,010 and 719 after. That is too few runs to show a gain.
 Waiting 12 s and not 8 before refusing halved that surge's refusals, but queries that needed a very slow worker then kept others from idle ones. It was not kept.

@@ -66,7 +66,7 @@ Four such shards would take 5.3 cores at the peak. That leaves out the small ser
 What is left is mostly a look at every series, and a look at every chain after each log record. By arithmetic the views of a quarter take 1.0 GB, which just fits their share of a 2 GiB cache.
 
 **What it costs.** A first fill evaluates 15 times the steps. In the calm first minute the cluster sums took 0.16 to 0.20 cores against 0.09 to 0.11, and the first hour of all errors took 1.2 to 1.8 s against 0.5.
-For a true quarter all fills come to about 140 CPU-s. A node that takes over a range pays that again, since nothing is handed over. Half of it is decoding, and half is evaluation.
+For a true quarter all fills come to about 140 CPU-s. A node that takes over a range pays that again, since nothing is handed over. Half of it is decoding, and half is evaluation. [Adding counters up first](cheaper-queries.md) has since made the evaluation cheaper.
 
 ## Wrong guesses
 
