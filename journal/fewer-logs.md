@@ -74,7 +74,17 @@ The reason is the gate. On separate machines at steady load, the slowest PUT of 
 after a further hop and a second wait to join it. By arithmetic that uses most of the 100 ms that the shorter tick gains. And a surge triples a host's 35 MB a second in and out, on links of about 110, in the very seconds in which
 its guests would have to move. While the incident misses its gate with twelve logs, that could only be a switch that stays off.
 
-Four writers of 12 cores make the same saving with no code: 20 PUTs a second, or $259. But each slot then has 5 MB, and a lost node is a quarter of the cluster. They have not been measured.
+Four writers of 12 cores make the same saving with no code: 20 PUTs a second, or $259. But each slot then has 5 MB, and a lost node is a quarter of the cluster.
+At half of Larkspur on one quiet machine, with its dashboards, three runs of each in turn:
+
+| | 12 writers of 2 cores | 4 of 6 |
+| --- | --- | --- |
+| Cores used | 8.3, 7.8, 8.2 | 6.8, 6.9, 6.5 |
+| Acknowledgment p99, ms | 417, 414, 416 | 422, 421, 424 |
+| Query p99, ms | 215, 209, 229 | 226, 220, 223 |
+| MB a second to owners | 53 | 43 |
+
+So four save a sixth of the CPU too. But loopback has no time for a slot's bytes, and neither a surge nor a loss was run.
 
 ## A cheaper class for final files
 

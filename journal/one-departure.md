@@ -42,16 +42,23 @@ A second trip for labels is just such a miss, so the two early departures for wa
 
 In the simulation, 24 busy gateways send 1.03 messages a pair and tick. The p50 and p99 are 273 and 327 ms with good clocks, and 302 and 366 with clocks that are up to 90 s apart.
 
-On real processes, 48 nodes shared 32 cores with 16 busy gateways, three runs of each build in turn (`experiments/write-priority/write_costs.py`). The load was too much for that machine: every run was still working off its cold start.
+On real processes, 48 nodes shared a quiet machine of 32 cores. Five gateways each had their share of the peak. Three runs of each build in turn (`experiments/write-priority/write_costs.py`).
+The new build also has the compact heads of messages and [the kernel's priority](write-priority.md), which does not act where nodes share their CPUs.
 
 | | Before | After |
 | --- | --- | --- |
-| `Write` calls a second | 20,400, 19,800, 21,600 | 12,200, 12,900, 12,700 |
-| Records a second | 1.8M, 1.5M, 4.7M | 4.8M, 4.5M, 4.7M |
-| Write threads' ns a record | 10,600, 12,300, 3,930 | 3,730, 3,950, 3,890 |
-| Acknowledgment p99, s | 24, 21, 8.8 | 13, 12, 11 |
+| `Write` calls a second | 5,820, 5,900, 5,870 | 3,020, 2,970, 3,070 |
+| `Vouch` and `Follow` calls | 565, 568, 566 | 946, 947, 943 |
+| Write threads' switches a second | 32,100, 33,500, 33,200 | 25,600, 25,700, 26,200 |
+| Write threads' ns a record | 5,180, 5,010, 4,870 | 4,340, 4,070, 4,320 |
+| The log threads' cores | 0.29, 0.27, 0.27 | 0.42, 0.41, 0.42 |
+| All cores | 8.8, 8.5, 8.1 | 8.4, 7.8, 8.2 |
+| Bytes to owners, over the log's | 1.10, 1.06, 1.07 | 1.00, 1.01, 0.98 |
+| Acknowledgment p99, ms | 388, 387, 387 | 340, 339, 339 |
 
-So the calls fell by two fifths. But the old build's best run cost no more CPU, and had a shorter tail. Its two bad runs also lost more time to the host. These runs show no gain in CPU.
+So half the calls save 15% of the write threads' CPU, and the further slots take back about half of that. Packets and system calls were not counted.
+
+My first comparison had 16 gateways, which was too much for that machine. Every run was still working off its cold start, with a p99 of 24, 21 and 8.8 s before, and 13, 12 and 11 s after. The old build's best run cost no more CPU than the new one's.
 
 At full size, one run each, **with a new key, new locks, [the kernel's priority](write-priority.md) and faster machines too,** so only the calls are surely this change's:
 
@@ -90,3 +97,12 @@ at a store that throttles. My first rule allowed one in every tick, which took t
 
 A request of ten lines took 207 to 254 µs of the write threads on a busy machine. By call graphs, a quarter of that is decoding, a quarter routing and encoding, and about a third HTTP and the runtime. Apart from zstd no function has 5%.
 So the wide shape's target of 1.5 times the plain one's CPU is **still missed**, and no single change would reach it.
+
+One run each of `experiments/overload/departures.py`, in ns of the write threads for a record. The build also has the new key and the changes to tables, and these small clusters keep their three departures.
+
+| | ns | Ratio | [Earlier](departures.md#figures) | Target |
+| --- | --- | --- | --- | --- |
+| Samples at 4, 96 and 480 ranges | 984, 1,084, 1,664 | 1.10 and 1.69 | 1.46 and 2.2 | 1.3 and 2 |
+| Plain and wide | 1,605, 5,860 | **3.7** | 2.2 | 1.5 |
+
+The last ratio rose because the plain shape's figure fell by a third. The first two fell because the figure for 4 ranges was a third higher than before, which may be the machine's noise: the other two are about as they were.

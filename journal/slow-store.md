@@ -28,4 +28,11 @@ The simulation, with 24 nodes and ten writes a second, each sent once (`sim::slo
 
 **Wrong guess:** that credit would recover by itself. The first failures take all of it, and each round trip that triples it lasts 6 s.
 
-A sender that gives up after 5 s is not helped. Real processes were not run.
+Eight real processes at a light load, one run each, from 15 to 45 s after the store turned slow. Both audits were exact.
+
+| | Attempts refused | Records stored | Senders' wait with retries: p50; p99 |
+| --- | --- | --- | --- |
+| Before | 321 of 327 | 7,000 | 20; 35 s |
+| After | 52 of 321 | 382,000 | 11.5; 22 s |
+
+**So a sixth is still refused there,** for a reason that was not traced. A sender that gives up after 5 s is not helped.

@@ -52,4 +52,15 @@ Six nodes of two cores on a quiet machine, with far more queries than fit, and s
 | Acknowledgment p99, ms | 5,570, 4,760, 426 | 591, 3,710, 448 |
 | Queries answered a second | 258, 118, 399 | 392, 255, 396 |
 
-The ranges overlap in both, so neither proves much. At full size the write threads' waiting at the peak fell from 72 threads to 29, and failed queries from 32% to 1.3%, but [much else changed too](one-departure.md#figures).
+The same with half the writes, and 1,000 queries a second:
+
+| | Before | After |
+| --- | --- | --- |
+| Write threads' wait over their CPU time | 1.05, 1.07, 1.08 | 0.98, 0.96, 0.98 |
+| Acknowledgment p99, ms | 414, 412, 410 | 413, 414, 418 |
+| Query p99, ms | 2,220, 2,150, 2,170 | 1,890, 2,010, 1,710 |
+| Failed queries, of 12,000 | 2,365, 3,491, 3,244 | 2,832, 2,308, 374 |
+
+At five times one core's capacity (`experiments/overload/goodput.py`, one run each, with other changes too), the steady tenant's p99 was 534 ms before and 477 after. Goodput was 148 and 131% of an estimated capacity, and flushes had 6 and 4 s.
+
+So alone it takes a little off the writes' waits and the queries' tail, and no gain in acknowledgments was shown. At full size the write threads' waiting at the peak fell from 72 threads to 29, and failed queries from 32% to 1.3%, but [much else changed too](one-departure.md#figures).
