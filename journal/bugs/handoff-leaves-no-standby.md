@@ -23,6 +23,9 @@ So the second gap matters more, and the detour opens it twice. The patch also fa
 
 **Since then,** a database that loses both goes to a warm replica, which its next standby is. The wait is then mostly the lease. Of 24 such simulations, 11 had no wait over 1.5 s, 12 had one of up to 3 s, and one of 3.6 s.
 
+A taker that was killed between its owner's release and the next map held writes for 3.51 s in one seed: the lease, a map, and ten round trips to claim the manifest and end two logs.
+So the coordinator now calls late members whose databases nobody else can serve, and a refused connection ends the lease at once. Silence does not, since a false alarm would cost a loading.
+
 **What should work,** and is not built: a third lease while a database moves, for the taker's next standby, with a token above the taker's. It may promote itself over either. The giver's reads then need the word of both,
 so this changes [fresh reads](../../docs/internals/protocol.md#fresh-reads), and belongs in the model of followers first.
 

@@ -5,9 +5,12 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 use bytes::Bytes;
 use futures::{
     FutureExt,
-    future::{BoxFuture, join_all, select_ok, try_join, try_join_all, try_join3},
+    future::{BoxFuture, join_all, select_ok, try_join, try_join_all, try_join4},
 };
-use tokio::{sync::oneshot, time::sleep};
+use tokio::{
+    sync::oneshot,
+    time::{sleep, timeout},
+};
 use treering_context::{Context, Lane, stopping, within};
 use treering_core::Result;
 use treering_map::{
@@ -15,7 +18,7 @@ use treering_map::{
     health::Probe,
     layout,
     message::Request,
-    timers::{CALL_TIMEOUT, HEARTBEAT_EVERY, PING_TIMEOUT},
+    timers::{CALL_TIMEOUT, HEARTBEAT_EVERY, PING_TIMEOUT, WITNESS_WAIT},
 };
 
 use super::Coordinator;
@@ -70,7 +73,13 @@ impl Coordinator {
     pub(super) async fn keep_checking_health(self: Arc<Self>) {
         let probes = [Probe::Latency, Probe::Write, Probe::Listing];
         let probing = try_join_all(probes.map(|probe| self.keep_probing(probe)));
-        let _ = try_join3(self.keep_judging(), self.keep_greeting(), probing).await;
+        let _ = try_join4(
+            self.keep_judging(),
+            self.keep_greeting(),
+            self.keep_calling_the_awaited(),
+            probing,
+        )
+        .await;
     }
 
     async fn keep_judging(&self) -> Result<()> {
@@ -112,6 +121,25 @@ impl Coordinator {
                 }
             };
             join_all(Vec::from_iter(newcomers.into_iter().map(greet))).await;
+            sleep(LOOK_EVERY * 2).await;
+        }
+    }
+
+    /// A database that no standby can take over need not wait out the lease of a process that has ended.
+    async fn keep_calling_the_awaited(&self) -> Result<()> {
+        let cx = &self.cx;
+        loop {
+            let map = cx.view.map();
+            let (awaited, called_at) =
+                self.with_roster(|roster, now| (roster.awaited(&map, now), now))?;
+            let call = async |id: MemberId| {
+                let ping = cx.exchange::<()>(&map.members[&id].address, &Request::Ping, None);
+                if let Ok(Err(_)) = timeout(WITNESS_WAIT, ping).await {
+                    let _ = self.with_roster(|roster, _| roster.note_refusal(id, called_at));
+                    self.news.notify_one();
+                }
+            };
+            join_all(Vec::from_iter(awaited.into_iter().map(call))).await;
             sleep(LOOK_EVERY * 2).await;
         }
     }

@@ -9,9 +9,9 @@ use std::{
 
 use treering_core::{DatabaseId, Timestamp, nanos};
 use treering_map::{
-    Cordon, Lease, Map, Member, MemberId, SettingsChange, Token,
+    Cordon, Lease, Map, Member, MemberId, Placement, SettingsChange, Token,
     heartbeat::{Heartbeat, HeartbeatReply, Lapses},
-    message::{BackedUp, LeaseReport, ScaleRequest, Target},
+    message::{BackedUp, LeaseReport, Progress, ScaleRequest, Target},
     timers::{FRESH_FOR, HEARTBEAT_EVERY, LEASE, LONGEST_LEASE, MAP_WRITE_GAP, SUSPECT_AFTER},
 };
 
@@ -50,6 +50,8 @@ pub struct Peer {
     pub lapses: Lapses,
     /// A call to it has got through.
     pub is_reachable: bool,
+    /// It has refused a connection since it was last heard, so its lease ends as soon as it is late.
+    has_refused: bool,
     /// When it was first heard.
     pub(super) joined_at: Duration,
     pub(super) judged: Judged,
@@ -223,6 +225,7 @@ impl Roster {
             steady_since: now,
             lapses: Lapses::default(),
             is_reachable: false,
+            has_refused: false,
             joined_at: now,
             judged: (&heartbeat).into(),
         });
@@ -239,6 +242,7 @@ impl Roster {
                 self.leavers_known_at = now + HEARTBEAT_EVERY;
             }
             peer.last = heartbeat;
+            peer.has_refused = false;
             peer.heard_at = now;
         }
         peer
@@ -261,12 +265,38 @@ impl Roster {
         let least = if now < self.inherited_lease.1 { self.inherited_lease.0 } else { LEASE };
         map.members.keys().filter(move |&&id| Some(id) != coordinator).map(move |&id| {
             let (since, timeout) = match (self.peers.get(&id), self.absent_since.get(&id)) {
+                (Some(peer), _) if peer.has_refused => (peer.heard_at, LATE_AFTER),
                 (Some(peer), _) => (peer.heard_at, peer.lapses.timeout(now).max(least)),
                 (None, Some(&since)) => (since, LEASE),
                 (None, None) => (self.unasked_since, least),
             };
             (id, since, since + timeout)
         })
+    }
+
+    /// The late members that hold a database which no other holder can serve, so that writes wait for their
+    /// leases to end. None if half of all are late, since this node may then be the one that is cut off.
+    pub fn awaited(&self, map: &Map, now: Duration) -> BTreeSet<MemberId> {
+        let late = self.silences(map, now).filter(|&(_, since, _)| now >= since + LATE_AFTER);
+        let late = BTreeSet::from_iter(late.map(|(id, ..)| id));
+        if late.is_empty() || late.len() * 2 >= map.members.len() {
+            return BTreeSet::new();
+        }
+        let is_unserved = |database: &Placement| {
+            database.holding.leases().all(|lease| {
+                let progress = self.report(database.id, lease).map(|report| report.progress);
+                late.contains(&lease.member) || progress == Some(Progress::HandedOver)
+            })
+        };
+        let leases = map.awake().filter(is_unserved).flat_map(|database| database.holding.leases());
+        leases.map(|lease| lease.member).filter(|id| late.contains(id)).collect()
+    }
+
+    /// Takes in that a member refused a call which was made at `called_at`. No delay explains that.
+    pub fn note_refusal(&mut self, id: MemberId, called_at: Duration) {
+        if let Some(peer) = self.peers.get_mut(&id) {
+            peer.has_refused = peer.arrived_at < called_at;
+        }
     }
 
     /// How long the next write should wait for late members to be heard or lost, and whether one is

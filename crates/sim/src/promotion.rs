@@ -349,6 +349,19 @@ fn an_owner_its_standby_and_the_coordinator_are_replaced_by_one_map() {
 }
 
 #[test]
+fn no_write_waits_over_3_s_when_an_owner_is_killed_with_its_standby() {
+    let scenario = async |seed| {
+        let cluster = Cluster::with_standbys(seed, 9).await;
+        let world = &cluster.world;
+        let lost = <[usize; 2]>::from(world.pair(1));
+        cluster
+            .ride(&lost, seconds(4), || lost.iter().for_each(|&at| world.hosts()[at].kill()))
+            .await
+    };
+    assert!(worst_of("killed with its standby", scenario) <= seconds(3));
+}
+
+#[test]
 fn a_store_that_is_slow_for_all_promotes_nobody() {
     for seed in 0..SEEDS / 4 {
         simulate(async {
