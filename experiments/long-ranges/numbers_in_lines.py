@@ -28,7 +28,9 @@ PATH = "/loki/api/v1/query_range"
 
 
 def main():
-    binary, folder, port = sys.argv[1], sys.argv[2], int(sys.argv[3])
+    binary = sys.argv[1]
+    folder = sys.argv[2]
+    port = int(sys.argv[3])
     seconds = 60 * int(sys.argv[4]) if len(sys.argv) > 4 else 2400
     start = int(time.time()) // 86400 * 86400 - 86400
     window = {"start": start, "end": start + seconds, "limit": 1000}

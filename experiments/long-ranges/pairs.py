@@ -85,7 +85,9 @@ def send(server, start, day):
 
 
 def main():
-    binary, folder, port = sys.argv[1], sys.argv[2], int(sys.argv[3])
+    binary = sys.argv[1]
+    folder = sys.argv[2]
+    port = int(sys.argv[3])
     end = int(time.time()) // DAY * DAY
     start = end - DAYS * DAY
     if not os.path.exists(folder):

@@ -31,7 +31,9 @@ SELECTORS = [
 
 
 def main():
-    binary, folder, port = sys.argv[1], sys.argv[2], int(sys.argv[3])
+    binary = sys.argv[1]
+    folder = sys.argv[2]
+    port = int(sys.argv[3])
     start = int(time.time()) // 86400 * 86400 - 86400
     if not os.path.exists(folder):
         with node(binary, folder, port, "0ms", *FLAGS) as server:

@@ -25,8 +25,9 @@ Or a query could treat a change of source as a gap in a counter, which would als
 `increase` over 12 s gave 4,868, where the two counters had grown by 12. So it also merges series that are too far apart in time to collide here.
 A second check, with 2.34, stored 10, 904, 11, 905 and so on, also with no warning, and gave 5,616 for 12. No Prometheus 3 was at hand.
 
-**So it is not listed as a known issue.** The reference has a false step at every scrape, in silence. Here there is one at a cutover, and one of the two senders is told of each refused sample, before and after.
+**So it is milder than in Prometheus.** The reference has a false step at every scrape, in silence. Here there is one at a cutover, and one of the two senders is told of each refused sample, before and after.
 A flag in the seed for a series that is contested was also weighed. It tells a rival from a successor, but refusals are not stored, so it would be lost at the very takeovers in question.
 
-**Tests.** `one_source_is_still_refused_after_a_cutover` and `one_source_is_still_refused_after_a_takeover_that_misses_the_last_sample` check that the two never take turns. They were expected failures, which asked for the first source.
+**Tests.** `one_source_is_still_refused_after_a_cutover` and `one_source_is_still_refused_after_a_takeover_that_misses_the_last_sample` check that the two never take turns.
+`known_issue_a_series_keeps_its_source_at_a_cutover` and `known_issue_a_series_keeps_its_source_at_a_takeover_that_misses_its_last_sample` ask for the first source, and are expected to fail.
 `a_series_keeps_its_source_at_a_takeover_that_meets_its_last_sample` has the table's first row.

@@ -81,9 +81,9 @@ pub struct MachineUse {
     /// while they wait for one, which they also do in bursts and wake-ups on a machine that is partly idle.
     /// These cores are taken off that need.
     pub unused_cores: f64,
-    /// This process has had more of them than all others together.
+    /// This process has had more of the allowed CPUs than all others together.
     pub is_main_user: bool,
-    /// They are no more than its cores, so it has no quota or `--cores` to keep within.
+    /// The allowed CPUs are no more than the node's cores, so there is no quota or `--cores` to keep within.
     pub has_every_cpu: bool,
 }
 

@@ -22,7 +22,7 @@ const SPREAD: u64 = 0x9e37_79b9_7f4a_7c15;
 #[derive(Clone, Copy, PartialEq)]
 enum Sort {
     Whole,
-    /// It follows a point.
+    /// Digits that follow a decimal point.
     Fraction,
     /// Seconds to nanoseconds since 1970, from 2017 to 2033.
     Time,

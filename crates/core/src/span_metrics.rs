@@ -8,7 +8,7 @@ use crate::{Error, METRIC_NAME, Matcher, Result};
 
 /// As in Tempo, a series is there for this long after its last span, with a rate of zero.
 pub const STALE_AFTER: Duration = Duration::from_secs(15 * 60);
-/// Those that `traces_spanmetrics_*` have besides their dimensions.
+/// The labels that `traces_spanmetrics_*` have besides their dimensions.
 const FIXED_LABELS: [&str; 5] = ["service", "span_name", "span_kind", "status_code", "le"];
 const MAX_DIMENSIONS: usize = 16;
 const MAX_BUCKETS: usize = 64;

@@ -47,7 +47,7 @@ pub enum Prefilter {
     /// The line has these six or more digits, with no ASCII letter or digit beside them.
     Number {
         digits: String,
-        /// Otherwise no point comes just before them.
+        /// Whether a decimal point may come just before the digits.
         may_follow_point: bool,
     },
 }

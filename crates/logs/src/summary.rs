@@ -29,7 +29,7 @@ pub(crate) struct Summary {
     /// Only the last file of a run has a rollup. It is stored after the rest, since format 2 has none.
     #[serde(skip)]
     pub rollup: Rollup,
-    /// It is stored after the rollup, since earlier releases have none.
+    /// The index of numbers is stored after the rollup, since earlier releases have none.
     #[serde(skip)]
     pub numbers: Option<NumberIndex>,
 }

@@ -229,7 +229,7 @@ pub struct Map {
     #[serde(default)]
     pub policy: crate::policy::PolicyState,
     pub max_future: Duration,
-    /// It is chosen when the map is created, and never changes.
+    /// The scheme is chosen when the map is created, and never changes.
     #[serde(default = "KeyScheme::of_earlier_releases")]
     pub key_scheme: KeyScheme,
     pub ranges_per_writer: u32,

@@ -286,7 +286,7 @@ pub struct ParsedPart<'a> {
     pub groups: Vec<(Range<usize>, u64)>,
     pub labelled: Vec<Labelled>,
     pub symbols: Symbols,
-    /// Those symbols as they came.
+    /// The labels of `symbols`, still coded as they came.
     pub coded_labels: Vec<CodedLabels<'a>>,
     pub rows: Vec<Row>,
     /// Each with its position in `labelled`.

@@ -21,7 +21,7 @@ pub struct Basis(u64);
 /// The databases, on a node whose map has reached a query's [`Basis`].
 pub struct Reading {
     node: Node,
-    /// Those that its task was to read.
+    /// The keys that the task was to read.
     keys: KeySet,
     /// The owners are busy, so followers are asked for unflushed records first.
     pub spares_owners: bool,

@@ -22,7 +22,7 @@ const RECENT: Duration = Duration::from_secs(300);
 const LOOK_EVERY: Duration = Duration::from_millis(250);
 /// Files are copied ahead while the node has had this share of its cores to spare for a second.
 const SPARE_TO_COPY: f32 = 0.4;
-/// Their pace for each core, which takes a twentieth of it on a virtual network.
+/// The pace of copying ahead, for each core. That takes a twentieth of the core on a virtual network.
 const BYTES_PER_SECOND: f32 = 8e6;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]

@@ -128,7 +128,7 @@ impl Worker {
         encode_reply(result.flatten(), query.stats(), budget.credit())
     }
 
-    /// It must come before the task can join another's run, which then has the task's map and proof too.
+    /// Reaches the task's map. This must come before the task can join another's run, which then has the task's map and proof too.
     pub(super) async fn reading(&self, assignment: &Assignment) -> Result<Reading> {
         let mut reading = self.node.reading(assignment.basis, &assignment.keys).await?;
         reading.spares_owners = assignment.is_moved;

@@ -41,6 +41,15 @@ fn a_request_that_waits_for_48_logs_is_acknowledged_in_time() {
     assert!(puts < 4.2);
 }
 
+#[test]
+fn at_the_default_interval_48_logs_acknowledge_in_time_with_ten_puts_a_second_each() {
+    let interval_millis = Config::new("").log_interval.as_millis() as u64;
+    let (median, p99, puts) = acknowledgment(48, interval_millis, 2_000_000);
+    println!("48 writers: p50 {median:?}, p99 {p99:?}, {puts:.2} PUTs a second each");
+    assert!(median <= Duration::from_millis(350) && p99 <= Duration::from_millis(500));
+    assert!(puts < 10.5);
+}
+
 /// The median and 99th percentile of acknowledgment, and the messages that a gateway sends one
 /// writer in a tick, when each gateway has nine requests a tick, as Larkspur's have on 48 nodes.
 fn busy_gateways(

@@ -38,7 +38,7 @@ pub struct Args {
     /// The source's S3 endpoint.
     #[arg(long, value_name = "URL")]
     from_endpoint: Option<String>,
-    /// Likewise for the target.
+    /// As `--from-env`, for the target.
     #[arg(long, value_name = "FILE")]
     to_env: Option<PathBuf>,
     /// The target's S3 region.

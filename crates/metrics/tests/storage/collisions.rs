@@ -228,14 +228,23 @@ async fn a_series_keeps_its_source_at_a_takeover_that_meets_its_last_sample() {
     assert_eq!(refused_after_a_takeover(1, false).await, [0], "from the newest file");
 }
 
-/// It can be either, as the manual says. Prometheus would store both.
+/// The refused source can be either, as the manual says. Prometheus would store both.
 #[tokio::test]
 async fn one_source_is_still_refused_after_a_takeover_that_misses_the_last_sample() {
     assert_eq!(refused_after_a_takeover(40, false).await.len(), 1);
 }
 
 #[tokio::test]
-async fn one_source_is_still_refused_after_a_cutover() {
+#[should_panic = "the refused source has taken the series"]
+async fn known_issue_a_series_keeps_its_source_at_a_takeover_that_misses_its_last_sample() {
+    let refused = refused_after_a_takeover(40, false).await;
+    assert_ne!(refused, [1], "the refused source has taken the series");
+    assert_eq!(refused, [0]);
+}
+
+/// One source is stored and a second refused, and then an epoch begins. Returns the rows refused of the
+/// next two samples, of which the second source's is first.
+async fn refused_after_a_cutover() -> Vec<u32> {
     let before = seeds::START_MS - 1000;
     let old = local().await;
     assert_eq!(send(&old, &[(of_user(1), before, 7.0), (of_user(2), before, 900.0)]).await, [1]);
@@ -246,5 +255,18 @@ async fn one_source_is_still_refused_after_a_cutover() {
     let after = before + 15_000;
     let samples = batch_of(&[(of_user(2), after, 901.0), (of_user(1), after, 8.0)]);
     let (outcome, _) = seeds::send(&new, samples.encode(&[0, 1], &[0, 1])).await;
-    assert_eq!(outcome.refusals.rows.len(), 1);
+    outcome.refusals.rows
+}
+
+#[tokio::test]
+async fn one_source_is_still_refused_after_a_cutover() {
+    assert_eq!(refused_after_a_cutover().await.len(), 1);
+}
+
+#[tokio::test]
+#[should_panic = "the refused source has taken the series"]
+async fn known_issue_a_series_keeps_its_source_at_a_cutover() {
+    let refused = refused_after_a_cutover().await;
+    assert_ne!(refused, [1], "the refused source has taken the series");
+    assert_eq!(refused, [0]);
 }

@@ -10,7 +10,7 @@ use treering_map::message::Receipt;
 
 /// A part that misses a tick this short is still in time with the next. So one message a tick will do.
 const SHORT_TICK: Duration = Duration::from_millis(100);
-/// That message leaves to arrive this long before the tick.
+/// The one message of a short tick leaves to arrive this long before the tick.
 const ONLY_LEAD: [Duration; 1] = [Duration::from_millis(30)];
 /// Before a longer tick, messages leave to arrive this long before it. The first has most of the parts, and time for a
 /// hiccup. The second has time for a second trip. The parts of the third have waited so little that

@@ -43,7 +43,7 @@ pub(crate) struct Loads {
     pub(super) machines: Machines,
     /// Each database's share of its epoch's lasting cost, which a surge or a stall of all leaves as it was.
     shares: BTreeMap<DatabaseId, Extent>,
-    /// That cost, by epoch.
+    /// Each epoch's lasting cost.
     totals: BTreeMap<u32, f64>,
     updated_at: Option<Duration>,
 }

@@ -24,7 +24,7 @@ const RETURN_AFTER: Duration = Duration::from_secs(20);
 pub(super) struct Relief(BTreeMap<MemberId, Streak>);
 
 impl Relief {
-    /// Those that an earlier coordinator relieved.
+    /// Starts with the members that an earlier coordinator relieved.
     pub fn on(map: &Map) -> Self {
         let relieved = map.members.iter().filter(|(_, member)| member.is_relieved);
         Self(relieved.map(|(&id, _)| (id, Streak::default())).collect())

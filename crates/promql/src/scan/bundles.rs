@@ -34,7 +34,7 @@ pub struct Bundles {
     charge: Charge,
 }
 
-/// Those of one group.
+/// The bundled series of one group.
 #[derive(Default)]
 struct Bundle {
     group: usize,

@@ -13,7 +13,7 @@ use crate::{Value, values::label_bytes};
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub enum RawKind {
     Unknown,
-    /// It will take each fall for a restart.
+    /// The reader will take each fall for a restart.
     Counter,
 }
 

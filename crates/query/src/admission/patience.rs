@@ -13,7 +13,7 @@ const BURST: Duration = Duration::from_secs(8);
 const PATIENCE: Duration = Duration::from_millis(800);
 /// A worker is slower to refuse, or it would hide an overload from the queriers.
 const PATIENCE_OF_WORKER: Duration = Duration::from_millis(1200);
-/// So many late queries are a backlog. Fewer may only have been unlucky.
+/// This many late queries are a backlog. Fewer may only have been unlucky.
 const BACKLOG: usize = 3;
 /// A query is late from half of its patience on, and is then looked at this often.
 const CHECK_EVERY: Duration = Duration::from_millis(100);

@@ -89,7 +89,7 @@ impl Decided {
 #[derive(Clone, Copy)]
 pub struct Editor<'a> {
     pub author: Option<&'a str>,
-    /// They may replace and delete only the groups within this.
+    /// The editor may replace and delete only the groups within this confinement.
     pub confinement: &'a Confinement,
     pub now_ms: &'a (dyn Fn() -> i64 + Sync),
 }

@@ -8,7 +8,7 @@ use treering_core::Result;
 use super::{cursor::zigzag, damaged};
 
 const WORD: u32 = u64::BITS;
-/// So many bits can be read at once from any position.
+/// This many bits can be read at once from any position.
 const MAX_READ: u32 = WORD - 8;
 const ORDER_OF_ORDERS: u32 = 1;
 

@@ -76,7 +76,7 @@ impl Bucket {
         self.url.scheme() == "s3"
     }
 
-    /// That of an S3-compatible store. Two of those may have buckets of the same name.
+    /// The endpoint of an S3-compatible store. Two such stores may have buckets of the same name.
     pub fn endpoint(&self) -> Option<String> {
         endpoints_of(&self.s3_builder()).filter(|_| self.is_s3())
     }

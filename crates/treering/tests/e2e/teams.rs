@@ -327,7 +327,7 @@ fn every_way_of_reading_files_is_confined() {
     });
 }
 
-/// So a new route fails this test until it is probed above, or is closed to confined readers.
+/// A new route fails this test until it is probed above, or is closed to confined readers.
 #[test]
 fn each_route_that_admits_a_confined_reader_is_probed() {
     let cluster = start(1, &[]);

@@ -22,7 +22,7 @@ pub enum Choice {
     Replica(usize),
     /// No replica has a value in the window.
     Empty,
-    /// It takes the times of all samples to tell.
+    /// Only the times of all samples can tell which replica is chosen.
     Open,
 }
 

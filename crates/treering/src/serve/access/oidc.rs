@@ -25,7 +25,7 @@ use super::{
 const LEEWAY_SECS: u64 = 90;
 /// Checking a signature and mapping claims costs more than a small write does.
 const REMEMBERED_TOKENS: usize = 4096;
-/// Those with a public key. With a shared secret, whoever can check a token can make one.
+/// The algorithms with a public key. With a shared secret, whoever can check a token can make one.
 const ALGORITHMS: [Algorithm; 9] = {
     use Algorithm::*;
     [RS256, RS384, RS512, PS256, PS384, PS512, ES256, ES384, EdDSA]
@@ -60,7 +60,7 @@ pub struct Provider {
 struct Verified {
     identity: Arc<Identity>,
     expires_secs: u64,
-    /// It is checked again once the provider's keys are others.
+    /// The token is checked again once the provider's keys have changed.
     keys: Weak<[Key]>,
 }
 
