@@ -153,9 +153,8 @@ async fn nor_do_hourly_summaries_whether_or_not_a_graph_has_their_edges() {
             let timing = Timing::range(0, 70 * HOUR, step);
             let whole = ask(&fresh, text, timing).await.1;
             let thinned = ask(&compacted, text, timing).await.1;
-            println!("{text}: {} of {} samples", thinned.records_scanned, whole.records_scanned);
             // A summary keeps 14 to 16 of a half hour's 300 samples.
-            assert!(thinned.records_scanned * 15 < whole.records_scanned, "{text}: {thinned:?}");
+            assert!(thinned.records_scanned * 19 < whole.records_scanned, "{text}: {thinned:?}");
         }
     }
 }
