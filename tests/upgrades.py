@@ -27,7 +27,7 @@ from lab import STORE_URL, Lab, call, new_lab, until_ok
 
 FLAGS = ("--flush-interval", "5s")
 START = int(time.time()) - 3600
-KINDS = ["samples", "fine", "coarse", "keyed", "live", "spans"]
+KINDS = ["samples", "fine", "coarse", "keyed", "live", "spans", "zoned_samples", "zoned_lines"]
 LONGEST_PAUSE_SECONDS = 15
 # The time of each `live` line, which is that of its first attempt.
 LIVE_NANOS: dict[int, str] = {}
@@ -43,23 +43,30 @@ def makes_backups(binary: str) -> bool:
     return "backup" in subprocess.check_output([binary, "--help"], text=True).split()
 
 
-def remote_write(number: int) -> bytes:
+def zone_labels(kind: str, number: int) -> dict[str, str]:
+    """To earlier releases this label is like any other, and must not move a key in their buckets."""
+    return {"treering_zone": "abcd"[number % 4]} if kind.startswith("zoned") else {}
+
+
+def remote_write(kind: str, number: int) -> bytes:
     def field(tag: int, value: bytes) -> bytes:
         return bytes([tag << 3 | 2, len(value)]) + value
 
     millis = START * 1000 + number
     varint = bytes(millis >> 7 * at & 127 | (at < 5) << 7 for at in range(6))
     sample = b"\x09" + struct.pack("<d", number) + b"\x10" + varint
-    plain = field(1, field(1, field(1, b"__name__") + field(2, b"samples")) + field(2, sample))
+    labels = {"__name__": kind} | zone_labels(kind, number)
+    pairs = (field(1, name.encode()) + field(2, value.encode()) for name, value in labels.items())
+    plain = field(1, b"".join(field(1, pair) for pair in pairs) + field(2, sample))
     # This is Snappy's block of one literal.
-    return bytes([len(plain), len(plain) - 1 << 2]) + plain
+    return bytes([len(plain), 60 << 2, len(plain) - 1]) + plain
 
 
 def request(kind: str, number: int) -> tuple[str, bytes, dict[str, str]]:
     """The path, body and headers that write the record with this number."""
-    if kind == "samples":
+    if kind.endswith("samples"):
         headers = {"Content-Type": "application/x-protobuf", "Content-Encoding": "snappy"}
-        return "/api/v1/write", remote_write(number), headers
+        return "/api/v1/write", remote_write(kind, number), headers
     headers = {"Content-Type": "application/json"}
     # Two deltas share each millisecond, so that one has to move.
     nanos = str(START * 10**9 + number * 500_000 + 7)
@@ -85,7 +92,8 @@ def request(kind: str, number: int) -> tuple[str, bytes, dict[str, str]]:
         headers |= {"Idempotency-Key": str(number)} if kind == "keyed" else {}
         line = [nanos if kind == "fine" else str((START + number // 10) * 10**9), str(number)]
         path = "/loki/api/v1/push"
-        body = {"streams": [{"stream": {"app": kind}, "values": [line]}]}
+        labels = {"app": kind} | zone_labels(kind, number)
+        body = {"streams": [{"stream": labels, "values": [line]}]}
     return path, json.dumps(body).encode(), headers
 
 
@@ -98,7 +106,7 @@ def stored(port: int, kind: str) -> list[int]:
     if kind == "spans":
         traces = json.loads(ask("/api/search", q="{}")).get("traces", [])
         return [int(own["traceID"], 16) for own in traces for _ in own["spanSets"][0]["spans"]]
-    if kind in ("samples", "deltas"):
+    if kind in ("samples", "zoned_samples", "deltas"):
         reply = ask("/api/v1/query", query=f"{kind}[2h]")
     else:
         reply = ask("/loki/api/v1/query_range", query=f'{{app="{kind}"}}')
