@@ -9,7 +9,8 @@ That entry rejected keys by zone, since a retry through another zone would be st
 
 | Question | Options | Choice |
 | --- | --- | --- |
-| Which label | One that is named when the cluster is founded, or a fixed new name | **`treering_zone`.** The key then follows from the labels alone, so files of lines need no setting to be read, and any bucket can take it up at any time. The price is a new label, whose series are new once |
+| Which label | One that is named when the cluster is founded, or a fixed new name | **`treering_zone`.** The key then follows from the labels, and a bucket can take it up at any time. The price is a new label, whose series are new once |
+| Which buckets | All, or only those keyed `by-job` | **Only `by-job`.** At first it counted in all. But to earlier releases it is an ordinary label, which an agent may get before the upgrade, and three in four of such keys then moved under their stored records. `tests/upgrades.py` now sends it. A file of lines marks the streams that lie in their zone, so it still needs no setting to be read |
 | Which quarter | A list of zones in the map, a hash, or the name's last character | **The last character.** Three hashes collide in five cases of eight. Clouds end their zones' names in consecutive letters or digits. Two zones that collide only share a quarter |
 | When the planner heeds it | A flag, always, or on evidence | **On evidence:** each gateway reports the share of its requests that lie in its zone's quarter. Always would move ranges back after each failover for nothing. A new cluster is dealt by zone anyway, or two thirds of its ranges would move in the cold start |
 | How | A cost inside the allocator, or one deal for each zone | **One deal for each zone,** by the same allocator. Among even nodes no single move pays, so a cost would never bring a range back |

@@ -8,7 +8,7 @@
 //! | `ByName` | 2 of the labels' hash, 30 of the name's |
 //! | `ByJob` | 2 of the target's, 30 of the name's, of which the job's *class* flips up to the first 4 |
 //!
-//! Under either, a [`ZONE_LABEL`] decides the first two bits.
+//! Under `ByJob`, a [`ZONE_LABEL`] decides the first two bits, of a stream's key too.
 
 use std::{collections::BTreeSet, fmt, str::FromStr};
 
@@ -83,7 +83,7 @@ impl KeyScheme {
     #[inline]
     pub fn series_key(self, tenant_seed: u64, labels: &KeyLabels<'_>, labels_hash: u64) -> Key {
         if self == Self::ByName {
-            return Key::named(tenant_seed, labels.name, labels_hash).in_zone(labels.zone);
+            return Key::named(tenant_seed, labels.name, labels_hash);
         }
         let target_hash = labels.target_hash().unwrap_or(labels_hash);
         // No selector can name a missing job, so such series spread as widely as their name allows.
@@ -93,6 +93,18 @@ impl KeyScheme {
         };
         let family = unsalted_family(tenant_seed, labels.name, job_hash);
         Key(target_hash & SALT_MASK | family | labels_hash & SPREAD_MASK).in_zone(labels.zone)
+    }
+
+    /// Whether a [`ZONE_LABEL`] moves a key. Earlier releases may have stored it as an ordinary label.
+    #[inline]
+    pub fn heeds_zones(self) -> bool {
+        self != Self::ByName
+    }
+
+    /// The keys that a selector's series can have under any scheme.
+    pub(crate) fn series_keys_of_any(tenant: &Tenant, matchers: &[Matcher]) -> KeySet {
+        let each = Self::NAMES.iter().map(|(scheme, _)| scheme.series_keys(tenant, matchers));
+        each.fold(KeySet::default(), |all, keys| all.union(&keys))
     }
 
     /// The keys of the series that a selector can match.
@@ -225,15 +237,30 @@ mod tests {
     #[test]
     fn a_zone_decides_the_quarter_and_selectors_still_cover_it() {
         let zones = ["eu-west-1d", "eu-west-1a", "eu-west-1b", "eu-west-1c"];
-        for (scheme, _) in KeyScheme::NAMES {
-            for (quarter, zone) in (0..).zip(zones) {
-                for pod in 0..20 {
-                    let key =
-                        key(scheme, &format!("__name__=a_sum job=j pod={pod} {ZONE_LABEL}={zone}"));
-                    assert_eq!(key.0 >> SALT_SHIFT, quarter);
-                    assert!(keys(scheme, "a_sum", "j").contains(key));
-                }
+        for (quarter, zone) in (0..).zip(zones) {
+            for pod in 0..20 {
+                let series = format!("__name__=a_sum job=j pod={pod} {ZONE_LABEL}={zone}");
+                let key = key(KeyScheme::ByJob, &series);
+                assert_eq!(key.0 >> SALT_SHIFT, quarter);
+                assert!(keys(KeyScheme::ByJob, "a_sum", "j").contains(key));
             }
+        }
+    }
+
+    #[test]
+    fn by_name_a_zone_moves_no_key_that_an_earlier_release_gave() {
+        for zone in ["a", "b", "c", "d"] {
+            let labels = KeyLabels { name: "up", zone, ..KeyLabels::default() };
+            assert_eq!(KeyScheme::ByName.series_key(1, &labels, 7), Key::named(1, "up", 7));
+        }
+    }
+
+    #[test]
+    fn a_query_that_was_told_no_scheme_misses_no_series() {
+        let matchers = [Matcher::equal(METRIC_NAME, "a_bucket"), Matcher::equal(JOB_LABEL, "j")];
+        let sought = crate::Query::default().series_keys(&matchers);
+        for (scheme, _) in KeyScheme::NAMES {
+            assert!(sought.contains(key(scheme, "__name__=a_bucket job=j pod=p")), "{scheme}");
         }
     }
 

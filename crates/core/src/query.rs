@@ -15,8 +15,8 @@ use serde::{Deserialize, Serialize};
 use treering_budget::{Account, Rank, Task, Topic};
 
 use crate::{
-    Confinement, DatabaseId, Error, KeyScheme, Labels, Matcher, Result, Selectors, TENANT_LABEL,
-    Tenant, Timestamp,
+    Confinement, DatabaseId, Error, KeyScheme, KeySet, Labels, Matcher, Result, Selectors,
+    TENANT_LABEL, Tenant, Timestamp,
 };
 
 const DISPLACED: &str = "original_";
@@ -105,7 +105,7 @@ pub struct Query {
     is_member: bool,
     confinement: Confinement,
     limits: QueryLimits,
-    key_scheme: KeyScheme,
+    key_scheme: Option<KeyScheme>,
     usage: Arc<Usage>,
 }
 
@@ -148,13 +148,12 @@ impl Drop for Usage {
 
 impl Query {
     pub fn new(tenant: Tenant, limits: QueryLimits) -> Self {
-        let key_scheme = KeyScheme::default();
         Self {
             tenant,
             is_member: false,
             confinement: Confinement::default(),
             limits,
-            key_scheme,
+            key_scheme: None,
             usage: Arc::default(),
         }
     }
@@ -162,11 +161,16 @@ impl Query {
     /// The same query, of a cluster with this scheme.
     #[must_use]
     pub fn keyed(self, key_scheme: KeyScheme) -> Self {
-        Self { key_scheme, ..self }
+        Self { key_scheme: Some(key_scheme), ..self }
     }
 
-    pub fn key_scheme(&self) -> KeyScheme {
-        self.key_scheme
+    /// The keys of the series that a selector can match. A query that was not [`Self::keyed`] looks
+    /// wherever any scheme puts them.
+    pub fn series_keys(&self, matchers: &[Matcher]) -> KeySet {
+        match self.key_scheme {
+            Some(scheme) => scheme.series_keys(&self.tenant, matchers),
+            None => KeyScheme::series_keys_of_any(&self.tenant, matchers),
+        }
     }
 
     /// Stands for the query whose task is running, where only its account is known.

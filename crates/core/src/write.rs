@@ -97,9 +97,7 @@ pub trait Sink: Send + Sync + 'static {
     }
 
     /// The scheme by which its batches must be keyed. It never changes.
-    fn key_scheme(&self) -> crate::KeyScheme {
-        crate::KeyScheme::default()
-    }
+    fn key_scheme(&self) -> crate::KeyScheme;
 
     /// The policy by which to decode a request that has just arrived, if this has one.
     async fn policy_for_write(&self) -> Result<Option<WritePolicy>> {

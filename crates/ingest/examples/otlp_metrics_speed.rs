@@ -17,7 +17,7 @@ use opentelemetry_proto::tonic::{
 };
 use prost::Message;
 use tower::ServiceExt;
-use treering_core::{Batch, Refusals, Result, Sink, Tenant, Timestamp};
+use treering_core::{Batch, KeyScheme, Refusals, Result, Sink, Tenant, Timestamp};
 use treering_ingest::{Config, Ingest};
 
 #[global_allocator]
@@ -33,6 +33,10 @@ struct Nowhere;
 
 #[async_trait]
 impl Sink for Nowhere {
+    fn key_scheme(&self) -> KeyScheme {
+        KeyScheme::default()
+    }
+
     async fn write(&self, _: Arc<dyn Batch>) -> Result<Refusals> {
         Ok(Refusals::default())
     }

@@ -106,7 +106,7 @@ impl<'a> Lines<'a> {
         identity: Identity,
         is_first: bool,
     ) -> Self {
-        let mut batch = LogBatchBuilder::new(context.tenant);
+        let mut batch = LogBatchBuilder::keyed(context.tenant, context.key_scheme);
         batch.reserve(body_bytes);
         Self {
             context,

@@ -392,7 +392,8 @@ impl<'a> Samples<'a> {
             let exemplar = Exemplar { series, labels: owned(labels), value };
             let stream = exemplar.stream();
             let line = exemplar.line();
-            let new = || LogBatchBuilder::new(&self.context.tenant.internal(internal::EXEMPLARS));
+            let Context { tenant, key_scheme, .. } = self.context;
+            let new = || LogBatchBuilder::keyed(&tenant.internal(internal::EXEMPLARS), *key_scheme);
             let lines = self.exemplars.get_or_insert_with(new);
             lines.stream(stream.iter());
             lines.push(Timestamp::from_millis(millis), line.packed(), LabelsRef::default());
@@ -407,7 +408,7 @@ impl<'a> Samples<'a> {
 
     /// Stores a metric's metadata, unless this gateway did so lately. Returns whether it did.
     pub fn describe(&mut self, metadata: Metadata<'_>) -> Result<bool> {
-        let Context { tenant, now, seen_metadata, .. } = self.context;
+        let Context { tenant, key_scheme, now, seen_metadata, .. } = self.context;
         if metadata.help.len().max(metadata.metric.len() + metadata.unit.len()) > MAX_LABELS_BYTES {
             let metric = excerpt(metadata.metric);
             self.refusals.add(Reason::TooLarge, 1, || {
@@ -420,7 +421,8 @@ impl<'a> Samples<'a> {
         if !is_stored && self.described.insert(hash) {
             let line = metadata.line();
             let lines = self.metadata.get_or_insert_with(|| {
-                let mut lines = LogBatchBuilder::new(&tenant.internal(internal::METADATA));
+                let mut lines =
+                    LogBatchBuilder::keyed(&tenant.internal(internal::METADATA), *key_scheme);
                 lines.stream(Metadata::stream().iter());
                 lines
             });

@@ -13,13 +13,17 @@ use axum::{
 };
 use parking_lot::Mutex;
 use tower::ServiceExt;
-use treering_core::{Batch, Refusals, Result, Sink, Tenant, Timestamp};
+use treering_core::{Batch, KeyScheme, Refusals, Result, Sink, Tenant, Timestamp};
 use treering_ingest::{Config, Ingest};
 
 struct Dropped;
 
 #[async_trait]
 impl Sink for Dropped {
+    fn key_scheme(&self) -> KeyScheme {
+        KeyScheme::default()
+    }
+
     async fn write(&self, _: Arc<dyn Batch>) -> Result<Refusals> {
         Ok(Refusals::default())
     }

@@ -11,7 +11,8 @@ use axum::{
 use serde_json::{Value, json};
 use tower::ServiceExt;
 use treering_core::{
-    Batch, Refusals, Result, Sink, Tenant, TenantLimits, Timestamp, policy::Policy, varint,
+    Batch, KeyScheme, Refusals, Result, Sink, Tenant, TenantLimits, Timestamp, policy::Policy,
+    varint,
 };
 use treering_ingest::{Config, Ingest};
 
@@ -21,6 +22,10 @@ struct Discarding;
 
 #[async_trait]
 impl Sink for Discarding {
+    fn key_scheme(&self) -> KeyScheme {
+        KeyScheme::default()
+    }
+
     async fn write(&self, _: Arc<dyn Batch>) -> Result<Refusals> {
         Ok(Refusals::default())
     }

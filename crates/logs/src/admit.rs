@@ -92,7 +92,7 @@ fn check(part: Part<'_>, tenant_seed: u64, bounds: Bounds) -> Result<Checked<'_>
     for section in part {
         let section = section?;
         let body = Body::parse(section.body)?;
-        let id = StreamId::new(tenant_seed, &body.labels);
+        let id = StreamId::new(tenant_seed, &body.labels, bounds.key_scheme.heeds_zones());
         if id.key() != section.key {
             return Err(damaged("a stream's key"));
         }

@@ -5,7 +5,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use hashbrown::HashMap;
 use itertools::Itertools;
-use treering_core::{Batch, Key, LabelsRef, Signal, Tenant, Timestamp};
+use treering_core::{Batch, Key, KeyScheme, LabelsRef, Signal, Tenant, Timestamp};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::{
@@ -23,6 +23,7 @@ const USUAL_DERIVED_BYTES: usize = 32;
 pub struct LogBatchBuilder {
     batch: LogBatch,
     tenant_seed: u64,
+    key_scheme: KeyScheme,
     stream_numbers: HashMap<StreamId, u32>,
     current: Option<u32>,
     /// Whether any sender's line has a position or an offset. Most requests need no search for them.
@@ -81,7 +82,12 @@ impl Row {
 }
 
 impl LogBatchBuilder {
+    /// A batch for a table of its own. One for a cluster must be [`Self::keyed`] by that cluster's scheme.
     pub fn new(tenant: &Tenant) -> Self {
+        Self::keyed(tenant, KeyScheme::default())
+    }
+
+    pub fn keyed(tenant: &Tenant, key_scheme: KeyScheme) -> Self {
         let batch = LogBatch {
             tenant: tenant.clone(),
             streams: Vec::new(),
@@ -93,6 +99,7 @@ impl LogBatchBuilder {
         Self {
             batch,
             tenant_seed: tenant.seed(),
+            key_scheme,
             stream_numbers: HashMap::new(),
             current: None,
             has_positions: false,
@@ -107,7 +114,7 @@ impl LogBatchBuilder {
 
     /// Names the stream of the entries that follow. A stream may be named again later.
     pub fn stream(&mut self, labels: LabelsRef<'_>) {
-        let id = StreamId::new(self.tenant_seed, &labels);
+        let id = StreamId::new(self.tenant_seed, &labels, self.key_scheme.heeds_zones());
         let batch = &mut self.batch;
         self.current = Some(*self.stream_numbers.entry(id).or_insert_with(|| {
             let start = batch.labels.len();

@@ -311,8 +311,17 @@ pub(crate) fn columns<const N: usize>(input: &mut &[u8], count: usize) -> Result
     Ok(columns)
 }
 
+/// Precedes the tenant of a stream that [is in its zone](Stream::is_in_its_zone), so that a file gives
+/// its keys under any scheme. No UTF-8 has this byte, so no file of an earlier release does.
+const IN_ZONE: &[u8] = &[0xff];
+
 pub(crate) fn encode_streams(streams: &[Stream], encoder: &mut Encoder, out: &mut Vec<u8>) {
-    let tenants: Vec<_> = streams.iter().map(|s| s.tenant.as_str().as_bytes()).collect();
+    let marked_tenant = |stream: &Stream| {
+        let mark = if stream.is_in_its_zone() { IN_ZONE } else { &[] };
+        [mark, stream.tenant.as_str().as_bytes()].concat()
+    };
+    let marked_tenants: Vec<_> = streams.iter().map(marked_tenant).collect();
+    let tenants: Vec<_> = marked_tenants.iter().map(Vec::as_slice).collect();
     let labels: Vec<_> = streams.iter().map(|s| s.labels.packed().as_bytes()).collect();
     encoder.strings(&tenants, out);
     encoder.strings(&labels, out);
@@ -322,12 +331,15 @@ pub(crate) fn decode_streams(input: &mut &[u8], count: usize) -> Result<Vec<Stre
     let text = |bytes| simdutf8::basic::from_utf8(bytes).map_err(|_| damaged("an index's streams"));
     let names = decode_dictionary(input, count)?;
     let labels = decode_strings(input, count)?;
-    let tenants = names.values.iter().map(|name| text(name).map(Tenant::from_stored));
+    let tenants = names.values.iter().map(|marked| {
+        let name = marked.strip_prefix(IN_ZONE);
+        Ok((Tenant::from_stored(text(name.unwrap_or(marked))?), name.is_some()))
+    });
     let tenants = tenants.collect::<Result<Vec<_>>>()?;
     let streams = names.ids.iter().zip(labels.iter()).map(|(&tenant, labels)| {
-        let tenant = tenants[tenant as usize].clone();
+        let (tenant, is_in_zone) = tenants[tenant as usize].clone();
         let labels = Labels::from_packed(text(labels)?);
-        Ok(Stream { id: StreamId::new(tenant.seed(), &labels.iter()), tenant, labels })
+        Ok(Stream { id: StreamId::new(tenant.seed(), &labels.iter(), is_in_zone), tenant, labels })
     });
     streams.collect()
 }
@@ -341,6 +353,7 @@ impl Weigh for Index {
 #[cfg(test)]
 mod tests {
     use rand::{Rng, SeedableRng, rngs::StdRng};
+    use treering_core::Key;
 
     use super::*;
     use crate::{
@@ -349,6 +362,20 @@ mod tests {
         rows::Columns,
         source::Held,
     };
+
+    #[test]
+    fn a_zone_moves_no_stream_in_a_file_of_an_earlier_release() {
+        let tenant = Tenant::default();
+        for zone in ["a", "b", "c", "d"] {
+            let labels = Labels::from_pairs([(treering_core::ZONE_LABEL, zone)]);
+            let mut encoder = Encoder::new(Effort::Tight);
+            let mut stored = Vec::new();
+            encoder.strings(&[tenant.as_str().as_bytes()], &mut stored);
+            encoder.strings(&[labels.packed().as_bytes()], &mut stored);
+            let id = decode_streams(&mut &stored[..], 1).unwrap()[0].id;
+            assert_eq!(id.key(), Key::named(tenant.seed(), "", id.label_hash() as u64));
+        }
+    }
 
     /// Checksums catch damage first. This is for what a faulty writer would have checksummed.
     #[test]
@@ -361,7 +388,7 @@ mod tests {
             let tenant = Tenant::default();
             let labels = Labels::from_pairs([("pod", format!("p{pod}"))]);
             let stream =
-                Stream { id: StreamId::new(tenant.seed(), &labels.iter()), tenant, labels };
+                Stream { id: StreamId::new(tenant.seed(), &labels.iter(), true), tenant, labels };
             let entries = (0..).zip(&texts[pod..]).map(|(n, text)| Entry {
                 time: n * n,
                 ordinal: 0,

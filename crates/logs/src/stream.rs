@@ -30,15 +30,16 @@ fn label_hash(tenant_seed: u64, labels: &LabelsRef<'_>) -> [u64; 2] {
 }
 
 impl StreamId {
+    /// See [`treering_core::KeyScheme::heeds_zones`].
     #[inline]
-    pub fn new(tenant_seed: u64, labels: &LabelsRef<'_>) -> Self {
+    pub fn new(tenant_seed: u64, labels: &LabelsRef<'_>, heeds_zone: bool) -> Self {
         let hash = label_hash(tenant_seed, labels);
         let mut service = "";
         let mut zone = "";
         for (name, value) in labels.clone() {
             match name {
                 SERVICE_NAME => service = value,
-                ZONE_LABEL => zone = value,
+                ZONE_LABEL if heeds_zone => zone = value,
                 _ => {}
             }
         }
@@ -100,6 +101,14 @@ pub(crate) struct Stream {
     pub labels: Labels,
 }
 
+impl Stream {
+    /// Whether it names a zone, and its key lies in that zone's quarter.
+    pub fn is_in_its_zone(&self) -> bool {
+        let key = self.id.key();
+        self.labels.get(ZONE_LABEL).is_some_and(|zone| key.in_zone(zone) == key)
+    }
+}
+
 impl PartialEq for Stream {
     fn eq(&self, other: &Self) -> bool {
         self.id == other.id && self.tenant == other.tenant
@@ -136,7 +145,7 @@ mod tests {
     fn a_services_keys_are_those_that_its_name_gives() {
         let tenant = Tenant::default();
         let labels = Labels::from_pairs([(SERVICE_NAME, "cart")]);
-        let service = StreamId::new(tenant.seed(), &labels.iter()).service();
+        let service = StreamId::new(tenant.seed(), &labels.iter(), true).service();
         assert_eq!(
             service_keys(service..=service).collect::<KeySet>(),
             KeySet::named(&tenant, "cart")

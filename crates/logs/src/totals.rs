@@ -371,7 +371,8 @@ mod tests {
     fn giving_up_a_table_leaves_the_coarser_ones_as_they_were() {
         let tenant = Tenant::default();
         let labels = Labels::from_pairs([("pod", "a")]);
-        let stream = Stream { id: StreamId::new(tenant.seed(), &labels.iter()), tenant, labels };
+        let stream =
+            Stream { id: StreamId::new(tenant.seed(), &labels.iter(), true), tenant, labels };
         let tables = |given_up, finest| {
             let cells = (0..900).map(|at| (at * 7 % 301, at as u32, (at as u32) << 20));
             let series = [(String::new(), cells.collect())].into();

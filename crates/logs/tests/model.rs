@@ -11,8 +11,8 @@ use rand::{
     seq::{IndexedRandom, SliceRandom},
 };
 use treering_core::{
-    Labels, MatchOp, Matcher, Query, QueryLimits, SERVICE_NAME, Sink, Tenant, TimeRange, Timestamp,
-    Workspace,
+    KeyScheme, Labels, MatchOp, Matcher, Query, QueryLimits, SERVICE_NAME, Sink, Tenant, TimeRange,
+    Timestamp, Workspace, ZONE_LABEL,
 };
 use treering_engine::{Phase, Shard, local::Local};
 use treering_logs::{
@@ -95,12 +95,18 @@ impl World {
             self.pick(&[[("level", ""), ("trace_id", "")], [("level", level), ("trace_id", &id)]]);
         let pod = self.pick(&["a", "b", "c"]);
         let zone = self.pick(&["", "", "", "info"]);
-        let stream = Labels::from_pairs([(SERVICE_NAME, service), ("pod", pod), ("level", zone)]);
+        let agent_zone = if pod == "a" { "" } else { pod };
+        let stream = Labels::from_pairs([
+            (SERVICE_NAME, service),
+            ("pod", pod),
+            ("level", zone),
+            (ZONE_LABEL, agent_zone),
+        ]);
         Line { stream, time: self.time(), line, metadata: Labels::from_pairs(metadata) }
     }
 
     async fn send(&mut self, tenant: Tenant, lines: Vec<Line>) {
-        let mut builder = LogBatchBuilder::new(&tenant);
+        let mut builder = LogBatchBuilder::keyed(&tenant, self.local.key_scheme());
         let mut counts = BTreeMap::new();
         for line in &lines {
             builder.stream(line.stream.iter());
@@ -322,7 +328,8 @@ async fn every_read_agrees_with_a_set_of_identities() {
         // No page stays plain, some do, or all.
         let plain_bytes = [0, 1 << 20, usize::MAX / 2][seed as usize / 2 % 3];
         let engine = LogEngine::default().with_plain_bytes(plain_bytes);
-        let local = Local::new(Arc::new(engine)).await.unwrap();
+        let key_scheme = if seed % 8 < 4 { KeyScheme::ByJob } else { KeyScheme::ByName };
+        let local = Local::new(Arc::new(engine)).await.unwrap().keyed(key_scheme);
         // So little memory cuts runs into many files, and leaves some without totals.
         let local =
             if seed % 5 == 4 { local.within(Workspace { bytes: 256 << 10 }) } else { local };

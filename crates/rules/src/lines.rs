@@ -105,7 +105,8 @@ impl Stream {
         labels: Labels,
         lines: Vec<(Timestamp, String)>,
     ) -> Result<()> {
-        let mut batch = LogBatchBuilder::new(&self.tenant.internal(PURPOSE));
+        let key_scheme = ruler.config.sink.key_scheme();
+        let mut batch = LogBatchBuilder::keyed(&self.tenant.internal(PURPOSE), key_scheme);
         batch.stream(labels.iter());
         lines.into_iter().for_each(|(time, line)| batch.push(time, &line, LabelsRef::default()));
         let refusals = ruler.config.sink.write(Arc::new(batch.finish())).await?;

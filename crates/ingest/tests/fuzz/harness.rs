@@ -14,7 +14,9 @@ use peak_alloc::PeakAlloc;
 use rustix::time::{ClockId, clock_gettime};
 use tokio::runtime::{Builder, Runtime};
 use tower::ServiceExt;
-use treering_core::{Batch, Error, Key, Refusals, Result, Signal, Sink, Tenant, Timestamp};
+use treering_core::{
+    Batch, Error, Key, KeyScheme, Refusals, Result, Signal, Sink, Tenant, Timestamp,
+};
 use treering_ingest::{Config, Ingest};
 
 pub const MAX_REQUEST_BYTES: usize = 2 << 20;
@@ -117,6 +119,10 @@ struct Kept(Mutex<Vec<Arc<dyn Batch>>>, Mutex<Option<Error>>);
 
 #[async_trait]
 impl Sink for Kept {
+    fn key_scheme(&self) -> KeyScheme {
+        KeyScheme::default()
+    }
+
     async fn write(&self, batch: Arc<dyn Batch>) -> Result<Refusals> {
         if let Some(refusal) = self.1.lock().clone() {
             (0..batch.places().len() as u32).for_each(|row| drop(batch.encode(&[row], &[])));

@@ -13,7 +13,9 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use serde_json::{Value, json};
 use tower::ServiceExt;
-use treering_core::{Batch, Labels, Query, Refusals, Result, Sink, Tenant, TimeRange, Timestamp};
+use treering_core::{
+    Batch, KeyScheme, Labels, Query, Refusals, Result, Sink, Tenant, TimeRange, Timestamp,
+};
 use treering_engine::{Phase, local::Local};
 use treering_ingest::{Config, Ingest};
 use treering_logs::{LogEngine, Order, Select, scan};
@@ -34,6 +36,10 @@ struct Cluster {
 
 #[async_trait]
 impl Sink for Cluster {
+    fn key_scheme(&self) -> KeyScheme {
+        KeyScheme::default()
+    }
+
     async fn write(&self, batch: Arc<dyn Batch>) -> Result<Refusals> {
         batch.hold(0)?;
         let rows =

@@ -23,8 +23,8 @@ use rand::{Rng, SeedableRng, rngs::StdRng};
 use serde_json::{Value, json};
 use tower::ServiceExt;
 use treering_core::{
-    Batch, Error, Labels, Overrides, Query, QueryLimits, Reason, Refusals, Result, Signal, Sink,
-    Tenant, TenantLimits, TimeRange, Timestamp,
+    Batch, Error, KeyScheme, Labels, Overrides, Query, QueryLimits, Reason, Refusals, Result,
+    Signal, Sink, Tenant, TenantLimits, TimeRange, Timestamp,
     policy::Policy,
     relabel::{Provisional, Relabel},
 };
@@ -53,6 +53,10 @@ struct Databases {
 
 #[async_trait]
 impl Sink for Databases {
+    fn key_scheme(&self) -> KeyScheme {
+        KeyScheme::default()
+    }
+
     async fn write(&self, batch: Arc<dyn Batch>) -> Result<Refusals> {
         if batch.signal() != Signal::Metrics {
             return Ok(Refusals::default());

@@ -58,7 +58,7 @@ pub struct Needs {
 
 /// The keys that a selector can match.
 pub fn selector_keys(query: &Query, matchers: &[Matcher]) -> KeySet {
-    query.key_scheme().series_keys(query.tenant(), matchers)
+    query.series_keys(matchers)
 }
 
 /// The matching series, in parts that can be read in parallel. Each series is whole in one part.

@@ -20,8 +20,8 @@ use serde_json::Value;
 use tokio::{task::JoinHandle, time::Instant};
 use tower::ServiceExt;
 use treering_core::{
-    Batch, Error, Labels, Query, QueryLimits, Reason, Refusals, Result, Signal, Sink, Survey,
-    Tenant, Timestamp,
+    Batch, Error, KeyScheme, Labels, Query, QueryLimits, Reason, Refusals, Result, Signal, Sink,
+    Survey, Tenant, Timestamp,
     policy::{Deletion, Policy, Terms},
 };
 use treering_engine::{Backend, Databases, Scope, local::Local};
@@ -180,6 +180,10 @@ impl Host for Node {
 
 #[async_trait]
 impl Sink for World {
+    fn key_scheme(&self) -> KeyScheme {
+        KeyScheme::default()
+    }
+
     /// The earlier release stopped at the start.
     fn identity_switch(&self) -> Timestamp {
         Timestamp::from_millis(START_MS)
