@@ -124,7 +124,7 @@ impl<'a> Lines<'a> {
     pub fn stream(&mut self, labels: &mut LabelSet, gaps: impl FnOnce() -> u64) -> Result<()> {
         // OTLP's stream labels mean the same in any spelling, so that a line counts once in either
         // protocol. The rotation keeps a label's spelling apart from that of metadata.
-        let dropped = labels.dropped(is_label).rotate_left(1);
+        let dropped = labels.dropped(|key| is_label(key, self.context.key_scheme)).rotate_left(1);
         let mut added = [None; 2];
         let service = service_of(labels);
         // Of a name that is added and the same one that is sent, the rarer bears the mark.

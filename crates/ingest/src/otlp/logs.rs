@@ -3,7 +3,7 @@
 use std::cell::LazyCell;
 
 use treering_core::{
-    Result,
+    KeyScheme, Result,
     proto::{Fields, Value},
 };
 
@@ -23,7 +23,7 @@ use crate::{
 };
 
 /// The resource attributes that become stream labels. All else is structured metadata.
-pub(crate) const STREAM_ATTRIBUTES: [&str; 19] = [
+pub(crate) const STREAM_ATTRIBUTES: [&str; 18] = [
     "service.name",
     "service.namespace",
     "service.instance.id",
@@ -42,11 +42,14 @@ pub(crate) const STREAM_ATTRIBUTES: [&str; 19] = [
     "k8s.daemonset.name",
     "k8s.cronjob.name",
     "k8s.job.name",
-    "treering.zone",
 ];
+
+/// A stream label only where [zones are heeded](KeyScheme::heeds_zones): earlier releases stored it as metadata.
+const ZONE_ATTRIBUTE: &[u8] = b"treering.zone";
 
 struct Reader<'a, 'b> {
     memory: &'a Memory<'a>,
+    key_scheme: KeyScheme,
     lines: &'b mut Lines<'a>,
     labels: LabelSet,
     metadata: LabelSet,
@@ -57,6 +60,7 @@ pub(super) fn decode(context: &Context<'_>, body: &[u8]) -> Result<Decoded> {
     lines::decode(context, body.len(), |lines| {
         let mut reader = Reader {
             memory: &context.memory,
+            key_scheme: context.key_scheme,
             lines,
             labels: Default::default(),
             metadata: Default::default(),
@@ -74,7 +78,8 @@ impl Reader<'_, '_> {
     fn push_resource(&mut self, resource_logs: Fields<'_>) -> Result<()> {
         let resource = resource_logs.bytes(1)?;
         let of_resource = isolated(self.start_stream(resource))?;
-        let resource_part = LazyCell::new(|| resource_gaps(resource, false));
+        let key_scheme = self.key_scheme;
+        let resource_part = LazyCell::new(|| resource_gaps(resource, key_scheme, false));
         let resource_length = self.metadata.len();
         for scope_logs in resource_logs.repeated(2) {
             let scope_logs = Fields(scope_logs?);
@@ -107,13 +112,13 @@ impl Reader<'_, '_> {
         for attribute in Fields(resource).repeated(1) {
             let attribute = attribute?;
             let (key, _) = Fields(attribute).pair()?;
-            if is_label(key) {
+            if is_label(key, self.key_scheme) {
                 push_attribute(&mut self.labels, attribute)?;
             } else {
                 push_flattened(&mut self.metadata, "", attribute, 0)?;
             }
         }
-        self.lines.stream(&mut self.labels, || resource_gaps(resource, true))
+        self.lines.stream(&mut self.labels, || resource_gaps(resource, self.key_scheme, true))
     }
 
     fn push_record(&mut self, record: &[u8], shared_gaps: impl FnOnce() -> u64) -> Result<()> {
@@ -125,14 +130,15 @@ impl Reader<'_, '_> {
     }
 }
 
-pub(crate) fn is_label(key: &[u8]) -> bool {
+pub(crate) fn is_label(key: &[u8], key_scheme: KeyScheme) -> bool {
     STREAM_ATTRIBUTES.iter().any(|name| name.as_bytes() == key)
+        || key == ZONE_ATTRIBUTE && key_scheme.heeds_zones()
 }
 
 /// Of the attributes that become labels, or of the others.
-fn resource_gaps(resource: &[u8], of_labels: bool) -> u64 {
+fn resource_gaps(resource: &[u8], key_scheme: KeyScheme, of_labels: bool) -> u64 {
     let is_meant = |attribute: &&[u8]| {
-        Fields(attribute).pair().is_ok_and(|(key, _)| is_label(key) == of_labels)
+        Fields(attribute).pair().is_ok_and(|(key, _)| is_label(key, key_scheme) == of_labels)
     };
     let attributes = Fields(resource).repeated(1).flatten().filter(is_meant);
     attributes.map(|attribute| attribute_gaps(attribute, 0)).fold(0, u64::wrapping_add)

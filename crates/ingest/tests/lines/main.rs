@@ -37,7 +37,7 @@ struct Cluster {
 #[async_trait]
 impl Sink for Cluster {
     fn key_scheme(&self) -> KeyScheme {
-        KeyScheme::default()
+        self.local.key_scheme()
     }
 
     async fn write(&self, batch: Arc<dyn Batch>) -> Result<Refusals> {
@@ -63,7 +63,11 @@ impl Sink for Cluster {
 
 impl Cluster {
     async fn new(switch: Timestamp) -> Arc<Self> {
-        let local = Local::new(Arc::new(LogEngine::default())).await.unwrap();
+        Self::keyed(switch, KeyScheme::default()).await
+    }
+
+    async fn keyed(switch: Timestamp, key_scheme: KeyScheme) -> Arc<Self> {
+        let local = Local::new(Arc::new(LogEngine::default())).await.unwrap().keyed(key_scheme);
         Arc::new(Self {
             local,
             switch,

@@ -166,3 +166,17 @@ async fn an_early_line_with_an_empty_name_is_refused_and_the_rest_of_its_request
     post(&cluster.gateway(SWITCH), LOKI, &body("key_"), None).await;
     assert_eq!(String::from_iter(early().await.into_iter().map(|line| line.1)), "abdcf");
 }
+
+/// Or else a line that an earlier release stored would count again when it is resent.
+#[tokio::test]
+async fn a_zone_attribute_stays_metadata_in_a_bucket_of_an_earlier_release() {
+    let resource = json!({"attributes": [{"key": "treering.zone", "value": text("a")}]});
+    let record = json!({"timeUnixNano": START.to_string(), "body": text("x")});
+    let logs = json!({"resource": resource, "scopeLogs": [{"logRecords": [record]}]});
+    let body = json!({"resourceLogs": [logs]}).to_string();
+    for (key_scheme, expected) in [(KeyScheme::ByName, Some("a")), (KeyScheme::ByJob, None)] {
+        let cluster = Cluster::keyed(Timestamp::MIN, key_scheme).await;
+        post(&cluster.gateway(Timestamp(START)), OTLP, body.as_bytes(), None).await;
+        assert_eq!(cluster.read().await[0].2.get("treering_zone"), expected, "{key_scheme}");
+    }
+}
