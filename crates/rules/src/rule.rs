@@ -43,7 +43,7 @@ pub struct Rule {
     span_metrics: SpanMetrics,
     sources: Option<Tenant>,
     /// What it may read and give.
-    visible: Selectors,
+    pub visible: Selectors,
     /// A template's `query` may read anything.
     pub may_query: bool,
     /// The group's labels, and then the rule's.
@@ -229,9 +229,9 @@ impl Rule {
         ["start()", "end()", "step()", "range()"].iter().any(|call| text.contains(call))
     }
 
-    /// Whether it may go on with an alert of a removed namesake, which may have been another team's.
+    /// Whether its labels allow it to go on with an alert of a removed namesake.
     pub fn may_give(&self, alert: &Labels) -> bool {
-        may_give([&self.labels[0], &self.labels[1]], alert) && self.visible.has(&alert.iter())
+        may_give([&self.labels[0], &self.labels[1]], alert)
     }
 
     /// At several times, in milliseconds, for the price of one query.

@@ -4,7 +4,7 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use foldhash::HashMap;
-use treering_core::Tenant;
+use treering_core::{Selectors, Tenant};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::alert::reads_alerts;
@@ -105,6 +105,17 @@ impl Family {
     /// The groups that have or had its rules. One may come more than once.
     pub fn groups(&self) -> impl Iterator<Item = &Arc<Stored>> {
         self.members.iter().map(|member| &member.stored).chain(&self.former_groups)
+    }
+
+    /// Whether the group that lost a rule read only what is `visible`. Otherwise that rule's alerts may
+    /// be another team's.
+    pub fn was_within(&self, id: u64, visible: &Selectors) -> bool {
+        let is_within = |group: &Group| {
+            group.rules.iter().any(|rule| first_id(group, rule) == id)
+                && group.visible().is_ok_and(|read| read.lies_within(visible))
+        };
+        let mut formers = self.former_groups.iter().flat_map(|stored| &stored.former);
+        visible.is_everything() || formers.any(|former| is_within(&former.group))
     }
 
     pub fn longest_interval_ms(&self) -> i64 {

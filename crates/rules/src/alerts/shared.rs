@@ -217,7 +217,8 @@ impl Shared {
                 .filter(|labels| other.get(labels).is_some());
             let is_kept =
                 |entry: &(&Labels, &Alert)| entry.1.fired_at.is_some() && rule.may_give(entry.0);
-            let kept = (keeps && is_removed).then(|| other.alerts().filter(is_kept));
+            let may_keep = keeps && is_removed && inner.family.was_within(other_id, &rule.visible);
+            let kept = may_keep.then(|| other.alerts().filter(is_kept));
             let taken =
                 Vec::from_iter(found.chain(kept.into_iter().flatten().map(|entry| entry.0)));
             taken.iter().for_each(|labels| state.adopt(labels, other));

@@ -287,6 +287,28 @@ async fn an_alert_keeps_firing_for_its_time_through_a_rename() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_teams_rule_keeps_firing_only_the_alerts_of_groups_within_its_selectors() {
+    let team = r#"{team=~"cart|pay"}"#;
+    let bank = r#"{team="bank"}"#;
+    for (earlier, kept) in [(vec![team], 1), (vec![bank], 0), (vec![], 0)] {
+        let cluster = Cluster::start(1).await;
+        let groups = |selectors: &[&str], expr: &str| {
+            let rules = json!([{"alert": "Busy", "expr": expr, "keep_firing_for": "1h"}]);
+            let mut group = group("g", "5s", rules);
+            group["selectors"] = json!(selectors);
+            file([group])
+        };
+        cluster.store("earlier", &groups(&earlier, "vector(1)")).await;
+        cluster.wait(30).await;
+        assert_eq!(cluster.alertmanager.firing().len(), 1);
+        assert_eq!(cluster.call("DELETE", "/config/v1/rules/earlier", "").await.0, 202);
+        cluster.store("later", &groups(&[team], "vector(1) > 2")).await;
+        cluster.wait(90).await;
+        assert_eq!(cluster.alertmanager.firing().len(), kept, "{earlier:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_renamed_rule_takes_no_alerts_of_its_namesake() {
     for is_by_group in [false, true] {
         let cluster = Cluster::start(1).await;
