@@ -35,7 +35,7 @@ A first form of `long_ranges.py` drew its numbers from a list of twelve. Nearly 
 | Fault | Cause | State |
 | --- | --- | --- |
 | **A team saw another team's alerts,** with their labels, values and annotations, and kept them firing. It took a new rule with `keep_firing_for`, stored just as the other team changed its rule of the same name. | A new rule goes on with a removed namesake's alerts, and nothing asked whose they were. A team with one fixed label was safe, which is what the tests had. | Fixed in f02c3b05, by the alert's labels |
-| After that fix, a team still took over a hidden rule's alert that bore the team's label, and so saw a value computed from other teams' series. And its own alert with no such label resolved on an edit. | Labels do not tell what a rule has read. The selectors of the group that lost the rule do. | Open at f02c3b05 |
+| After that fix, a team still took over a hidden rule's alert that bore the team's label, and so saw a value computed from other teams' series. And its own alert with no such label resolved on an edit. | Labels do not tell what a rule has read. The selectors of the group that lost the rule do. | Fixed in d0b315ce, by those selectors |
 | Two teams that stored one namespace at once both got 202, and one's group replaced the other's. | The owner was checked before the conditional write. | Fixed in f02c3b05 |
 | An older `by-name` bucket that had the label `treering_zone` counted a resend twice, and `fsck` called its files damaged. This was known by reading, and is shown with a bucket of 9011a1da. | The label moved keys under both schemes. | Fixed in 44a5aa24 |
 | A token with no `kid`, or a new key under an old `kid`, gets 401 after a rotation, until the next fetch of keys within a minute. Agents drop a batch on 401. | Only an unknown `kid` calls for a fetch. | Open. Providers normally give each key a new `kid` |
