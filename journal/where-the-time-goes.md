@@ -201,3 +201,7 @@ The peak without a fault is inside both gates, for the first time. What is left 
 ### The sixth run: 573c6385
 
 **The question.** Lines and spans are now cheaper, compaction waits for spare cores, the disk cache passes the page cache, standbys have their files, and moves need a lasting gain. Do the episodes of the fifth run remain?
+
+### The seventh run: cef013e3
+
+**The question.** Standbys now take tasks unless they are truly full, flushes give way to a surge, a missed tick gets another slot, and relief is less eager. Do the surge and a failover still fail queries, on data that nothing was tuned to?
