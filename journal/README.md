@@ -9,7 +9,8 @@ Each entry records one design decision: the problem, the options with their meas
 
 - [slatedb-vs-log](slatedb-vs-log.md): A database is a plain log of conditional PUTs, and not a SlateDB.
 - [parquet-vs-columns](parquet-vs-columns.md): Lines and spans have a format of their own, since Parquet costs too many bytes.
-- [key-layouts](key-layouts.md): A key is two bits of salt and then the name, so a named query visits four databases an epoch.
+- [key-layouts](key-layouts.md): A key is two bits of salt and then the name, so a named query visits four databases an epoch. **Partly replaced by [job-in-the-key](job-in-the-key.md).**
+- [job-in-the-key](job-in-the-key.md): A series' key has its target and job, so a large metric is spread from the start.
 - [crate-boundaries](crate-boundaries.md): The cluster moves opaque parts, and a query's shard spans epochs.
 - [planner](planner.md): The coordinator's decisions are a pure function.
 - [map-encoding](map-encoding.md): The map has named fields, and is polled with a conditional GET.
@@ -25,13 +26,16 @@ Each entry records one design decision: the problem, the options with their meas
 - [replay-points](replay-points.md): The three signals share a log, and flush separately.
 - [shared-log](shared-log.md): Each writer has one log, in place of one for each database.
 - [log-interval](log-interval.md): The tick is as long as the latency target allows, and all writers tick together. **Partly replaced by [store-tail](store-tail.md).**
-- [store-tail](store-tail.md): A fixed tick and hedged PUTs replace three controllers.
+- [store-tail](store-tail.md): A fixed tick and hedged PUTs replace three controllers. **Partly replaced by [one-departure](one-departure.md).**
 - [fewer-logs](fewer-logs.md): Writers never share a log. That only half of them own databases was **reversed for up to 48 writers.**
 - [all-to-all](all-to-all.md): A gateway times its messages to each writer's tick, over one connection. **Partly replaced by [departures](departures.md).**
 - [departures](departures.md): A gateway makes one part for each database and departure, across requests and tenants.
 - [acknowledgment-stages](acknowledgment-stages.md): A write's time is divided along the path of its slowest part.
-- [acknowledgment-gate](acknowledgment-gate.md): Other work makes way for each burst of writes.
-- [zone-traffic](zone-traffic.md): Writes can cross zones through the bucket, which is off by default.
+- [acknowledgment-gate](acknowledgment-gate.md): Other work makes way for each burst of writes. **Partly replaced by [write-priority](write-priority.md).**
+- [zone-traffic](zone-traffic.md): Writes can cross zones through the bucket, which is off by default. **Partly replaced by [records-in-their-zone](records-in-their-zone.md).**
+- [records-in-their-zone](records-in-their-zone.md): A label keeps samples and lines in their agent's zone.
+- [one-departure](one-departure.md): A large cluster ticks twice as often with one message a tick, and a missed tick gets one more slot.
+- [slow-store](slow-store.md): Deadlines and credit follow the time of small PUTs.
 
 ## Failover
 
@@ -56,6 +60,7 @@ Each entry records one design decision: the problem, the options with their meas
 - [slow-nodes](slow-nodes.md): One comparison with peers finds every kind of slow node. **Partly replaced by [load-is-not-slowness](load-is-not-slowness.md).**
 - [load-is-not-slowness](load-is-not-slowness.md): A late writer is cordoned only on evidence against its machine. **Partly replaced by [one-allocator](one-allocator.md).**
 - [one-allocator](one-allocator.md): One function deals databases by cost over capacity, and only checks of the machine cordon a node.
+- [settled-placement](settled-placement.md): A move needs a lasting gain, and a full writer first loses its clients.
 - [whole-file-copies](whole-file-copies.md): A node copies the recent files of the databases that it serves.
 - [kept-boundaries](kept-boundaries.md): A cutover splits hot ranges, and leaves the rest alone.
 - [keepers](keepers.md): An ended database sleeps first, and a keeper compacts it afterwards.
@@ -69,6 +74,9 @@ Each entry records one design decision: the problem, the options with their meas
 - [cpu-priority](cpu-priority.md): A governor rested query threads, in place of niceness. **Replaced by [one-order](one-order.md).**
 - [one-order](one-order.md): One order of priority shares out cores, memory and the link.
 - [unused-cores](unused-cores.md): Cores that are measured to be idle go to the work that waits.
+- [write-priority](write-priority.md): Other work runs at a lower priority in the kernel, unless other programs would gain.
+- [compaction-in-calm-minutes](compaction-in-calm-minutes.md): A compaction waits for spare cores before it begins.
+- [spare-blocks](spare-blocks.md): A thread's cache of small blocks saved 3% of the CPU, and lost on memory.
 - [credit](credit.md): Credit, turns and digests keep a record's cost from rising under stress.
 - [cold-start](cold-start.md): A writer with a backlog uses all its cores, and late flushes go before queries.
 - [resident-memory](resident-memory.md): Why a node held more memory than it counted, and what bounds that.
@@ -87,7 +95,10 @@ Each entry records one design decision: the problem, the options with their meas
 - [queries-across-a-cutover](queries-across-a-cutover.md): Cold reads are made cheap, in place of keeping caches warm. **Partly replaced by [kept-boundaries](kept-boundaries.md).**
 - [dashboards-in-the-incident](dashboards-in-the-incident.md): Why dashboards were slow beside idle cores, and what each fix gained.
 - [query-overload](query-overload.md): Which queries move to a follower and which are dropped, and a policy that collapsed. **Partly replaced by [admission](admission.md).**
-- [admission](admission.md): A query is admitted once, before its fan-out, with room that its workers grant.
+- [admission](admission.md): A query is admitted once, before its fan-out, with room that its workers grant. **Partly replaced by [room-by-pace](room-by-pace.md).**
+- [room-by-pace](room-by-pace.md): A shape of query may queue as many tasks as it has lately finished.
+- [cheaper-queries](cheaper-queries.md): What the incident's queries cost, by kind, and what made them cheaper.
+- [long-ranges-left](long-ranges-left.md): Designs for stored panels and span counts across epochs, which are not built.
 - [cost-of-a-task](cost-of-a-task.md): What a task costs before it reads anything.
 - [api-times-and-odd-values](api-times-and-odd-values.md): Each API reads times as its original does.
 
@@ -99,6 +110,7 @@ Each entry records one design decision: the problem, the options with their meas
 - [sample-passes](sample-passes.md): Samples take fewer passes, and series get their own share of memory.
 - [sample-speed](sample-speed.md): What profiling gained for samples, from end to end.
 - [new-series](new-series.md): Labels travel as symbols and are indexed outside the lock. Rows are still judged on one thread.
+- [table-lock](table-lock.md): Series are looked up before the table's lock, and nothing yields at it.
 - [ended-series](ended-series.md): An idle series is forgotten, and gets a new id if it returns.
 - [sample-codec](sample-codec.md): Samples are decimal integers, with a predictor for each series.
 - [gauge-pool](gauge-pool.md): Gauges that are not decimals share a pool of fractions.
@@ -107,7 +119,9 @@ Each entry records one design decision: the problem, the options with their meas
 - [hot-selectors](hot-selectors.md): A frequently used selector's series stay decoded. **Partly replaced by [standing-sums](standing-sums.md).**
 - [standing-sums](standing-sums.md): An aggregate that is graphed in several phases is kept for every second.
 - [label-witnesses](label-witnesses.md): One series proves each value of a label.
-- [hourly-summaries](hourly-summaries.md): Blocks are summarised by the hour, for long graphs.
+- [hourly-summaries](hourly-summaries.md): Blocks are summarised by the hour, for long graphs. **Partly replaced by [half-hourly-summaries](half-hourly-summaries.md).**
+- [half-hourly-summaries](half-hourly-summaries.md): Summaries have edges at each half hour, in fewer bytes.
+- [pairs-from-summaries](pairs-from-summaries.md): HA pairs read summaries where the choice of replica is certain.
 - [promql-parser](promql-parser.md): PromQL has a parser of our own.
 - [promql-evaluation](promql-evaluation.md): PromQL is evaluated a column at a time, beside the data.
 - [ha-pairs](ha-pairs.md): Replicas were merged sample by sample. **Replaced by [ha-by-window](ha-by-window.md) and [ha-order](ha-order.md).**
@@ -130,6 +144,8 @@ Each entry records one design decision: the problem, the options with their meas
 - [log-filters](log-filters.md): Filters cover substrings, and not tokens.
 - [log-head](log-head.md): Unflushed lines are packed into blocks, and read like a file.
 - [log-write-path](log-write-path.md): Why a line is still encoded twice.
+- [passes-over-lines-and-spans](passes-over-lines-and-spans.md): Unflushed lines and spans are not compressed while there is room.
+- [numbers-in-lines](numbers-in-lines.md): Each file has an index of its whole numbers, by block.
 - [log-summaries](log-summaries.md): Each compaction carries its totals and ids.
 - [identical-lines](identical-lines.md): Identical lines of whole seconds are told apart by a hash of their request. **Partly replaced by [line-identity](line-identity.md).**
 - [line-identity](line-identity.md): A line is known by what was sent, and by its position or its request's key.
@@ -159,6 +175,7 @@ Each entry records one design decision: the problem, the options with their meas
 - [revisions](revisions.md): Recorded samples are revised when records come late.
 - [recorded-succession](recorded-succession.md): A changed rule takes over from its predecessor, and stale evaluators are fenced.
 - [unstored-samples](unstored-samples.md): Running totals, and alerts while writes fail, read samples that are not stored yet.
+- [alerts-from-spans](alerts-from-spans.md): Rules read span metrics that are never stored.
 
 ## Tenants and operations
 
@@ -168,6 +185,9 @@ Each entry records one design decision: the problem, the options with their meas
 - [damage](damage.md): A lost object fails only the queries that need it. **Partly replaced by [fail-by-name](fail-by-name.md).**
 - [fail-by-name](fail-by-name.md): A damaged bucket names the object, and never guesses.
 - [backup](backup.md): A backup is a cluster at rest, with no format of its own.
+- [following-copy](following-copy.md): A copy in another region follows its cluster.
+- [access-by-team](access-by-team.md): What a team may not read is treated as deleted.
+- [production-chart](production-chart.md): How a pod learns its zone, and trusts its peers.
 - [export-and-import](export-and-import.md): Imports and exports share one reader of the public APIs.
 - [web-page](web-page.md): The page ships its sources, and asks one node.
 - [relabelling-by-time](relabelling-by-time.md): Rules that change labels go by the sample's time.
@@ -179,7 +199,7 @@ Each entry records one design decision: the problem, the options with their meas
 - [against-baseline](against-baseline.md): Later versions, and Mimir, Loki and Tempo, measured against it.
 - [requests-in-the-bill](requests-in-the-bill.md): Where the PUTs and GETs go, and why recent files are cached on disk.
 - [bytes-and-entropy](bytes-and-entropy.md): Lines and spans cannot be made a fifth smaller.
-- [scans-beside-victoria](scans-beside-victoria.md): Scans beside the Victoria servers, and why numbers have no index.
+- [scans-beside-victoria](scans-beside-victoria.md): Scans beside the Victoria servers, and why numbers have no index. **Partly replaced by [numbers-in-lines](numbers-in-lines.md).**
 - [incident-on-separate-machines](incident-on-separate-machines.md): What the first incidents on a real network broke.
 - [incident-with-queries](incident-with-queries.md): The incident with its full query load.
 - [narrow-incident](narrow-incident.md): That collapse, reproduced on one machine.
@@ -187,6 +207,7 @@ Each entry records one design decision: the problem, the options with their meas
 - [full-size-on-one-machine](full-size-on-one-machine.md): The full steady load and the short incident, on one quiet machine.
 - [incident-at-full-size](incident-at-full-size.md): The full incident with standbys and credit: why it collapsed, and why all writers now own ranges.
 - [where-the-time-goes](where-the-time-goes.md): The full incident before and after the redesign of writes, queries and cutovers, with what the machines did.
+- [company-at-full-size](company-at-full-size.md): 90M series in 1,000 tenants on 18 writers, and the loss of a zone.
 - [earlier-figures](earlier-figures.md): The sizing, bill and incident that the manual gave for 0.3.0 and 0.4.0.
 
 ## Testing
@@ -211,6 +232,7 @@ Each entry records one design decision: the problem, the options with their meas
 - [outside-check-version-5](outside-check-version-5.md): An outside check of takeovers, the upgrade and relabelling at cluster version 5.
 - [outside-check-imports-and-rules](outside-check-imports-and-rules.md): An outside check of fenced imports, rules, rights and HA pairs.
 - [outside-check-redesign](outside-check-redesign.md): An outside check of kept results, departures, keepers, admission and the allocator.
+- [outside-check-keys-and-teams](outside-check-keys-and-teams.md): An outside check of the new key, teams and long ranges.
 - [promql-leads-checked](promql-leads-checked.md): Two leads on PromQL were no bugs.
 - [rules-leads-checked](rules-leads-checked.md): Leads on rules, and what each came to.
 - [span-checks-reviewed](span-checks-reviewed.md): Two doubtful checks of spans, reviewed.
