@@ -138,7 +138,8 @@ def random_question() -> tuple[str, dict[str, Any]]:
 
 
 def check(step: str, clients: list[Client], count: int) -> int:
-    wrong, empty = 0, 0
+    wrong = 0
+    empty = 0
     for _ in range(count):
         path, parameters = random_question()
         replies = [insist(lambda: client.ask(path, **parameters)) for client in clients]  # noqa: B023
