@@ -36,3 +36,8 @@ Eight real processes at a light load, one run each, from 15 to 45 s after the st
 | After | 52 of 321 | 382,000 | 11.5; 22 s |
 
 **So a sixth is still refused there,** for a reason that was not traced. A sender that gives up after 5 s is not helped.
+
+## A false cordon
+
+After an unrelated change of timing, the simulation refused 39 of 600. Four healthy members had been cordoned, since their maps were 7.8 s old and the luckiest member's had been at most 3.2. A map's age spans two reads of 1 to 5 s, so that is chance.
+A member is now compared with the best only if that one's map has stayed fresh. The test then passed unchanged. Whether this was also the sixth on real processes was not tried.

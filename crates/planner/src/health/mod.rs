@@ -9,7 +9,7 @@ mod evidence;
 
 use std::{collections::BTreeMap, time::Duration};
 
-use treering_map::{Cordon, Map, MemberId, health::Probe};
+use treering_map::{Cordon, Map, MemberId, health::Probe, timers::FRESH_FOR};
 
 /// A member's longest delay counts against its being a control for one to two of these. So the last
 /// to recover from an outage is not compared with the first.
@@ -188,6 +188,8 @@ impl Health {
                 let are_enough = known.len() > 1;
                 median(known).filter(|_| are_enough).map(|median| median * 5 / 4)
             }
+            // If every member's map has lately been stale, none works, and the best is merely lucky.
+            Check::Polls if read.clone().all(|age| age > FRESH_FOR) => read.max(),
             _ => read.min().filter(|_| readings.len() > 1).map(|best| best * 2),
         };
         usual.unwrap_or_default()
