@@ -202,6 +202,57 @@ The peak without a fault is inside both gates, for the first time. What is left 
 
 **The question.** Lines and spans are now cheaper, compaction waits for spare cores, the disk cache passes the page cache, standbys have their files, and moves need a lasting gain. Do the episodes of the fifth run remain?
 
+The same seed and load, on machines with AVX-512 that lost two to three times as much to their hosts. The audit was exact, and no answer was wrong. **The acknowledgment p99 was 1.4 s, and 1.4% of the queries failed.** The nodes used 26,400 CPU-seconds.
+
+| Phase | Acknowledgments | Queries | Failed | Cores | Computing | Node's kernel time | Tunnel and interrupts | Stolen | Idle |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Cold start | 517; 4,040 | 185; 1,020 | 0 | 20 | 30 | 12 | 12 | 7 | 40 |
+| Steady | 367; 614 | 148; 303 | 0 | 14 | 25 | 5 | 11 | 8 | 50 |
+| Surge, on 12 | 490; 4,280 | 1,640; 8,510 | 3,463 | 24 | 40 | 10 | 13 | 10 | 27 |
+| 36 join | 480; 2,190 | 222; 6,430 | 877 | 56 | 21 | 8 | 12 | 12 | 46 |
+| Ramp | 353; 910 | 149; 487 | 0 | 52 | 22 | 5 | 13 | 11 | 50 |
+| Peak | 337; 548 | 145; 372 | 0 | 58 | 25 | 5 | 13 | 6 | 50 |
+| One is slow | 357; 1,530 | 152; 2,070 | 0 | 61 | 26 | 5 | 13 | 7 | 49 |
+| One is killed | 349; 867 | 164; 5,590 | 1,590 | 61 | 27 | 5 | 13 | 7 | 47 |
+| One is paused | 364; 968 | 168; 2,940 | 0 | 64 | 29 | 5 | 13 | 8 | 45 |
+| The load falls | 331; 518 | 139; 300 | 0 | 34 | 15 | 3 | 12 | 7 | 63 |
+| 35 leave | 365; 593 | 227; 3,640 | 501 | 27 | 18 | 4 | 9 | 6 | 63 |
+
+Half of the founders acknowledged in time after 25 s, and the last, which lost a third of its time, after 50. The added writers all logged after 15 s, and those that left had gone after 11.
+
+The ramp's failures are gone, and four fifths of the departure's. In the surge, one node had nine tenths of the wait for room, and after the kill one had as much. Both were full, and their standbys refused thousands of tasks a second, since tasks that only waited counted as load.
+
 ### The seventh run: cef013e3
 
 **The question.** Standbys now take tasks unless they are truly full, flushes give way to a surge, a missed tick gets another slot, and relief is less eager. Do the surge and a failover still fail queries, on data that nothing was tuned to?
+
+Seed 106, on machines with AVX-512 that lost 8 to 13% of their time to their hosts, and some 60%. The audit was exact, and no answer was wrong. **The acknowledgment p99 was 1.5 s, and 2.4% of the queries failed, which is worse than before.**
+The nodes used 31,900 CPU-seconds, against the limit of 5,700. The same writes took a quarter more CPU than in the sixth run, which suggests slower machines. So this run shows no gain from those changes, and cannot show a loss either.
+
+| Phase | Acknowledgments | Queries | Failed | Cores | Computing | Node's kernel time | Tunnel and interrupts | Stolen | Idle |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Cold start | 697; 9,600 | 159; 679 | 0 | 23 | 35 | 13 | 12 | 11 | 29 |
+| Steady | 399; 682 | 148; 321 | 0 | 17 | 30 | 6 | 11 | 12 | 41 |
+| Surge, on 12 | 527; 4,040 | 2,320; 8,850 | 3,994 | 27 | 46 | 10 | 13 | 12 | 19 |
+| 36 join | 413; 1,890 | 215; 8,800 | 2,418 | 65 | 26 | 9 | 13 | 11 | 41 |
+| Ramp | 369; 792 | 165; 1,170 | 0 | 64 | 28 | 6 | 13 | 11 | 42 |
+| Peak | 384; 742 | 167; 1,590 | 0 | 75 | 33 | 6 | 14 | 10 | 37 |
+| One is slow | 373; 805 | 175; 2,840 | 187 | 73 | 33 | 6 | 14 | 8 | 40 |
+| One is killed | 366; 691 | 178; 5,290 | 1,293 | 72 | 33 | 6 | 14 | 8 | 39 |
+| One is paused | 410; 1,210 | 183; 5,120 | 1,859 | 79 | 36 | 6 | 13 | 8 | 36 |
+| The load falls | 445; 935 | 175; 1,620 | 13 | 47 | 21 | 4 | 12 | 13 | 51 |
+| 35 leave | 421; 845 | 331; 7,920 | 1,380 | 28 | 19 | 4 | 9 | 13 | 55 |
+
+| Seconds until the writers had finished | Half | 90% | Last | Why the last was last |
+| --- | --- | --- | --- | --- |
+| Acknowledging in time after the cold start | 25 | 35 | 50 | A slower machine: 49% was stolen, and 75% of the late writes waited for it |
+| Logging, after joining | 10 | 15 | 15 | No tail at this resolution |
+| Leaving | 7 | 11 | 12 | Probably a slower machine: 51% was stolen |
+
+### What stands in the way
+
+1. **The surge on 12 writers,** with 6,400 of the 11,100 failures. The mix needs 13 to 17 cores, and gets 5 to 7 until the joiners own ranges, 20 s later. A fifth to a quarter of the time is idle meanwhile, and flushes take 3 cores.
+2. **A failover doubles one node's work, with cold results:** 3,300 failures from the slow machine to the pause. Two or three nodes have most of the wait each time. Standbys keep no results, and take a whole log.
+3. **The departure,** with 1,400 failures at the usual load. One of the 12 that stay has most of the wait.
+4. **Acknowledgments have no slack.** Even the steady p99 was 507, 614 and 682 ms in the last three runs, as steal rose from 4 to 12%. Late ones wait about 200 ms for their tick, and the extra slot has not visibly helped.
+5. **The cold start** has a p99 of 4 to 10 s, each time behind one robbed machine.
