@@ -109,6 +109,10 @@ Generators were at times a limit from the join on, with an own delay of 167 ms a
 | Logging, after joining | 15 | 15 | 20 | Probably more work: it took a range of 12 MB/s |
 | Leaving | 17 | 31 | 39 | Waiting for the 12 that stay. Not traced |
 
+### The eighth run: 7aa16a54, with a cutover
+
+**The question.** No cutover has run at full size since the job went into the key. Does `treering scale 96` in the ramp make writes or queries dearer, and by how much? On one machine the 48 nodes share their cores, so a cutover's calls show but its waits do not.
+
 ### What stands in the way
 
 1. **One range outgrows its machine, which does much else besides.** In seconds 195 to 225, over 90% of the late writes waited for a node that owned one range of 14 MB/s. It had 0.1 idle cores, while most machines had 0.9.
@@ -248,6 +252,10 @@ The nodes used 31,900 CPU-seconds, against the limit of 5,700. The same writes t
 | Acknowledging in time after the cold start | 25 | 35 | 50 | A slower machine: 49% was stolen, and 75% of the late writes waited for it |
 | Logging, after joining | 10 | 15 | 15 | No tail at this resolution |
 | Leaving | 7 | 11 | 12 | Probably a slower machine: 51% was stolen |
+
+### The eighth run: 7aa16a54, with a cutover
+
+**The question.** No cutover has run at full size since the job went into the key. Does `treering scale 96` in the ramp make writes or queries dearer, and by how much? On one machine the 48 nodes share their cores, so a cutover's calls show but its waits do not.
 
 ### What stands in the way
 

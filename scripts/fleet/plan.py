@@ -1,4 +1,4 @@
-"""The times of the full incident, which every machine and the report share."""
+"""The times of a run, which every machine and the report share."""
 
 import dataclasses
 import random
@@ -8,8 +8,8 @@ PHASE_LEAD_S = 2
 
 
 @dataclasses.dataclass(frozen=True)
-class Schedule:
-    """Seconds after the load begins."""
+class Incident:
+    """A surge, three faults and the writers' departure, in seconds after the load begins."""
 
     cold_until: int
     scale_at: int
@@ -39,12 +39,36 @@ class Schedule:
             "calming": self.calm_at,
             "leaving": self.leave_at - PHASE_LEAD_S,
         }
-        ends = [*list(starts.values())[1:], self.end_at]
-        return {name: range(start, end) for (name, start), end in zip(starts.items(), ends)}
+        return phases_from(starts, self.end_at)
 
 
-SCHEDULES = {
-    "full": Schedule(
+@dataclasses.dataclass(frozen=True)
+class ZoneLoss:
+    """A steady load on all the writers, of which the last zone's are killed."""
+
+    cold_until: int
+    kill_at: int
+    recovered_at: int
+    end_at: int
+
+    def phases(self) -> dict[str, range]:
+        starts = {
+            "cold": 0,
+            "steady": self.cold_until,
+            "zone": self.kill_at - PHASE_LEAD_S,
+            "after": self.recovered_at,
+        }
+        return phases_from(starts, self.end_at)
+
+
+def phases_from(starts: dict[str, int], end_at: int) -> dict[str, range]:
+    ends = [*list(starts.values())[1:], end_at]
+    return {name: range(start, end) for (name, start), end in zip(starts.items(), ends)}
+
+
+SCHEDULES: dict[str, Incident | ZoneLoss] = {
+    "zone-loss": ZoneLoss(cold_until=90, kill_at=210, recovered_at=230, end_at=270),
+    "full": Incident(
         cold_until=30,
         scale_at=100,
         surge_at=150,
@@ -59,7 +83,7 @@ SCHEDULES = {
         leave_at=560,
         end_at=600,
     ),
-    "rehearsal": Schedule(
+    "rehearsal": Incident(
         cold_until=8,
         scale_at=9,
         surge_at=20,

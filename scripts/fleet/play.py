@@ -20,7 +20,7 @@ import threading
 import time
 
 import gauges
-from plan import SCHEDULES, Cast
+from plan import SCHEDULES, Cast, Incident
 
 STORES_START_AT = -16
 FOUNDERS_START_AT = -13
@@ -54,7 +54,12 @@ def parse_arguments() -> argparse.Namespace:
         required=True,
         help="when the load begins: Unix seconds, 20 s and --backfill ahead",
     )
-    parser.add_argument("--schedule", choices=SCHEDULES, default="full")
+    parser.add_argument(
+        "--schedule",
+        choices=SCHEDULES,
+        default="full",
+        help="zone-loss has no incident: all writers found the cluster, and one of --zones is killed",
+    )
     parser.add_argument("--scale", default="1")
     parser.add_argument(
         "--seed", type=int, default=1, help="of the data, and of which writers fail"
@@ -81,7 +86,10 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument(
         "--linger", type=int, default=420, help="seconds for which the cluster waits for the audit"
     )
-    return parser.parse_args()
+    arguments = parser.parse_args()
+    if arguments.schedule == "zone-loss" and arguments.zones < 2:
+        parser.error("--schedule zone-loss needs --zones of 2 or more")
+    return arguments
 
 
 class Machine:
@@ -149,7 +157,20 @@ class Machine:
         arguments = self.arguments
         schedule = self.schedule
         index = arguments.writers.index(arguments.me)
-        cast = Cast.draw(len(arguments.writers), arguments.seed)
+        if isinstance(schedule, Incident):
+            node = self.ride_incident(index, schedule)
+        else:
+            self.wait_until(FOUNDERS_START_AT - arguments.backfill)
+            node = self.start_writer(index)
+            if index % arguments.zones == arguments.zones - 1:
+                self.wait_until(schedule.kill_at)
+                node.kill()
+                self.say("is killed with its zone")
+        with contextlib.suppress(subprocess.TimeoutExpired):
+            self.say(f"ends: exit {node.wait(schedule.end_at + arguments.linger - self.now())}")
+
+    def start_writer(self, index: int) -> "subprocess.Popen[bytes]":
+        arguments = self.arguments
         variables = {
             "AWS_ENDPOINT": ",".join(self.store_urls),
             "AWS_ALLOW_HTTP": "true",
@@ -157,9 +178,6 @@ class Machine:
             "AWS_ACCESS_KEY_ID": f"node-{index}",
             "AWS_SECRET_ACCESS_KEY": "treering-dev-secret",
         }
-        self.wait_until(
-            FOUNDERS_START_AT - arguments.backfill if index in cast.founders else schedule.join_at
-        )
         command = [
             arguments.treering,
             "serve",
@@ -170,10 +188,18 @@ class Machine:
         ]
         if arguments.zones > 1:
             command += ["--zone", "abcd"[index % arguments.zones]]
-        node = self.start(
+        return self.start(
             [*command, "--advertise", arguments.me, "--allow-anonymous", *arguments.serve_flags],
             variables,
         )
+
+    def ride_incident(self, index: int, schedule: Incident) -> "subprocess.Popen[bytes]":
+        arguments = self.arguments
+        cast = Cast.draw(len(arguments.writers), arguments.seed)
+        self.wait_until(
+            FOUNDERS_START_AT - arguments.backfill if index in cast.founders else schedule.join_at
+        )
+        node = self.start_writer(index)
         if index == 0 and arguments.ranges:
             self.wait_until(schedule.scale_at)
             command = [
@@ -188,7 +214,7 @@ class Machine:
             )
         if index == cast.slow:
             self.wait_until(schedule.slow_at)
-            self.be_slow(node, variables["AWS_ACCESS_KEY_ID"])
+            self.be_slow(node, f"node-{index}", schedule.slow_until)
         if index == cast.killed:
             self.wait_until(schedule.kill_at)
             node.kill()
@@ -203,16 +229,15 @@ class Machine:
         if index in cast.leavers:
             self.wait_until(schedule.leave_at)
             node.terminate()
-        with contextlib.suppress(subprocess.TimeoutExpired):
-            self.say(f"ends: exit {node.wait(schedule.end_at + arguments.linger - self.now())}")
+        return node
 
-    def be_slow(self, node: "subprocess.Popen[bytes]", key_id: str) -> None:
+    def be_slow(self, node: "subprocess.Popen[bytes]", key_id: str, until: int) -> None:
         """Like a guest whose host is crowded, the node gets a third of its time, and a slow store."""
         self.say("turns slow")
         faults = json.dumps({"rules": [{"fault": {"latency": SLOW_STORE}, "key_id": key_id}]})
         for store in self.store_urls:
             gauges.call(f"{store}/_faults", "PUT", faults)
-        while self.now() < self.schedule.slow_until:
+        while self.now() < until:
             node.send_signal(signal.SIGSTOP)
             time.sleep(0.06)
             node.send_signal(signal.SIGCONT)
@@ -236,20 +261,25 @@ class Machine:
                 arguments.start - history, datetime.UTC
             ).isoformat(),
             "--duration": f"{history + schedule.end_at}s",
-            "--incident": f"{history + schedule.surge_at}s",
-            "--ramp": f"{schedule.peak_at - schedule.surge_at}s",
-            "--calm-at": f"{history + schedule.calm_at}s",
             "--part": f"{arguments.generators.index(arguments.me) + 1}/{len(arguments.generators)}",
             "--meet": arguments.generators[0],
             "--record": str(arguments.folder / "record.jsonl"),
         }
+        if isinstance(schedule, Incident):
+            flags |= {
+                "--incident": f"{history + schedule.surge_at}s",
+                "--ramp": f"{schedule.peak_at - schedule.surge_at}s",
+                "--calm-at": f"{history + schedule.calm_at}s",
+            }
+            if not arguments.gentle:
+                flags["--bursts"] = "10"
         if arguments.zones > 1:
             flags["--zones"] = str(arguments.zones)
         if not arguments.gentle:
             read_backs = max(
                 0.01, READ_BACKS_A_SECOND * float(arguments.scale) / len(arguments.generators)
             )
-            flags |= {"--bursts": "10", "--resend": "0.01", "--read-backs": str(read_backs)}
+            flags |= {"--resend": "0.01", "--read-backs": str(read_backs)}
         self.wait_until(GENERATORS_START_AT - arguments.backfill)
         command = [arguments.bench or arguments.treering, "bench"]
         bench = self.start(

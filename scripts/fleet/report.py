@@ -7,7 +7,7 @@ import pathlib
 import statistics
 import subprocess
 
-from plan import SCHEDULES, Schedule
+from plan import SCHEDULES, Incident
 from readings import Machine, Totals, added
 
 Phases = dict[str, range]
@@ -178,7 +178,7 @@ def print_counters(writers: list[Machine], phases: Phases) -> None:
     print_table("The owners that late writes waited for", culprits)
 
 
-def print_tails(writers: list[Machine], schedule: Schedule) -> None:
+def print_tails(writers: list[Machine], schedule: Incident) -> None:
     def first_second(writer: Machine, since: int, has_finished) -> int:
         finished = (
             at for at, metrics in writer.metrics.items() if at > since and has_finished(at, metrics)
@@ -268,7 +268,8 @@ def main() -> None:
     print_requests(
         bench_figures(arguments.treering, arguments.folder, with_whole, history), with_whole
     )
-    print_tails(writers, schedule)
+    if isinstance(schedule, Incident):
+        print_tails(writers, schedule)
     print_machines(writers, phases)
     print_counters(writers, phases)
 
