@@ -7,7 +7,7 @@ use std::cell::RefCell;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use treering_core::{Error, Result};
+use treering_core::{Error, Result, Signal};
 use zstd::{
     bulk::{Compressor, Decompressor},
     zstd_safe,
@@ -16,7 +16,9 @@ use zstd::{
 const LEVEL: i32 = 1;
 /// Rows this small are hashes and numbers, which are not worth the CPU.
 const TEXT_ROW_BYTES: usize = 64;
-/// Nor is a part this short, whatever it holds.
+/// A new series' labels are symbols already. Compressing them halves their bytes, for a sixth of its CPU.
+const TEXT_SAMPLE_BYTES: usize = 256;
+/// A part this short is not worth the CPU, whatever it holds.
 const SHORT_TEXT_BYTES: usize = 512;
 const MAX_PLAIN_BYTES: u64 = 1 << 31;
 
@@ -26,8 +28,9 @@ thread_local! {
     static DECOMPRESSOR: RefCell<Decompressor<'static>> = RefCell::default();
 }
 
-pub fn is_text(plain: &[u8], rows: usize) -> bool {
-    plain.len() > (rows * TEXT_ROW_BYTES).max(SHORT_TEXT_BYTES)
+pub fn is_text(signal: Signal, plain: &[u8], rows: usize) -> bool {
+    let row_bytes = if signal == Signal::Metrics { TEXT_SAMPLE_BYTES } else { TEXT_ROW_BYTES };
+    plain.len() > (rows * row_bytes).max(SHORT_TEXT_BYTES)
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -48,8 +51,8 @@ impl Packed {
         Self { bytes, is_compressed: true }
     }
 
-    pub fn of_rows(plain: Bytes, rows: usize) -> Self {
-        if is_text(&plain, rows) { Self::compressed(&plain) } else { Self::plain(plain) }
+    pub fn of_rows(signal: Signal, plain: Bytes, rows: usize) -> Self {
+        if is_text(signal, &plain, rows) { Self::compressed(&plain) } else { Self::plain(plain) }
     }
 
     /// Zero if it is damaged, which [`Self::open`] then reports.

@@ -55,7 +55,7 @@ impl Log for Appender<'_> {
         let rows = self.pieces.iter().map(|piece| piece.rows as usize).sum();
         let packed = match is_as_it_came && self.packed.is_compressed {
             true => Some(self.packed.clone()),
-            false => (!is_text(&record, rows)).then(|| Packed::plain(record.clone())),
+            false => (!is_text(self.signal, &record, rows)).then(|| Packed::plain(record.clone())),
         };
         self.has_logged.store(true, Ordering::Relaxed);
         let digests = || self.pieces.iter().map(|piece| piece.digest).collect();

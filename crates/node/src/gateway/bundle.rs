@@ -105,8 +105,12 @@ impl Parcel {
 }
 
 /// Leaves a small part plain, to be joined with others.
-pub(super) fn pack(plain: Bytes, rows: usize) -> Packed {
-    if plain.len() < LOOSE_BYTES { Packed::plain(plain) } else { Packed::of_rows(plain, rows) }
+pub(super) fn pack(signal: Signal, plain: Bytes, rows: usize) -> Packed {
+    if plain.len() < LOOSE_BYTES {
+        Packed::plain(plain)
+    } else {
+        Packed::of_rows(signal, plain, rows)
+    }
 }
 
 #[derive(Default)]
@@ -172,7 +176,8 @@ impl Bundle {
     fn push_loose(&mut self, bytes: &[Bytes], parcels: &[&[&Parcel]], now: Instant) {
         let rows = parcels.iter().copied().flatten().map(|parcel| parcel.piece.rows as usize);
         let shares = Vec::from_iter(bytes.iter().map(Bytes::len).zip(parcels.iter().copied()));
-        self.push(Packed::of_rows(mixed::join(bytes), rows.sum()), &shares, now);
+        let signal = parcels[0][0].sender().signal;
+        self.push(Packed::of_rows(signal, mixed::join(bytes), rows.sum()), &shares, now);
     }
 
     /// Adds a part, given each share's plain length and parcels.

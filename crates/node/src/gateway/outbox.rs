@@ -360,7 +360,8 @@ impl Parcel {
     /// A guess, if it is not yet packed.
     pub fn packed_length(&self) -> usize {
         let bytes = &self.packed.bytes;
-        let will_shrink = self.is_loose() && treering_wal::is_text(bytes, self.piece.rows as usize);
+        let is_text = treering_wal::is_text(self.sender().signal, bytes, self.piece.rows as usize);
+        let will_shrink = self.is_loose() && is_text;
         bytes.len() / if will_shrink { TEXT_SHRINKAGE } else { 1 }
     }
 }

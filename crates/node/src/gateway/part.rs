@@ -41,7 +41,7 @@ impl<'a> Part<'a> {
         // A rule that gives an earlier result again may be revising a later one.
         let is_of_rule = sender.fence.is_some_and(|fence| fence.queriers.is_some());
         let digest = (!is_of_rule).then(|| xxh3_128(&plain) ^ u128::from(sender.tenant));
-        let encoded = pack(plain, rows.len());
+        let encoded = pack(batch.signal(), plain, rows.len());
         batch.hold(encoded.bytes.len())?;
         Ok(Self { database, rows, oldest, newest, encoded, digest, complete: Vec::new() })
     }
@@ -61,7 +61,8 @@ impl<'a> Part<'a> {
             return Err(Error::Unavailable(cause));
         }
         let held = self.encoded.bytes.len();
-        self.encoded = pack(batch.encode(&self.rows, &self.complete), self.rows.len());
+        self.encoded =
+            pack(batch.signal(), batch.encode(&self.rows, &self.complete), self.rows.len());
         batch.hold(self.encoded.bytes.len().saturating_sub(held))
     }
 }

@@ -47,7 +47,7 @@ fn parts(next: &Epoch, batch: &dyn Batch) -> Vec<Part<'static>> {
         rows: rows.to_vec().into(),
         oldest: Timestamp::MAX,
         newest: Timestamp::MIN,
-        encoded: Packed::of_rows(batch.encode(rows, &[]), rows.len()),
+        encoded: Packed::of_rows(batch.signal(), batch.encode(rows, &[]), rows.len()),
         digest: None,
         complete: Vec::new(),
     };
