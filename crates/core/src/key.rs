@@ -35,8 +35,13 @@ impl Key {
     pub fn in_zone(self, zone: &str) -> Self {
         match zone {
             "" => self,
-            _ => Self(u64::from(Quarter::of_zone(zone).0) << SALT_SHIFT | self.0 & !SALT_MASK),
+            _ => self.in_quarter(Quarter::of_zone(zone)),
         }
+    }
+
+    #[inline]
+    pub(crate) fn in_quarter(self, quarter: Quarter) -> Self {
+        Self(u64::from(quarter.0) << SALT_SHIFT | self.0 & !SALT_MASK)
     }
 
     #[inline]

@@ -16,11 +16,14 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::{
-    Key, KeySet, METRIC_NAME, Matcher, Tenant,
+    Key, KeySet, METRIC_NAME, Matcher, Quarter, Tenant,
     key::{SALT_BITS, SALT_MASK, SALT_SHIFT, SPREAD_BITS, SPREAD_MASK, ZONE_LABEL, named_values},
 };
 
 pub const JOB_LABEL: &str = "job";
+const INSTANCE_LABEL: &str = "instance";
+/// One exporter may speak for all the pods of a cluster, so this is part of a target too.
+const POD_LABEL: &str = "pod";
 
 const MOST_CLASS_BITS: u32 = 4;
 const CLASS_SHIFT: u32 = SALT_SHIFT - MOST_CLASS_BITS;
@@ -52,19 +55,38 @@ impl<'a> KeyLabels<'a> {
         match label {
             METRIC_NAME => self.name = value,
             JOB_LABEL => self.job = value,
-            "instance" => self.instance = value,
-            // One exporter may speak for all the pods of a cluster.
-            "pod" => self.pod = value,
+            INSTANCE_LABEL => self.instance = value,
+            POD_LABEL => self.pod = value,
             ZONE_LABEL => self.zone = value,
             _ => {}
         }
     }
 
     #[inline]
-    fn target_hash(&self) -> Option<u64> {
+    pub fn origin(&self, tenant_seed: u64) -> KeyOrigin {
         let has_target = !(self.instance.is_empty() && self.pod.is_empty());
-        has_target
-            .then(|| xxh3_64_with_seed(self.pod.as_bytes(), xxh3_64(self.instance.as_bytes())))
+        let target = || xxh3_64_with_seed(self.pod.as_bytes(), xxh3_64(self.instance.as_bytes()));
+        KeyOrigin {
+            target_hash: has_target.then(target),
+            job_hash: (!self.job.is_empty()).then(|| job_hash(tenant_seed, self.job)),
+            zone: (!self.zone.is_empty()).then(|| Quarter::of_zone(self.zone)),
+        }
+    }
+}
+
+/// What a key takes from a series' job, target and zone. All of one target's series have the same.
+#[derive(Clone, Copy, Default)]
+pub struct KeyOrigin {
+    target_hash: Option<u64>,
+    job_hash: Option<u64>,
+    zone: Option<Quarter>,
+}
+
+impl KeyOrigin {
+    /// Whether a label of this name has a part in it.
+    #[inline(always)]
+    pub fn rests_on(label: &str) -> bool {
+        matches!(label, JOB_LABEL | INSTANCE_LABEL | POD_LABEL | ZONE_LABEL)
     }
 }
 
@@ -82,17 +104,27 @@ impl KeyScheme {
     /// Neither `labels` nor their hash may include those of replicas and recorders.
     #[inline]
     pub fn series_key(self, tenant_seed: u64, labels: &KeyLabels<'_>, labels_hash: u64) -> Key {
+        self.key_from(tenant_seed, labels.name, labels.origin(tenant_seed), labels_hash)
+    }
+
+    /// Gives what [`Self::series_key`] does, for a series whose origin is known.
+    #[inline]
+    pub fn key_from(
+        self,
+        tenant_seed: u64,
+        name: &str,
+        origin: KeyOrigin,
+        labels_hash: u64,
+    ) -> Key {
         if self == Self::ByName {
-            return Key::named(tenant_seed, labels.name, labels_hash);
+            return Key::named(tenant_seed, name, labels_hash);
         }
-        let target_hash = labels.target_hash().unwrap_or(labels_hash);
+        let target_hash = origin.target_hash.unwrap_or(labels_hash);
         // No selector can name a missing job, so such series spread as widely as their name allows.
-        let job_hash = match labels.job {
-            "" => target_hash,
-            job => job_hash(tenant_seed, job),
-        };
-        let family = unsalted_family(tenant_seed, labels.name, job_hash);
-        Key(target_hash & SALT_MASK | family | labels_hash & SPREAD_MASK).in_zone(labels.zone)
+        let job_hash = origin.job_hash.unwrap_or(target_hash);
+        let family = unsalted_family(tenant_seed, name, job_hash);
+        let key = Key(target_hash & SALT_MASK | family | labels_hash & SPREAD_MASK);
+        origin.zone.map_or(key, |quarter| key.in_quarter(quarter))
     }
 
     /// Whether a [`ZONE_LABEL`] moves a key. Earlier releases may have stored it as an ordinary label.

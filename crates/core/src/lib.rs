@@ -47,7 +47,7 @@ pub use file::{
 };
 pub use joint::{Joint, WeakJoint};
 pub use key::{Key, KeyRange, KeySet, Quarter, ZONE_LABEL};
-pub use key_scheme::{JOB_LABEL, KeyLabels, KeyScheme};
+pub use key_scheme::{JOB_LABEL, KeyLabels, KeyOrigin, KeyScheme};
 pub use labels::{CLASH_SUFFIX, Labels, LabelsRef, METRIC_NAME, MetadataNames, SERVICE_NAME};
 pub use matcher::{MatchOp, Matcher, parse_selectors};
 pub use overrides::{Overrides, TenantLimits};

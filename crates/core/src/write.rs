@@ -1,6 +1,6 @@
 //! A decoded write request on its way to the databases, and what the client is told of it.
 
-use std::{collections::BTreeSet, fmt, ops::Range, sync::Arc, time::Duration};
+use std::{borrow::Cow, collections::BTreeSet, fmt, ops::Range, sync::Arc, time::Duration};
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -33,8 +33,8 @@ pub trait Batch: Send + Sync + 'static {
     }
 
     /// The packed labels of a row's series or stream.
-    fn labels(&self, _row: u32) -> &str {
-        ""
+    fn labels(&self, _row: u32) -> Cow<'_, str> {
+        Cow::default()
     }
 
     /// A row's [`crate::LINE`], or one of its labels or metadata, named as in a query.

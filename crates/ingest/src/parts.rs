@@ -1,7 +1,7 @@
 //! Charges a request for the parts that its batches are split into, of which only a sink knows the
 //! number.
 
-use std::sync::Arc;
+use std::{borrow::Cow, sync::Arc};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -82,7 +82,7 @@ impl Batch for Charged {
         self.relabelled_by
     }
 
-    fn labels(&self, row: u32) -> &str {
+    fn labels(&self, row: u32) -> Cow<'_, str> {
         self.batch.labels(row)
     }
 

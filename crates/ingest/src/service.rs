@@ -246,7 +246,7 @@ impl Ingest {
 
         of_records.name_first(Reason::Collision, |row| {
             let (_, time) = records.places()[row as usize];
-            let labels = describe(&LabelsRef::from_packed(records.labels(row)));
+            let labels = describe(&LabelsRef::from_packed(&records.labels(row)));
             format!("{labels} at {} ms", time.millis())
         });
         let refused = of_records.count();

@@ -1,6 +1,6 @@
 //! One request's lines, on their way from a decoder to the databases.
 
-use std::ops::Range;
+use std::{borrow::Cow, ops::Range};
 
 use bytes::Bytes;
 use hashbrown::HashMap;
@@ -231,6 +231,12 @@ impl LogBatch {
     }
 }
 
+impl LogBatch {
+    fn stream_labels(&self, row: u32) -> &str {
+        &self.labels[self.streams[self.rows[row as usize].stream as usize].1.clone()]
+    }
+}
+
 impl Batch for LogBatch {
     fn tenant(&self) -> &Tenant {
         &self.tenant
@@ -244,12 +250,12 @@ impl Batch for LogBatch {
         &self.places
     }
 
-    fn labels(&self, row: u32) -> &str {
-        &self.labels[self.streams[self.rows[row as usize].stream as usize].1.clone()]
+    fn labels(&self, row: u32) -> Cow<'_, str> {
+        self.stream_labels(row).into()
     }
 
     fn field(&self, row: u32, name: &str) -> Option<&str> {
-        let stream = LabelsRef::from_packed(self.labels(row));
+        let stream = LabelsRef::from_packed(self.stream_labels(row));
         field_of(&stream, &self.texts[self.rows[row as usize].text.clone()], name)
     }
 

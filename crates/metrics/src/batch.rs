@@ -1,6 +1,6 @@
 //! One tenant's samples from one request, as a wire decoder builds them and a gateway splits them.
 
-use std::ops::Range;
+use std::{borrow::Cow, ops::Range};
 
 use bytes::Bytes;
 use treering_core::{Batch, Fence, Key, KeyScheme, LabelsRef, Signal, Tenant, Timestamp};
@@ -9,6 +9,7 @@ use crate::{
     Histogram,
     identity::{Hasher, ShortHash, Variant},
     part::{LABELLED_SERIES_BYTES, PartWriter},
+    siblings::Overlap,
     table::prefetch::prefetch,
 };
 
@@ -19,8 +20,12 @@ pub struct SampleBatch {
     tenant: Tenant,
     hasher: Hasher,
     key_scheme: KeyScheme,
+    /// Of one series after another, less what each shares with its elder. They stay until the request is
+    /// answered, since an owner may ask for them.
     labels: String,
     series: Vec<Series>,
+    /// The positions of the series whose labels are kept whole. Any other is a sibling of the last before it.
+    elders: Vec<u32>,
     /// The key of the last series.
     key: Key,
     rows: Vec<Row>,
@@ -31,9 +36,19 @@ pub struct SampleBatch {
 }
 
 struct Series {
-    hash: ShortHash,
+    /// Its [`ShortHash`], whose padding would make it a quarter larger.
+    prefix: u32,
+    check: u64,
     variant: Variant,
     labels_end: usize,
+    overlap: Overlap,
+}
+
+impl Series {
+    #[inline]
+    fn hash(&self) -> ShortHash {
+        ShortHash { prefix: self.prefix, check: self.check }
+    }
 }
 
 struct Row {
@@ -43,6 +58,8 @@ struct Row {
     value: f64,
 }
 
+/// Usually fewer than one in so many series is an elder.
+const USUAL_SHARING: usize = 2;
 const LABELS_AHEAD_BYTES: usize = 1024;
 const LABELLED_ROWS_AHEAD: usize = 4;
 const FLOAT: u32 = u32::MAX;
@@ -62,6 +79,7 @@ impl SampleBatch {
             hasher: Hasher::new(tenant.as_str()),
             labels: String::new(),
             series: Vec::new(),
+            elders: Vec::new(),
             key: Key(0),
             rows: Vec::new(),
             places: Vec::new(),
@@ -70,9 +88,10 @@ impl SampleBatch {
         }
     }
 
-    /// Makes room for this many more rows and bytes of packed labels.
+    /// Makes room for this many more rows, whose packed labels have so many bytes.
     pub fn reserve(&mut self, rows: usize, label_bytes: usize) {
-        self.labels.reserve(label_bytes);
+        self.labels.reserve(label_bytes / USUAL_SHARING);
+        self.elders.reserve(rows / USUAL_SHARING);
         self.series.reserve(rows);
         self.rows.reserve(rows);
         self.places.reserve(rows);
@@ -88,25 +107,27 @@ impl SampleBatch {
     #[inline]
     pub fn variant(&mut self, labels: LabelsRef<'_>, variant: Variant) {
         let identity = self.hasher.identify(labels.packed(), self.key_scheme);
+        if identity.overlap.is_none() {
+            self.elders.push(self.series.len() as u32);
+        }
+        let overlap = identity.overlap.unwrap_or_default();
+        let unshared = overlap.middle(labels.packed());
         // SAFETY: the text is not changed.
         let free = unsafe { self.labels.as_mut_vec() }.spare_capacity_mut();
         // Stores to memory that is not at hand would hold up the hashing of the next series.
         let ahead = free.get(LABELS_AHEAD_BYTES..).unwrap_or_default().iter();
-        ahead.take(labels.packed().len()).step_by(64).for_each(prefetch);
-        self.labels.push_str(labels.packed());
+        ahead.take(unshared.len()).step_by(64).for_each(prefetch);
+        self.labels.push_str(unshared);
         let labels_end = self.labels.len();
         self.key = identity.key;
-        self.series.push(Series {
-            hash: ShortHash::of(identity.hash, variant),
-            variant,
-            labels_end,
-        });
+        let ShortHash { prefix, check } = ShortHash::of(identity.hash, variant);
+        self.series.push(Series { prefix, check, variant, labels_end, overlap });
     }
 
     /// Returns 64 bits of the hash of the series last started.
     #[inline]
     pub fn last_series_hash(&self) -> Option<u64> {
-        self.series.last().map(|series| series.hash.shared())
+        self.series.last().map(|series| series.hash().shared())
     }
 
     /// Adds a sample to the series last started.
@@ -139,10 +160,26 @@ impl SampleBatch {
         self.rows.push(Row { series: series as u32, histogram, value });
     }
 
-    fn labels_of(&self, series: usize) -> &str {
+    /// A series' packed labels, in stretches.
+    #[inline]
+    fn labels_of(&self, series: usize) -> [&str; 3] {
+        let elder = self.unshared_labels(self.elder_of(series));
+        self.series[series].overlap.around(elder, self.unshared_labels(series))
+    }
+
+    /// An elder's is itself, and it shares nothing.
+    #[inline]
+    fn elder_of(&self, series: usize) -> usize {
+        let later = self.elders.partition_point(|&elder| elder as usize <= series);
+        self.elders[later - 1] as usize
+    }
+
+    #[inline]
+    fn unshared_labels(&self, series: usize) -> &str {
         &self.labels[self.place_of_labels(series)]
     }
 
+    #[inline]
     fn place_of_labels(&self, series: usize) -> Range<usize> {
         let start = series.checked_sub(1).map_or(0, |before| self.series[before].labels_end);
         start..self.series[series].labels_end
@@ -175,8 +212,8 @@ impl Batch for SampleBatch {
         delta.is_some_and(|rows| rows.contains(&row))
     }
 
-    fn labels(&self, row: u32) -> &str {
-        self.labels_of(self.rows[row as usize].series as usize)
+    fn labels(&self, row: u32) -> Cow<'_, str> {
+        self.labels_of(self.rows[row as usize].series as usize).concat().into()
     }
 
     fn places(&self) -> &[(Key, Timestamp)] {
@@ -199,9 +236,9 @@ impl Batch for SampleBatch {
                 if let Some(&later) = complete.get(LABELLED_ROWS_AHEAD) {
                     self.warm_labels(rows[later as usize]);
                 }
-                part.labelled_series(self.labels_of(series), self.series[series].variant);
+                part.labelled_series(&self.labels_of(series), self.series[series].variant);
             } else if current != Some(series) {
-                part.series(self.series[series].hash);
+                part.series(self.series[series].hash());
             }
             current = Some(series);
             let time_ms = self.places[index as usize].1.millis();

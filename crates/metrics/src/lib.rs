@@ -40,7 +40,7 @@ pub use source::Source;
 pub use table::SeriesLimit;
 pub use treering_segments::{STALE_NAN, STALE_NAN_BITS, is_stale};
 use treering_segments::{
-    codec, histogram, id, identity, life, recorded, replica, samples, segment, source,
+    codec, histogram, id, identity, life, recorded, replica, samples, segment, siblings, source,
 };
 
 /// PromQL finds a series for this long after its last sample, unless it is ended.

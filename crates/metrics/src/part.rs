@@ -129,8 +129,8 @@ impl PartWriter {
         self.start_series(hash.check);
     }
 
-    /// Starts a series with its labels. It adds nothing to the checksum.
-    pub fn labelled_series(&mut self, packed: &str, variant: Variant) {
+    /// Starts a series with its packed labels, in stretches. It adds nothing to the checksum.
+    pub fn labelled_series(&mut self, packed: &[&str], variant: Variant) {
         let Buffers { positions, symbols, labels, .. } = &mut *self.buffers;
         let skipped = (self.series - self.after_labelled) as u64;
         positions.put_varint(2 * skipped + u64::from(variant != Variant::NONE));

@@ -155,11 +155,17 @@ impl SymbolWriter {
         self.expectations.followers.clear();
     }
 
-    pub fn put(&mut self, packed: &str, out: &mut Vec<u8>) {
+    /// Takes a series' packed labels, in stretches.
+    pub fn put(&mut self, packed: &[&str], out: &mut Vec<u8>) {
+        self.expectations.begin_series();
+        packed.iter().for_each(|stretch| self.put_labels(stretch, out));
+        self.expectations.put(END, out);
+    }
+
+    #[inline]
+    fn put_labels(&mut self, mut rest: &str, out: &mut Vec<u8>) {
         let Self { expectations, spellings, symbols } = self;
-        expectations.begin_series();
-        let mut rest = packed;
-        loop {
+        while !rest.is_empty() {
             let spelling = |symbol: u32| {
                 let Range { start, end } = spellings[symbol as usize - 1];
                 &out[start as usize..end as usize]
@@ -171,7 +177,7 @@ impl SymbolWriter {
                 expectations.put(expected, out);
                 continue;
             }
-            let Some((label, after)) = split_label(rest) else { return expectations.put(END, out) };
+            let Some((label, after)) = split_label(rest) else { return };
             rest = after;
             let hash = hash_of(label);
             let is_same = |&(symbol, _): &(u32, u32)| spelling(symbol) == label.as_bytes();
@@ -396,7 +402,7 @@ mod tests {
     fn coded(series: &[Labels]) -> Vec<u8> {
         let mut writer = SymbolWriter::default();
         let mut out = Vec::new();
-        series.iter().for_each(|labels| writer.put(labels.packed(), &mut out));
+        series.iter().for_each(|labels| writer.put(&[labels.packed()], &mut out));
         out
     }
 

@@ -126,7 +126,10 @@ fn level_of(name: &str) -> Option<usize> {
         b"pod" | b"instance" | b"host" | b"container" => TARGET,
         _ => return None,
     };
-    OTHER_ENDS.iter().all(|other| !name.starts_with(other)).then_some(level)
+    // Comparing the first bytes saves nearly all calls.
+    let begins_with =
+        |other: &&str| name.bytes().next() == other.bytes().next() && name.starts_with(other);
+    (!OTHER_ENDS.iter().any(begins_with)).then_some(level)
 }
 
 /// Whether a label of this name can change a series' [`group_of`].

@@ -1,13 +1,15 @@
 //! The numbers that stand for a series: its hash between nodes, and its key in the map.
 
 use treering_core::{
-    JOB_LABEL, Key, KeyLabels, KeyRange, KeyScheme, KeySet, Labels, LabelsRef, METRIC_NAME, Tenant,
+    JOB_LABEL, Key, KeyLabels, KeyOrigin, KeyRange, KeyScheme, KeySet, Labels, LabelsRef,
+    METRIC_NAME, Tenant,
 };
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed, xxh3_128};
 
 use crate::{
     recorded::{RECORDED_BY, Recorder},
     replica::{REPLICA_LABEL, REPLICA_LIST_LABEL, ReplicaLabels},
+    siblings::{Elder, Overlap},
     source::Source,
 };
 
@@ -122,6 +124,8 @@ pub struct Identity {
     pub hash: u128,
     /// Leaves out the labels of replicas and recorders, so that what is shown as one series lies in one shard.
     pub key: Key,
+    /// What the series shares with the hasher's last one that had none.
+    pub overlap: Option<Overlap>,
 }
 
 /// Hashes one tenant's series.
@@ -131,12 +135,21 @@ pub struct Hasher {
     /// in afterwards.
     tenant_hash: u128,
     scratch: String,
+    elder: Elder,
+    /// That of the elder and its siblings, unless they have labels of replicas or recorders.
+    origin: Option<KeyOrigin>,
 }
 
 impl Hasher {
     pub fn new(tenant: &str) -> Self {
         let seed = Tenant::from_stored(tenant).seed();
-        Self { seed, tenant_hash: xxh3_128(tenant.as_bytes()), scratch: String::new() }
+        Self {
+            seed,
+            tenant_hash: xxh3_128(tenant.as_bytes()),
+            scratch: String::new(),
+            elder: Elder::default(),
+            origin: None,
+        }
     }
 
     /// The same as [`series_hash`] gives.
@@ -148,20 +161,33 @@ impl Hasher {
     #[inline]
     pub fn identify(&mut self, packed: &str, scheme: KeyScheme) -> Identity {
         let hash = self.hash(packed);
-        let mut labels = KeyLabels::default();
-        let mut hidden = None;
-        for (name, value) in LabelsRef::from_packed(packed) {
-            match name {
-                RECORDED_BY | REPLICA_LABEL => hidden = Some(ReplicaLabels::default()),
-                REPLICA_LIST_LABEL => hidden = Some(ReplicaLabels::of(value)),
-                _ => labels.note(name, value),
-            }
+        let overlap = self.elder.overlap(packed, decides_origin);
+        if overlap.is_none() {
+            self.take_as_elder(packed);
         }
-        let key = match hidden {
-            None => scheme.series_key(self.seed, &labels, hash as u64),
-            Some(hidden) => self.shown_key(packed, hidden, scheme),
+        let key = match self.origin {
+            Some(origin) => {
+                let name = LabelsRef::from_packed(packed).get(METRIC_NAME).unwrap_or_default();
+                scheme.key_from(self.seed, name, origin, hash as u64)
+            }
+            None => self.shown_key(packed, scheme),
         };
-        Identity { hash, key }
+        Identity { hash, key, overlap }
+    }
+
+    #[inline]
+    fn take_as_elder(&mut self, packed: &str) {
+        let mut labels = KeyLabels::default();
+        let mut has_hidden = false;
+        self.elder.replace(packed, |name, value| {
+            let is_decisive = decides_origin(name);
+            if is_decisive {
+                labels.note(name, value);
+                has_hidden |= hides_labels(name);
+            }
+            is_decisive
+        });
+        self.origin = (!has_hidden).then(|| labels.origin(self.seed));
     }
 
     /// The key of a stored series. Its family holds all that the scheme decides.
@@ -170,7 +196,9 @@ impl Hasher {
         Key(series_id(family, self.identify(packed, KeyScheme::ByName).key.0 as u32))
     }
 
-    fn shown_key(&mut self, packed: &str, hidden: ReplicaLabels<'_>, scheme: KeyScheme) -> Key {
+    fn shown_key(&mut self, packed: &str, scheme: KeyScheme) -> Key {
+        let list = LabelsRef::from_packed(packed).get(REPLICA_LIST_LABEL);
+        let hidden = list.map(ReplicaLabels::of).unwrap_or_default();
         self.scratch.clear();
         let mut labels = KeyLabels::default();
         for (name, value) in LabelsRef::from_packed(packed) {
@@ -185,6 +213,16 @@ impl Hasher {
         }
         scheme.series_key(self.seed, &labels, self.hash(&self.scratch) as u64)
     }
+}
+
+#[inline(always)]
+fn hides_labels(name: &str) -> bool {
+    matches!(name, RECORDED_BY | REPLICA_LABEL | REPLICA_LIST_LABEL)
+}
+
+#[inline(always)]
+fn decides_origin(name: &str) -> bool {
+    KeyOrigin::rests_on(name) || hides_labels(name)
 }
 
 /// Appends the stored form of a series: its tenant as a first label, then its labels. The first

@@ -11,6 +11,7 @@ pub mod recorded;
 pub mod replica;
 pub mod samples;
 pub mod segment;
+pub mod siblings;
 pub mod source;
 
 /// The bits of the NaN that ends a series.

@@ -262,7 +262,7 @@ impl Batch for SeedBatch {
     fn encode(&self, rows: &[u32], _: &[u32]) -> Bytes {
         let mut part = PartWriter::new(0, rows.len() * LABELLED_SERIES_BYTES);
         for (seed, variant, labels) in rows.iter().map(|&row| self.series[row as usize].clone()) {
-            part.labelled_series(&self.labels[labels], variant);
+            part.labelled_series(&[&self.labels[labels]], variant);
             part.seed(seed);
         }
         part.finish(&self.tenant)

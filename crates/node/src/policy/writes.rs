@@ -1,6 +1,6 @@
 //! Keeping what the tenants' policy erases out of writes.
 
-use std::sync::Arc;
+use std::{borrow::Cow, sync::Arc};
 
 use bytes::Bytes;
 use futures::future::try_join;
@@ -166,11 +166,14 @@ fn erased_rows(batch: &dyn Batch, erased: &Erased) -> Vec<u32> {
     }
     let erased = Erased { floor: erased.floor, ..erased.within(time()) };
     let traces = erased.traces();
-    let mut last = None::<(&str, Holes)>;
+    let mut last = None::<(Cow<'_, str>, Holes)>;
     let is_erased = |&(row, &(key, time)): &(u32, &Place)| {
-        let labels = LabelsRef::from_packed(batch.labels(row));
-        last.take_if(|remembered| remembered.0 != labels.packed());
-        let (_, holes) = last.get_or_insert_with(|| (labels.packed(), erased.holes(&labels)));
+        let packed = batch.labels(row);
+        last.take_if(|remembered| remembered.0 != packed);
+        let (_, holes) = last.get_or_insert_with(|| {
+            let holes = erased.holes(&LabelsRef::from_packed(&packed));
+            (packed, holes)
+        });
         traces.contains(key) || holes.have(time, |name| batch.field(row, name))
     };
     (0..).zip(batch.places()).filter(is_erased).map(|row| row.0).collect()

@@ -71,7 +71,7 @@ impl Unclaimed {
         for claim in doubtful {
             let claimed = claims.get(claim_labels((claim.name, claim.series)).packed());
             let rows = claim.rows.0..claim.rows.1;
-            for series in rows.filter_map(|row| samples.get(records.labels(row))) {
+            for series in rows.filter_map(|row| samples.get(&*records.labels(row))) {
                 let lacks_claim = |at: &i64| claimed.is_none_or(|all| !all.contains_key(at));
                 for millis in path(claim).filter(lacks_claim) {
                     let Some(stored) = series.get(&millis) else { continue };
@@ -115,7 +115,7 @@ async fn read(
 ) -> Result<Samples> {
     let mut keys_by_name = BTreeMap::<String, Vec<KeyRange>>::new();
     for row in rows {
-        let labels = Labels::from_packed(batch.labels(row));
+        let labels = Labels::from_packed(&batch.labels(row));
         let name = labels.get(METRIC_NAME).unwrap_or_default();
         let (key, _) = batch.places()[row as usize];
         keys_by_name.entry(name.into()).or_default().push(KeyRange { first: key, last: key });
