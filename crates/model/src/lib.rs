@@ -21,11 +21,13 @@ mod keeper;
 mod lost_claims;
 mod lost_seals;
 mod older_manifests;
+mod quick_seal;
 mod repeats;
 mod retention;
 mod revisions;
 mod shared_confirmation;
 mod shared_log;
+mod task_proofs;
 mod upgrade;
 
 use std::{fmt::Debug, hash::Hash};
