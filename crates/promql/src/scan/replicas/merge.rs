@@ -16,7 +16,7 @@ use super::{
 use crate::functions::Samples;
 
 /// Whether a counter's sample was read before one that has an earlier date.
-pub fn is_misdated(
+fn is_misdated(
     replicas: &[Samples<'_>],
     late: Pick,
     early: Pick,
@@ -26,6 +26,38 @@ pub fn is_misdated(
     // Every later sample is judged against `early` by the same past, so that the verdicts agree.
     let with_past = Readings { start: early.1.min(late.1) - CONTEXT_MS, ..readings };
     late.0 != early.0 && is_counter(readings) && with_past.is_older(late, early)
+}
+
+/// The last date at which a replica's readings of a counter may be older than `early`. Near a restart the
+/// least growth can pair the wrong lives, so this decides too.
+fn doubt_ends_ms(
+    replicas: &[Samples<'_>],
+    replica: usize,
+    early: Pick,
+    is_counter: impl Fn(Readings<'_>) -> bool,
+) -> Option<i64> {
+    let readings = skew::evidence(Readings { replicas, start: i64::MIN, end: i64::MAX }, early.1);
+    let ahead_ms = is_counter(readings).then(|| skew::bound_ms(readings, replica, early))??;
+    Some(early.1 + ahead_ms)
+}
+
+/// Whether a counter's sample is, or may be, older than one that has an earlier date.
+pub fn may_step_back(
+    replicas: &[Samples<'_>],
+    late: Pick,
+    early: Pick,
+    is_counter: impl Fn(Readings<'_>) -> bool,
+) -> bool {
+    is_misdated(replicas, late, early, &is_counter)
+        || Some(late.1) <= doubt_ends_ms(replicas, late.0, early, &is_counter)
+}
+
+/// Whether [`samples`] leaves a counter's sample out for the sake of the one that ends its hole.
+pub fn is_passed_over(timelines: &Timelines<'_>, replicas: &[Samples<'_>], pick: Pick) -> bool {
+    let filler = timelines.fillers(pick.1 - 1, pick.1, LOOKAHEAD_MS).find(|found| found.0 == pick);
+    filler.and_then(|(_, next)| next).is_some_and(|next| {
+        next.1 - pick.1 <= MAX_HOLE_MS && may_step_back(replicas, next, pick, |_| true)
+    })
 }
 
 /// The samples after `start`, up to and including `end`. [`Timelines::fillers`] explains `reach_ms`.
@@ -43,15 +75,10 @@ pub fn samples(
                 .entry((late, early))
                 .or_insert_with(|| is_misdated(replicas, late, early, &is_counter))
     };
-    let mut skews = HashMap::new();
-    // In a crash loop the least growth can pair the wrong lives, so the skew's bound decides too.
+    let mut doubts = HashMap::new();
     let mut may_be_older = |late: Pick, early: Pick| {
-        let most_ahead_ms = skews.entry((late.0, early)).or_insert_with(|| {
-            let readings =
-                skew::evidence(Readings { replicas, start: i64::MIN, end: i64::MAX }, early.1);
-            is_counter(readings).then(|| skew::most_ahead_ms(readings, late.0, early)).flatten()
-        });
-        most_ahead_ms.is_some_and(|ahead_ms| late.1 <= early.1 + ahead_ms)
+        let find = || doubt_ends_ms(replicas, late.0, early, &is_counter);
+        Some(late.1) <= *doubts.entry((late.0, early)).or_insert_with(find)
     };
     const { assert!(MAX_HOLE_MS + MAX_SKEW_MS <= LOOKAHEAD_MS) };
     let mut all = Vec::new();

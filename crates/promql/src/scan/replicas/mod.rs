@@ -88,6 +88,7 @@ pub fn margins_ms(read: &Read) -> (i64, i64) {
     match read {
         Read::Windows(windows) if windows.looks_for_resets() => (MAX_SKEW_MS, MAX_SKEW_MS),
         Read::Windows(windows) if !windows.is_counter => (0, 0),
+        Read::Counter(_) => (MAX_SKEW_MS, LOOKAHEAD_MS),
         _ => (0, LOOKAHEAD_MS),
     }
 }
@@ -155,13 +156,14 @@ pub fn merged(
         .filter(|pick| extent.lookback == 0 || shows(pick.1));
     let returns = pair.timelines().after_markers(start, end).filter_map(|time| {
         let shown = pair.timelines().instant(time - LOOKAHEAD_MS, time)?;
-        // By a wrong clock, it could be out of order with the samples around it.
         let at = picks.partition_point(|pick| pick.1 < time);
+        let shown = picks[..at].last().copied().filter(|pick| pick.1 > shown.1).unwrap_or(shown);
+        // By a wrong clock, it could be out of order with the samples around it.
         let steps = [
             picks[..at].last().map(|&pick| (shown, pick)),
             picks.get(at).map(|&pick| (pick, shown)),
         ];
-        let falls = |(late, early)| merge::is_misdated(&pair.samples, late, early, is_counter);
+        let falls = |(late, early)| merge::may_step_back(&pair.samples, late, early, is_counter);
         (extent.lookback > 0 && !shows(time - 1) && !steps.into_iter().flatten().any(falls))
             .then_some((time, shown))
     });
@@ -250,7 +252,7 @@ impl<'a> Pair<'a> {
         // The steps of a counter's subquery read one fixed series, so that none goes back behind another.
         let mut fixed = Vec::new();
         if is_counter {
-            let time = (ends.start - width, ends.end());
+            let time = (ends.start - width - MAX_SKEW_MS, ends.end());
             fixed = merge::samples(self.timelines(), &self.samples, time, LOOKAHEAD_MS, |_| true);
             context
                 .budget
@@ -276,13 +278,20 @@ impl<'a> Pair<'a> {
                 end - width - if is_counter { HISTORY_MS } else { 0 },
                 end + LOOKAHEAD_MS,
             );
-            picks.push(self.timelines().instant(end - width, end).map(|chosen| {
+            picks.push(self.timelines().instant(end - width, end).and_then(|chosen| {
                 let latest = fixed[..fixed.partition_point(|pick| pick.1 <= end)].last();
-                if let Some(&shown) = latest.filter(|pick| pick.1 > end - width) {
-                    return (chosen, shown);
+                // The older readings that it hides keep the series within the lookback for that much longer.
+                let is_held =
+                    |pick: &&Pick| pick.1 > end - width || (chosen.1 - pick.1).abs() <= MAX_SKEW_MS;
+                if let Some(&shown) = latest.filter(is_held) {
+                    return Some((chosen, shown));
+                } else if is_counter
+                    && merge::is_passed_over(self.timelines(), &self.samples, chosen)
+                {
+                    return None;
                 }
                 let is_counter = || is_counter || self.looks_like_a_counter(readings);
-                (chosen, holder.show(readings, chosen, is_counter))
+                Some((chosen, holder.show(readings, chosen, is_counter)))
             }));
             context.budget.pace(CHOICE_POINTS * self.samples.len()).await?;
         }

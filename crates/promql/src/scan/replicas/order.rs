@@ -58,6 +58,7 @@ impl<'a> Readings<'a> {
 
     /// Whether they are a counter's, where no function says so. Gauges have such names too, so no
     /// replica may fall twice, and either each rises at most scrapes or the dates are shown to be wrong.
+    /// Several falls need wrong dates, and each must end so low that the counter can have restarted.
     pub fn look_like_a_counter(self, is_named_so: bool) -> bool {
         let all = (0..self.replicas.len())
             .map(|replica| self.of(replica))
@@ -65,14 +66,24 @@ impl<'a> Readings<'a> {
         let may_be_one = |samples: Samples<'_>| {
             (is_named_so || samples.floats.is_empty())
                 && samples.histograms.iter().all(|histogram| histogram.hint != Hint::Gauge)
-                && count_steps(samples, falls) < 2
         };
         let is_busy = |samples| {
             2 * count_steps(samples, |before, now| size(now) > size(before)) + 1 >= samples.len()
         };
-        all.clone().all(may_be_one)
-            && (all.clone().all(is_busy)
-                || all.tuple_combinations().any(|(a, b)| deny_a_fall([a, b])))
+        if !all.clone().all(may_be_one) {
+            return false;
+        }
+        let mut pairs = all.clone().tuple_combinations();
+        if all.clone().all(|samples| count_steps(samples, falls) < 2) {
+            return all.clone().all(is_busy) || pairs.any(|(a, b)| deny_a_fall([a, b]));
+        }
+        let pace = all.clone().map(fastest_rise).fold(0.0, f64::max);
+        let only_restarts = |samples: Samples<'_>| {
+            samples.iter().tuple_windows().all(|(before, now)| {
+                !falls(&before.1, &now.1) || may_be_regrown(&now.1, now.0 - before.0, pace)
+            })
+        };
+        all.clone().all(only_restarts) && pairs.any(|(a, b)| contradict_their_dates([a, b]))
     }
 
     /// Whether one sample was read from the target before another.
@@ -113,13 +124,21 @@ pub fn fastest_pace(samples: Samples<'_>) -> f64 {
     paces.fold(0.0, f64::max)
 }
 
+/// Like [`fastest_pace`], but without taking a fall for a restart.
+fn fastest_rise(samples: Samples<'_>) -> f64 {
+    let steps = samples.iter().tuple_windows();
+    let paces =
+        steps.map(|(before, now)| (size(&now.1) - size(&before.1)) / (now.0 - before.0) as f64);
+    paces.fold(0.0, f64::max)
+}
+
 /// Whether a counter can have restarted and grown to `value` since the last scrape, so that no fall shows.
 pub fn may_be_regrown(value: &Value, step_ms: i64, fastest_pace: f64) -> bool {
     size(value) <= 2.0 * fastest_pace * step_ms as f64
 }
 
 /// Whether their dates show a fall where one of them, by its own readings, saw none.
-pub fn deny_a_fall(replicas: [Samples<'_>; 2]) -> bool {
+fn deny_a_fall(replicas: [Samples<'_>; 2]) -> bool {
     deny_a_fall_by(replicas, |_, _| true)
 }
 
@@ -137,7 +156,7 @@ fn deny_a_fall_by(replicas: [Samples<'_>; 2], is_witness: impl Fn(i64, &Value) -
     })
 }
 
-/// Whether two replicas saw the same rise at the same time, and deny no fall.
+/// Whether two replicas saw the same rise at the same time, and each fall can be a restart that they do not deny.
 fn clocks_agree(replicas: [Samples<'_>; 2]) -> bool {
     let rise_together =
         dated(replicas).tuple_windows::<(_, _, _, _)>().map(<[_; 4]>::from).any(|four| {
@@ -148,7 +167,25 @@ fn clocks_agree(replicas: [Samples<'_>; 2]) -> bool {
     // A replica that was away may have missed a restart, which says nothing against its clock.
     let is_witness =
         |step_ms, to: &Value| step_ms <= MAX_HOLE_MS || !may_be_regrown(to, step_ms, *pace);
-    rise_together && !deny_a_fall_by(replicas, is_witness)
+    rise_together && !deny_a_fall_by(replicas, is_witness) && !fall_too_little(replicas)
+}
+
+/// Whether their dates show a fall from one's reading to the other's that ends too high for a restart.
+/// Neither need deny it, since both may see a true restart at their next scrapes.
+fn fall_too_little(replicas: [Samples<'_>; 2]) -> bool {
+    let pace = LazyCell::new(|| fastest_pace(replicas[0]).max(fastest_pace(replicas[1])));
+    let interval_ms = LazyCell::new(|| {
+        let steps = replicas.iter().flat_map(|samples| samples.iter().tuple_windows());
+        steps.map(|(before, now)| now.0 - before.0).min().unwrap_or(MAX_HOLE_MS)
+    });
+    dated(replicas).tuple_windows().any(|(before, now)| {
+        falls(&before.1, &now.1) && !may_be_regrown(&now.1, now.0 - before.0 + *interval_ms, *pace)
+    })
+}
+
+/// Whether right clocks do not explain their readings of a counter.
+pub fn contradict_their_dates(replicas: [Samples<'_>; 2]) -> bool {
+    deny_a_fall(replicas) || fall_too_little(replicas)
 }
 
 struct Landmark {

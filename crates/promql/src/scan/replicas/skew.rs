@@ -9,8 +9,8 @@ use itertools::Itertools;
 use super::{
     choose::{LOOKAHEAD_MS, Pick},
     order::{
-        CONTEXT_MS, MAX_SKEW_MS, Readings, count_steps, deny_a_fall, falls, fastest_pace,
-        may_be_regrown,
+        CONTEXT_MS, MAX_SKEW_MS, Readings, contradict_their_dates, count_steps, falls,
+        fastest_pace, may_be_regrown,
     },
 };
 use crate::{functions::Samples, values::Value};
@@ -23,16 +23,26 @@ pub fn evidence(readings: Readings<'_>, time: i64) -> Readings<'_> {
     readings.between(time - CONTEXT_MS, time + LOOKAHEAD_MS)
 }
 
+/// [`bound_ms`], if the target restarts more than once near the reading. A window dates its samples by
+/// one clock, for which the least growth is the better guide beside a single restart.
+pub fn most_ahead_ms(readings: Readings<'_>, replica: usize, other: Pick) -> Option<i64> {
+    (most_falls(evidence(readings, other.1)) > 1).then(|| bound_ms(readings, replica, other))?
+}
+
+/// The most falls that any one replica has seen. A third may have seen what two others missed.
+fn most_falls(readings: Readings<'_>) -> usize {
+    let each = (0..readings.replicas.len()).map(|each| count_steps(readings.of(each), falls));
+    each.max().unwrap_or_default()
+}
+
 /// The most that a replica's clock can be ahead of the one that dated another's reading. There is
-/// none unless the target restarts more than once near that reading, and the dates are seen to be wrong.
-pub fn most_ahead_ms(readings: Readings<'_>, replica: usize, (other, time): Pick) -> Option<i64> {
+/// none unless the target restarts near that reading, and the dates are seen to be wrong.
+pub fn bound_ms(readings: Readings<'_>, replica: usize, (other, time): Pick) -> Option<i64> {
     let readings = evidence(readings, time);
-    // A third replica may have seen what these two missed.
     let all = (0..readings.replicas.len()).map(|each| readings.of(each));
-    let is_crash_loop = all.clone().any(|samples| count_steps(samples, falls) > 1);
     if replica == other
-        || !is_crash_loop
-        || !all.tuple_combinations().any(|(a, b)| deny_a_fall([a, b]))
+        || most_falls(readings) == 0
+        || !all.tuple_combinations().any(|(a, b)| contradict_their_dates([a, b]))
     {
         return None;
     }

@@ -167,8 +167,7 @@ async fn a_subquery_counts_each_restart_once_where_a_lone_reading_fits_two_lives
 }
 
 #[tokio::test]
-#[should_panic = "a restart counts twice"]
-async fn known_issue_a_subquery_counts_each_restart_once_where_a_replica_returns_for_two_scrapes() {
+async fn a_subquery_counts_each_restart_once_where_a_replica_returns_for_two_scrapes() {
     let seed = 7603;
     check_the_resets_of_a_subquery(&in_a_crash_loop(seed, World::generate(seed, 90_000))).await;
 }

@@ -1,6 +1,7 @@
 //! HA pairs against a model of their target, under generated skews, outages, restarts and label changes.
 
 mod counters;
+mod crash_loops;
 mod endings;
 mod long;
 mod named;

@@ -27,11 +27,11 @@ struct ReadQuery {
 }
 
 #[derive(Message)]
-struct Hints {
+pub(super) struct Hints {
     #[prost(string, tag = "2")]
-    function: String,
+    pub function: String,
     #[prost(int64, tag = "7")]
-    range_ms: i64,
+    pub range_ms: i64,
 }
 
 #[derive(Message)]
@@ -62,7 +62,7 @@ async fn remote_read(local: &Local, metric: &str, millis: Range<i64>) -> Data {
     hinted_read(local, metric, millis, None).await
 }
 
-async fn hinted_read(
+pub(super) async fn hinted_read(
     local: &Local,
     metric: &str,
     millis: Range<i64>,
