@@ -46,7 +46,7 @@ That marker then finds its time taken and is refused, as it was before there wer
 - Gauges that were merged on purpose are refused too, and so is the second replica of a pair whose replica label is dropped.
 - Sources that follow each other are not refused, so two that are each sampled less often than every ten minutes can still take turns.
 - The table knows a source's first time to four minutes, and nothing of its gaps. So a late sample near another source's samples can be refused although it would have fitted.
-- A new epoch's database has no samples, and one that is opened again may not know a source's last time. The first to come then keeps the series, so a series that is being refused already [can switch once](refused-source-takes-series-at-cutover.md).
+- A new epoch's database has no samples, and one that is opened again may not know a source's last time. So [the files or the earlier epoch are asked](refused-source-takes-series-at-cutover.md).
 - Each source that follows another takes an id, so a label whose value changes every few minutes still costs a writer memory for an hour.
 - 4 bytes for each unflushed series' labels, and 4 for each active series in a page that has a relabelled one. A refused series is asked for its labels each time, as one past the series limit is. Speed was not measured.
 

@@ -12,6 +12,9 @@ use crate::{
     re2::{self, Regex},
 };
 
+/// How long after its last sample a series keeps others that are given its labels out, unless it is ended.
+pub const SOURCE_HOLD: std::time::Duration = std::time::Duration::from_secs(5 * 60);
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Relabel {

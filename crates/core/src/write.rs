@@ -32,6 +32,11 @@ pub trait Batch: Send + Sync + 'static {
         None
     }
 
+    /// Whether its tenant's rules may have given one of its series the labels of another.
+    fn may_collide(&self) -> bool {
+        false
+    }
+
     /// The packed labels of a row's series or stream.
     fn labels(&self, _row: u32) -> Cow<'_, str> {
         Cow::default()

@@ -15,6 +15,6 @@ pub mod tiers;
 
 pub use shard::{Backend, Databases, Scope, Shard, Snapshot, Worker};
 pub use table::{
-    Bounds, Engine, ErasedOf, Fate, Job, Log, Outcome, Phase, Replay, Seeds, Table, Together, View,
-    with_flushed,
+    Bounds, Engine, ErasedOf, Fate, Job, Log, Outcome, Phase, Replay, Rivalry, Seeds, Table,
+    Together, View, with_flushed,
 };

@@ -80,6 +80,11 @@ pub trait Engine: Send + Sync + 'static {
         None
     }
 
+    /// A part that was never joined, with what [`treering_core::Batch::may_collide`] calls for.
+    fn with_rivalry(&self, _part: Bytes, _rivalry: &Rivalry) -> Bytes {
+        unreachable!("only samples collide")
+    }
+
     /// The compactions that are due, most urgent first, with no input in two of them. Running
     /// them and asking again must end in none. Damaged files are left out of `list`.
     fn plan_within(&self, list: &[FileMeta], phase: Phase, workspace: Workspace) -> Vec<Job>;
@@ -447,4 +452,12 @@ impl Outcome {
         let incomplete = in_rows.map(|row| row - rows.start).collect();
         Self { refusals: self.refusals.within(rows), incomplete, rest: None }
     }
+}
+
+/// What a part says of the other sources that may hold its series from before a cutover.
+pub struct Rivalry {
+    /// The rows are of a later epoch. The table stores none, and refuses those that would collide.
+    pub is_question: bool,
+    /// The rows that the epoch before the table's would refuse as collisions, rising.
+    pub taken: Vec<u32>,
 }

@@ -115,6 +115,10 @@ impl Engine for MetricsEngine {
         crate::part::ParsedPart::parse(joined, Bounds::ALL).ok()?.without(rows)
     }
 
+    fn with_rivalry(&self, part: Bytes, rivalry: &treering_engine::Rivalry) -> Bytes {
+        crate::part::with_rivalry(&part, rivalry)
+    }
+
     fn plan_within(&self, list: &[FileMeta], phase: Phase, _: Workspace) -> Vec<Job> {
         let tier = |tiers: Tiers, member: fn(&FileMeta) -> bool| {
             tiers.plan(list.iter().filter(|file| member(file) && file.size > 0), phase)

@@ -18,6 +18,9 @@
 //!
 //! A part with no rows seeds its series. In their place it has for each a signed number: twice the
 //! tick of its newest sample, plus 1 if that was in the epoch before.
+//!
+//! A [`Rivalry`] goes before the counts: a count of no series and one row, a byte that is 1 for a
+//! question, a varint count of taken rows, and each as a varint.
 
 use std::{
     cell::{Cell, RefCell},
@@ -26,7 +29,7 @@ use std::{
 
 use bytes::{Bytes, BytesMut};
 use treering_core::{Error, LabelsRef, Result, Tenant, Timestamp};
-use treering_engine::Bounds;
+use treering_engine::{Bounds, Rivalry};
 
 use crate::{
     codec::cursor::{Cursor, PADDING, Put},
@@ -45,6 +48,9 @@ const TYPICAL_ROW_BYTES: usize = 6;
 pub const LABELLED_SERIES_BYTES: usize = 64;
 /// A part that carries labels has far fewer rows than its size suggests.
 const MAX_RESERVED_ROWS: usize = 4 << 10;
+
+/// No rows can come without a series.
+const RIVALRY: [u8; 2] = [0, 1];
 
 const MAX_SPARE_BYTES: usize = 64 << 10;
 
@@ -226,6 +232,16 @@ pub fn join(parts: &mut dyn Iterator<Item = &Bytes>) -> Option<Bytes> {
     Some(assemble(tenant?, &pieces))
 }
 
+pub fn with_rivalry(part: &[u8], rivalry: &Rivalry) -> Bytes {
+    let mut cursor = Cursor(part);
+    let tenant = cursor.bytes().expect("the part was just encoded");
+    let mut head = RIVALRY.to_vec();
+    head.push(rivalry.is_question.into());
+    head.put_varint(rivalry.taken.len() as u64);
+    rivalry.taken.iter().for_each(|&row| head.put_varint(row.into()));
+    assemble(tenant, &[&head, &cursor.0[..cursor.0.len() - PADDING.len()]])
+}
+
 fn assemble(tenant: &[u8], pieces: &[&[u8]]) -> Bytes {
     let bytes: usize = pieces.iter().map(|piece| piece.len()).sum();
     written(|out| {
@@ -292,6 +308,7 @@ pub struct ParsedPart<'a> {
     /// Each with its position in `labelled`.
     pub seeds: Vec<(usize, Seed)>,
     pub time: Millis,
+    pub rivalry: Rivalry,
     /// The rows and bytes of each of the parts that were joined.
     pieces: Vec<(Range<u32>, &'a [u8])>,
 }
@@ -315,11 +332,16 @@ impl<'a> ParsedPart<'a> {
             rows,
             seeds: Vec::new(),
             time: Millis::EMPTY,
+            rivalry: Rivalry { is_question: false, taken: Vec::new() },
             pieces: Vec::new(),
         };
         let mut labeller = None;
         while cursor.0 != PADDING {
             this.take_piece(&mut cursor, bounds, &mut labeller)?;
+        }
+        if this.rivalry.is_question {
+            // Rows that were joined with it would be acknowledged and not stored.
+            return if this.pieces.len() == 1 { Ok(this) } else { Err(malformed()) };
         }
         for time_ms in [this.time.first, this.time.last].into_iter().take(this.rows.len()) {
             bounds.check(bounds.keys.first, Timestamp::from_millis(time_ms))?;
@@ -336,6 +358,9 @@ impl<'a> ParsedPart<'a> {
         let bytes = cursor.0;
         let first_series = self.series.len();
         let first_row = self.rows.len() as u32;
+        if bytes.starts_with(&RIVALRY) {
+            self.take_rivalry(cursor)?;
+        }
         let series_count = cursor.count()?;
         let row_count = cursor.count()?;
         let labelled_count = cursor.count()?;
@@ -364,6 +389,17 @@ impl<'a> ParsedPart<'a> {
         self.take_rows(cursor, first_series, row_count)?;
         self.pieces
             .push((first_row..self.rows.len() as u32, &bytes[..bytes.len() - cursor.0.len()]));
+        Ok(())
+    }
+
+    #[cold]
+    fn take_rivalry(&mut self, cursor: &mut Cursor<'a>) -> Result<()> {
+        cursor.take(RIVALRY.len())?;
+        self.rivalry.is_question |= cursor.byte()? == 1;
+        for _ in 0..cursor.count()? {
+            let row = u32::try_from(cursor.varint()?).map_err(|_| malformed())?;
+            self.rivalry.taken.push(row.saturating_add(self.rows.len() as u32));
+        }
         Ok(())
     }
 

@@ -1,6 +1,7 @@
 //! What a writer needs of its files: writing a flush, and reading back series and samples.
 
 mod flush;
+mod last;
 mod living;
 mod newest;
 mod points;
@@ -12,6 +13,7 @@ use treering_core::{Error, FileMeta, Key, KeySet, Matcher, Query, Result, re2::M
 use treering_files::{Files, Weigh};
 
 pub use flush::Flush;
+pub use last::{LastSample, last_samples};
 pub use living::{Living, living};
 pub use newest::newest;
 pub use points::{FetchBudget, Reach, visit_points};

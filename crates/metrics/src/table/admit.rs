@@ -162,12 +162,20 @@ impl State {
             refused: HashMap::default(),
             defined: Vec::with_capacity(part.labelled.len()),
         };
+        if part.rivalry.is_question {
+            for row in 0..part.rows.len() as u32 {
+                self.refuses_collision(part, row, generations, &mut out);
+            }
+            return out;
+        }
         self.active.cover(part.time);
         if !part.labelled.is_empty() {
             self.relabel(part, &mut out);
         }
-        let is_usual =
-            findings.stored.is_empty() && findings.unsure.is_empty() && out.taken.is_empty();
+        let is_usual = findings.stored.is_empty()
+            && findings.unsure.is_empty()
+            && out.taken.is_empty()
+            && part.rivalry.taken.is_empty();
         let mut repeats = survey.repeats.into_iter().peekable();
         let mut late = Vec::new();
         for (row, &Row { series, time_ms, ref sample }) in (0..).zip(&part.rows) {
@@ -298,7 +306,10 @@ impl State {
         let may_vary = out.slots[series as usize]
             .is_none_or(|slot| self.series.hot(slot).has(Hot::HAS_VARIANTS));
         let was_taken = out.taken.binary_search(&row).is_ok();
-        if !may_vary && !was_taken || Timestamp::from_millis(time_ms) < out.sources_from {
+        let was_held = part.rivalry.taken.binary_search(&row).is_ok();
+        if !(may_vary || was_taken || was_held)
+            || Timestamp::from_millis(time_ms) < out.sources_from
+        {
             return false;
         }
         let sender = self.sender(part, series, &out.slots);
@@ -313,7 +324,8 @@ impl State {
             let markers = out.markers.get_or_init(|| self.markers_of(part, &out.slots));
             markers.contains(&(rival, time_ms))
         };
-        let collides = (was_taken || self.is_taken(sender, time_ms, ends_then))
+        let is_still_held = was_held && !self.has_sampled_source(sender);
+        let collides = (was_taken || is_still_held || self.is_taken(sender, time_ms, ends_then))
             && !self.other_forms(sender, time_ms).chain(sender.slot).any(has_sample);
         if collides {
             out.met_unflushed = true;

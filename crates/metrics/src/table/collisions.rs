@@ -3,14 +3,19 @@
 //! Two counters that take turns in one series give a wrong rate, whether or not they share a
 //! millisecond. So a stored series has one [`Source`] at a time: for as long as a query would have
 //! shown that source's series, had it kept its labels. Another source may follow it.
+//!
+//! The holder's last sample may lie in [files that an opening did not read](super::unmet), or in an
+//! earlier epoch, whose verdicts come with the part as its [`treering_engine::Rivalry`].
 
 use std::cell::OnceCell;
 
 use foldhash::HashSet;
-use treering_core::{Reason, Refusals};
+use treering_core::{Reason, Refusals, relabel::SOURCE_HOLD};
 
-use super::{State, series::Hot};
-use crate::{LOOKBACK_MS, identity::ShortHash, is_stale, part::ParsedPart, source::Source};
+use super::State;
+use crate::{LOOKBACK_MS, identity::ShortHash, part::ParsedPart, source::Source};
+
+const _: () = assert!(SOURCE_HOLD.as_millis() as i64 == LOOKBACK_MS);
 
 /// The series of a row.
 #[derive(Clone, Copy)]
@@ -60,10 +65,23 @@ impl State {
         time_ms: i64,
         ends_then: impl Fn(ShortHash) -> bool,
     ) -> bool {
-        self.series.variants(sender.hash).any(|rival| {
-            sender.source.collides_with(self.series.source(rival))
-                && self.excludes(rival, sender, time_ms, &ends_then)
-        })
+        self.rivals(sender).any(|rival| self.excludes(rival, sender, time_ms, &ends_then))
+    }
+
+    /// The slots of the other sources of the sender's stored series.
+    pub fn rivals(&self, sender: Sender) -> impl Iterator<Item = u32> {
+        let variants = self.series.variants(sender.hash);
+        variants.filter(move |&rival| sender.source.collides_with(self.series.source(rival)))
+    }
+
+    /// Whether the sender or a rival has a sample in this epoch, which then knows better than those before.
+    pub fn has_sampled_source(&self, sender: Sender) -> bool {
+        self.rivals(sender).chain(sender.slot).any(|slot| self.last_sample(slot).is_some())
+    }
+
+    /// Whether the sender was only seeded, as a rival was, so that nothing here says which of them came last.
+    pub fn may_have_lost_its_series(&self, sender: Sender) -> bool {
+        self.rivals(sender).next().is_some() && !self.has_sampled_source(sender)
     }
 
     pub fn markers_of(
@@ -89,35 +107,38 @@ impl State {
         if time_ms.saturating_add(shown_for_ms) <= first.first_ms() {
             return false;
         }
-        if !hot.has(Hot::SAMPLED) {
-            // The rival was only seeded, or its samples lie in older files, so its newest time is
+        let Some(last) = self.last_sample(rival) else {
+            // The rival was only seeded, or its last sample is in a lost file, so its newest time is
             // only a bound. A sender that began after it has succeeded it.
             let has_succeeded =
                 sender.slot.is_some_and(|slot| self.series.cold(slot).first >= first);
             return !has_succeeded && (first.first_ms()..=hot.newest_ms()).contains(&time_ms);
-        }
-        if time_ms <= hot.newest_ms() {
+        };
+        if time_ms <= last.time_ms {
             return true;
         }
         let has_succeeded =
-            sender.slot.is_some_and(|slot| self.series.hot(slot).newest_ms() > hot.newest_ms());
+            sender.slot.is_some_and(|slot| self.has_sample_after(slot, last.time_ms));
         let gives_way = self.series.source(rival) == Source::AS_SENT;
-        let has_ended = is_stale(hot.newest_float) || time_ms >= hot.newest_ms() + LOOKBACK_MS;
+        let has_ended = last.is_marker || time_ms >= last.time_ms + LOOKBACK_MS;
         !(has_succeeded
             || gives_way
             || has_ended
-            || self.was_succeeded(rival, sender.hash)
+            || self.was_succeeded(rival)
             || ends_then(ShortHash { check: hot.check, ..sender.hash }))
     }
 
-    /// Whether another source has a later sample. That sample may have taken the place of the rival's marker.
-    fn was_succeeded(&self, rival: u32, hash: ShortHash) -> bool {
-        self.series.variants(hash).any(|other| {
-            let hot = self.series.hot(other);
-            self.series.source(rival).collides_with(self.series.source(other))
-                && hot.has(Hot::SAMPLED)
-                && hot.newest_ms() > self.series.hot(rival).newest_ms()
+    /// Whether another source has a later sample. That sample may have taken the place of this one's marker.
+    pub fn was_succeeded(&self, slot: u32) -> bool {
+        let source = self.series.source(slot);
+        let last_ms = self.last_sample(slot).map_or(i64::MIN, |last| last.time_ms);
+        self.series.kin.relatives(slot).any(|other| {
+            source.collides_with(self.series.source(other)) && self.has_sample_after(other, last_ms)
         })
+    }
+
+    fn has_sample_after(&self, slot: u32, time_ms: i64) -> bool {
+        self.last_sample(slot).is_some_and(|last| last.time_ms > time_ms)
     }
 }
 

@@ -137,6 +137,7 @@ impl State {
                 *slot = moved[*slot as usize].expect("a series with a staged sample has a chain");
             }
             self.ending.sweeps += 1;
+            self.unmet.forget();
             self.tenants.tell_all();
         }
         // A past lacks the other variants of its series that may just have ended.

@@ -36,6 +36,7 @@ mod slots;
 mod survey;
 mod tailer;
 mod unflushed;
+mod unmet;
 mod write;
 
 use std::{
@@ -105,6 +106,7 @@ struct State {
     active: GenerationWriter,
     ending: Ending,
     pasts: Pasts,
+    unmet: unmet::Unmet,
     losses: Losses,
     has_gap: bool,
     /// The times of each gap, with the error that names its lost slot.

@@ -19,6 +19,7 @@ use super::{
     prefetch::prefetch,
     record::{Name, Record},
     series::{Hot, SeriesSet},
+    unmet::Unmet,
 };
 use crate::{
     codec::damaged, id::Id, identity::ShortHash, life::holds_ended, row::Sample, samples::Millis,
@@ -70,6 +71,7 @@ async fn state_without(
         active: GenerationWriter::new(0),
         ending: Ending::new(now_ms, forgotten_ms.unwrap_or(i64::MIN)),
         pasts: Pasts::default(),
+        unmet: Unmet::new(i64::MIN),
         losses,
         has_gap: false,
         gaps: Vec::new(),
@@ -82,6 +84,7 @@ async fn state_without(
         // Only speed rests on these files. Whatever needs a damaged one will name it.
         newest => newest.unwrap_or((now_ms, Vec::new())),
     };
+    state.unmet = Unmet::new(unread_ms);
     for slot in 0..state.series.count() as u32 {
         let hot = state.series.hot_mut(slot);
         hot.set_newest_ms(hot.newest_ms().max(unread_ms));

@@ -65,7 +65,9 @@ impl State {
         let seed =
             Seed { newest: self.series.life(slot).newest, is_expected: hot.has(Hot::SAMPLED) };
         let is_active = self.ending.now_ms.saturating_sub(hot.newest_ms()) < ACTIVE_MS;
-        (is_active && tenant != Cold::NO_TENANT).then_some(Active {
+        // Its successor's seed might not follow, and it would then take the series back unasked.
+        let is_succeeded = hot.has(Hot::HAS_VARIANTS) && self.was_succeeded(slot);
+        (is_active && !is_succeeded && tenant != Cold::NO_TENANT).then_some(Active {
             ordinal: hot.ordinal,
             family,
             tenant,

@@ -13,6 +13,7 @@ use super::{
     findings::Doubt,
     past::{Pasts, Question},
     series::Hot,
+    unmet::Wanted,
 };
 use crate::{
     id::Id,
@@ -44,6 +45,7 @@ pub struct Survey {
     /// What must be asked of the files before the doubts are complete, and for which time.
     pub questions: Vec<Question>,
     pub questioned: Millis,
+    pub unmet: Wanted,
     pub sweeps: u64,
 }
 
@@ -66,6 +68,7 @@ impl State {
             taken: Default::default(),
             questions: Default::default(),
             questioned,
+            unmet: Wanted::default(),
             sweeps,
         };
         for (group, checksum) in &part.groups {
@@ -200,6 +203,11 @@ impl State {
     fn doubt_variants(&self, part: &ParsedPart<'_>, row: u32, out: &mut Survey) {
         let Row { series, time_ms, .. } = part.rows[row as usize];
         let sender = self.sender(part, series, &out.slots);
+        self.want_last_samples(sender, time_ms, &mut out.unmet);
+        if self.may_have_lost_its_series(sender) && part.labels_of(series as usize).is_none() {
+            // The gateway then asks the earlier epochs too.
+            out.incomplete.push(part.series[series as usize].first_row);
+        }
         for slot in self.other_forms(sender, time_ms) {
             let is_foreign = sender.hash.conflicts_with(self.series.hot(slot).check);
             out.doubts.push(Doubt { id: self.series.id(slot), time_ms, row, is_foreign });

@@ -48,7 +48,7 @@ impl<'a> Offer<'a> {
     }
 
     fn may_add_series(&self) -> bool {
-        self.part.labelled.len() > self.part.seeds.len()
+        self.part.labelled.len() > self.part.seeds.len() && !self.part.rivalry.is_question
     }
 
     /// Whether the table has none of its series, and none came with labels, as in a wave's first trip.
@@ -167,6 +167,9 @@ impl SampleTable {
             }
             match progress {
                 Progress::Done(outcome) => break (outcome, applied),
+                Progress::Asking(survey) if survey.questions.is_empty() => {
+                    self.read_last_samples(survey.unmet).await?;
+                }
                 Progress::Asking(survey) => self.search_pasts(*survey, &mut findings).await?,
                 Progress::Unsure(lookup) => {
                     let all = self.generations.load().list.clone();
@@ -296,7 +299,7 @@ impl SampleTable {
         if !survey.incomplete.is_empty() {
             return Progress::Done(Outcome { incomplete: survey.incomplete, ..Outcome::default() });
         }
-        if !survey.questions.is_empty() {
+        if !survey.questions.is_empty() || !survey.unmet.is_empty() {
             return Progress::Asking(survey.into());
         }
         if let Some(lookup) = findings.next(&generations.list, &survey) {

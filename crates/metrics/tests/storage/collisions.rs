@@ -4,8 +4,10 @@ use std::sync::Arc;
 
 use futures::TryStreamExt;
 use treering_core::{Batch, Reason, Sink, Tenant, TimeRange};
-use treering_engine::{Phase, local::Local};
-use treering_metrics::{Histogram, LOOKBACK_MS, STALE_NAN, SampleBatch, Source, Variant};
+use treering_engine::{Bounds, Engine, Phase, Rivalry, local::Local};
+use treering_metrics::{
+    Histogram, LOOKBACK_MS, MetricsEngine, STALE_NAN, SampleBatch, Source, Variant,
+};
 
 use crate::{durability::Stepped, float, labels, local, read, seeds, shard, write};
 
@@ -204,69 +206,128 @@ async fn a_source_goes_on_under_another_spelling_and_beside_its_imported_copy() 
     assert_eq!(stored_times(&local).await, Vec::from_iter(START - 1..=START + 3));
 }
 
-/// One source is stored and a second refused. Other series then go on for `flushes` seconds, with a
-/// flush in each. Returns the rows refused of the next two samples, of which the second source's is first.
-async fn refused_after_a_takeover(flushes: i64, is_replayed: bool) -> Vec<u32> {
-    let local = local().await;
-    local.promote().await.unwrap();
-    assert_eq!(send(&local, &[(of_user(1), START, 7.0), (of_user(2), START, 900.0)]).await, [1]);
+/// Other series go on for `flushes` seconds, with a flush in each. An opening reads only the last 16.
+async fn bury(local: &Local, flushes: i64) {
     for second in 1..=flushes {
         let other = |n| (labels(&format!("other,n={n}")), START + second * 1000, float(1.0));
-        write(&local, &Vec::from_iter((0..50).map(other))).await;
+        write(local, &Vec::from_iter((0..50).map(other))).await;
         local.flush().await.unwrap();
     }
-    match is_replayed {
-        true => local.promote().await.unwrap(),
-        false => local.reopen().await.unwrap(),
+}
+
+#[tokio::test]
+async fn a_series_keeps_its_source_at_a_takeover() {
+    for (flushes, is_replayed) in [(40, true), (1, false), (40, false)] {
+        // In the second case the refused source has had the series, and so is known too.
+        for refused in [of_user(2), Variant::NONE] {
+            let local = local().await;
+            local.promote().await.unwrap();
+            let before = [
+                (Variant::NONE, START - 1, 899.0),
+                (of_user(1), START, 7.0),
+                (refused, START + 1, 900.0),
+            ];
+            assert_eq!(send(&local, &before).await, [2]);
+            bury(&local, flushes).await;
+            match is_replayed {
+                true => local.promote().await.unwrap(),
+                false => local.reopen().await.unwrap(),
+            }
+            let after = [(refused, START + MINUTE, 901.0), (of_user(1), START + MINUTE, 8.0)];
+            assert_eq!(send(&local, &after).await, [0], "{flushes} {is_replayed} {refused:?}");
+        }
     }
-    send(&local, &[(of_user(2), START + MINUTE, 901.0), (of_user(1), START + MINUTE, 8.0)]).await
 }
 
 #[tokio::test]
-async fn a_series_keeps_its_source_at_a_takeover_that_meets_its_last_sample() {
-    assert_eq!(refused_after_a_takeover(40, true).await, [0], "by a follower");
-    assert_eq!(refused_after_a_takeover(1, false).await, [0], "from the newest file");
+async fn a_successor_is_not_held_up_by_a_takeover_that_misses_the_last_sample() {
+    for (last_value, gap_ms) in [(1.0, LOOKBACK_MS), (STALE_NAN, 1)] {
+        let local = local().await;
+        send(&local, &[(of_user(1), START - MINUTE, 1.0), (of_user(1), START, last_value)]).await;
+        bury(&local, 40).await;
+        local.reopen().await.unwrap();
+        let later = [gap_ms - 1, gap_ms].map(|after| (of_user(2), START + after, 1.0));
+        assert_eq!(send(&local, &later).await, [0]);
+    }
 }
 
-/// The refused source can be either, as the manual says. Prometheus would store both.
+/// Writes to a new epoch's table as a gateway does, and returns the rows that were refused.
+async fn send_after(
+    earlier: &[&Local],
+    new: &Stepped,
+    samples: &[(Variant, i64, f64)],
+) -> Vec<u32> {
+    let batch = batch_of(samples);
+    let rows = Vec::from_iter(0..samples.len() as u32);
+    let (outcome, _) = seeds::send(new, batch.encode(&rows, &[])).await;
+    if outcome.incomplete.is_empty() {
+        return outcome.refusals.rows;
+    }
+    let part = |is_question, taken| {
+        let rivalry = Rivalry { is_question, taken };
+        MetricsEngine::default().with_rivalry(batch.encode(&rows, &rows), &rivalry)
+    };
+    let mut taken = Vec::new();
+    for old in earlier {
+        let table = &old.tables()[0];
+        taken = table.write(part(true, taken), Bounds::ALL, new).await.unwrap().refusals.rows;
+    }
+    seeds::send(new, part(false, taken)).await.0.refusals.rows
+}
+
+async fn seed(old: &Local, new: &Stepped) {
+    let batch = old.tables()[0].seeds(0).0.try_next().await.unwrap().unwrap();
+    let rows = Vec::from_iter(0..batch.places().len() as u32);
+    seeds::send(new, batch.encode(&rows, &[])).await;
+}
+
 #[tokio::test]
-async fn one_source_is_still_refused_after_a_takeover_that_misses_the_last_sample() {
-    assert_eq!(refused_after_a_takeover(40, false).await.len(), 1);
-}
-
-#[tokio::test]
-#[should_panic = "the refused source has taken the series"]
-async fn known_issue_a_series_keeps_its_source_at_a_takeover_that_misses_its_last_sample() {
-    let refused = refused_after_a_takeover(40, false).await;
-    assert_ne!(refused, [1], "the refused source has taken the series");
-    assert_eq!(refused, [0]);
-}
-
-/// One source is stored and a second refused, and then an epoch begins. Returns the rows refused of the
-/// next two samples, of which the second source's is first.
-async fn refused_after_a_cutover() -> Vec<u32> {
+async fn a_series_keeps_its_source_at_a_cutover_whatever_was_seeded() {
     let before = seeds::START_MS - 1000;
-    let old = local().await;
-    assert_eq!(send(&old, &[(of_user(1), before, 7.0), (of_user(2), before, 900.0)]).await, [1]);
-
-    let new = Stepped::new().await;
-    let seed = old.tables()[0].seeds(0).0.try_next().await.unwrap().unwrap();
-    seeds::send(&new, seed.encode(&[0], &[])).await;
     let after = before + 15_000;
-    let samples = batch_of(&[(of_user(2), after, 901.0), (of_user(1), after, 8.0)]);
-    let (outcome, _) = seeds::send(&new, samples.encode(&[0, 1], &[0, 1])).await;
-    outcome.refusals.rows
+    let seedings = [[false, false], [false, true], [true, true]];
+    for (refused, [is_seeded_early, is_seeded]) in
+        itertools::iproduct!([of_user(2), Variant::NONE], seedings)
+    {
+        let old = local().await;
+        let new = Stepped::new().await;
+        send(&old, &[(Variant::NONE, before - 1, 899.0)]).await;
+        if is_seeded_early {
+            seed(&old, &new).await;
+        }
+        let both = [(of_user(1), before, 7.0), (refused, before + 1, 900.0)];
+        assert_eq!(send(&old, &both).await, [1]);
+        if is_seeded {
+            seed(&old, &new).await;
+        }
+        let case = format!("{refused:?} {is_seeded_early} {is_seeded}");
+        assert_eq!(send_after(&[&old], &new, &[(refused, after, 901.0)]).await, [0], "{case}");
+        let both = [(refused, after, 901.0), (of_user(1), after, 8.0)];
+        assert_eq!(send_after(&[&old], &new, &both).await, [0], "{case}");
+        assert_eq!(stored_times(&old).await, [before - 1, before], "a question was stored");
+    }
 }
 
 #[tokio::test]
-async fn one_source_is_still_refused_after_a_cutover() {
-    assert_eq!(refused_after_a_cutover().await.len(), 1);
-}
+async fn a_successor_is_not_held_up_by_a_cutover() {
+    let cutover = seeds::START_MS;
+    // The marker lies in the first epoch, in a short one after it, or in the successor's own.
+    for marker_ms in [cutover - 2000, cutover - 1000, cutover + 1000, cutover + 2000] {
+        let [old, short] = [local().await, local().await];
+        let new = Stepped::new().await;
+        send(&old, &[(of_user(1), cutover - 3000, 7.0)]).await;
+        seed(&old, &new).await;
+        let early = [(of_user(2), cutover, 0.0)];
+        assert_eq!(send_after(&[&old, &short], &new, &early).await, [0]);
 
-#[tokio::test]
-#[should_panic = "the refused source has taken the series"]
-async fn known_issue_a_series_keeps_its_source_at_a_cutover() {
-    let refused = refused_after_a_cutover().await;
-    assert_ne!(refused, [1], "the refused source has taken the series");
-    assert_eq!(refused, [0]);
+        let mut scrape = vec![(of_user(2), cutover + 2000, 0.0)];
+        let marker = (of_user(1), marker_ms, STALE_NAN);
+        match marker_ms - cutover {
+            -2000 => drop(send(&old, &[marker]).await),
+            -1000 => drop(send(&short, &[marker]).await),
+            1000 => drop(send_after(&[&old, &short], &new, &[marker]).await),
+            _ => scrape.push(marker),
+        }
+        assert!(!send_after(&[&old, &short], &new, &scrape).await.contains(&0), "{marker_ms}");
+    }
 }

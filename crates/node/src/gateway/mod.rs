@@ -7,6 +7,7 @@ mod damage;
 mod outbox;
 mod part;
 mod receipts;
+mod rivals;
 mod route;
 mod sampler;
 mod seeds;
@@ -221,7 +222,9 @@ impl Gateway {
             let owner = self.cx.view.owner(parts[at].database);
             match (targets[at].zip(owner), outcome) {
                 (Some((target, owner)), Ok(Outcome { incomplete, .. }))
-                    if owner.token == target.token && !incomplete.is_empty() =>
+                    if owner.token == target.token
+                        && !incomplete.is_empty()
+                        && rivals::earlier_epochs(&map, batch, &parts[at]).is_empty() =>
                 {
                     parts[at].add_complete(batch, &incomplete)?;
                     tally.await_again(at);
@@ -454,6 +457,7 @@ impl Gateway {
             }
             self.cx.count(|counters| counters.incomplete_parts += 1);
             part.add_complete(batch, &outcome.incomplete)?;
+            self.add_rivals(batch, &mut part, deadline).await?;
         }
     }
 }

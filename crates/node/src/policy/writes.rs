@@ -103,6 +103,7 @@ fn limits_changed() -> Error {
 struct Passed {
     batch: Arc<dyn Batch>,
     policy: u64,
+    may_collide: bool,
     /// The rows and their places, unless they are all.
     some: Option<(Vec<u32>, Vec<Place>)>,
 }
@@ -115,7 +116,11 @@ impl Passed {
         let tenant = batch.tenant();
         let signal = batch.signal();
         let places = batch.places();
-        let mut passed = Self { batch: whole.clone(), policy: policy.version, some: None };
+        let may_collide = signal == Signal::Metrics
+            && batch.relabelled_by().is_some()
+            && policy.terms(tenant).relabel.changes_labels();
+        let mut passed =
+            Self { batch: whole.clone(), policy: policy.version, may_collide, some: None };
         let mut refusals = Refusals::default();
         let mut erased = erased_rows(batch, &policy.erased(tenant, signal, age));
         let has_lines = signal == Signal::Logs && !tenant.is_internal();
@@ -201,6 +206,10 @@ impl Batch for Passed {
     fn fence(&self) -> Option<Fence> {
         let fence = Fence { policy: self.policy, ..self.batch.fence().unwrap_or_default() };
         (fence != Fence::default()).then_some(fence)
+    }
+
+    fn may_collide(&self) -> bool {
+        self.may_collide
     }
 
     fn decoding_times(&self) -> DecodingTimes {

@@ -39,7 +39,7 @@ fn cold_read(cluster: &Cluster, query: &str, millis: i64) -> Stats {
 }
 
 /// Waits for a new epoch to begin, and returns its status and its start in milliseconds.
-fn cut_over(url: &str, ranges: &str) -> (Value, i64) {
+pub fn cut_over(url: &str, ranges: &str) -> (Value, i64) {
     treering(&["scale", ranges, "--url", url]);
     let status = || -> Value {
         serde_json::from_str(&treering(&["status", "--json", "--url", url])).unwrap()

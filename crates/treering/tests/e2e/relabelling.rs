@@ -1,8 +1,10 @@
 //! When a tenant's relabelling starts, and what becomes of series that it makes equal.
 
 use serde_json::{Value, json};
+use treering_metrics::STALE_NAN;
 
 use crate::{
+    cutovers::cut_over,
     deletion_requests::{load_limits, shop},
     erasure::Team,
     harness::{Cluster, HTTP, treering, write_file},
@@ -88,6 +90,23 @@ fn counters_that_a_dropped_label_makes_equal_are_refused_by_name_and_counted() {
     assert_eq!(sums(&shop), json!({"": "12"}));
     let listed = treering(&["tenants", "--url", shop.url]);
     assert!(listed.contains("4 records of metrics refused as collision"), "{listed}");
+}
+
+#[test]
+fn a_refused_counter_stays_refused_after_a_cutover_until_the_stored_one_ends() {
+    let cluster = Cluster::start(2, &[("TREERING_MAX_FUTURE", "10s")]);
+    let shop = shop(&cluster);
+    assert_eq!(load_limits(&shop, DROP_USERS).0, 204);
+    assert_eq!(send(&shop, &[("ann", &[(0, 5.0)])]).0, 204);
+    let (_, cutover) = cut_over(shop.url, "4");
+    // Each sample is dated by the cutover, so that it does not matter how long that took.
+    let around = Team { now: cutover, ..shop };
+    assert_eq!(send(&around, &[("ann", &[(1000, 7.0)])]).0, 204);
+
+    let (status, text) = send(&around, &[("bob", &[(0, 900.0)])]);
+    assert!(status == 400 && text.contains("1 collision"), "{status} {text}");
+    assert_eq!(send(&around, &[("ann", &[(-1, 8.0), (-2, STALE_NAN)])]).0, 204);
+    assert_eq!(send(&around, &[("bob", &[(-3, 901.0)])]).0, 204);
 }
 
 /// Sends a point with an exemplar of the present, before and after a label is dropped.
