@@ -80,9 +80,10 @@ pub trait Engine: Send + Sync + 'static {
         None
     }
 
-    /// A part that was never joined, with what [`treering_core::Batch::may_collide`] calls for.
-    fn with_rivalry(&self, _part: Bytes, _rivalry: &Rivalry) -> Bytes {
-        unreachable!("only samples collide")
+    /// A part that was never joined, with what [`treering_core::Batch::may_collide`] calls for, unless
+    /// this signal's rows never collide.
+    fn with_rivalry(&self, _part: Bytes, _rivalry: &Rivalry) -> Option<Bytes> {
+        None
     }
 
     /// The compactions that are due, most urgent first, with no input in two of them. Running

@@ -115,8 +115,8 @@ impl Engine for MetricsEngine {
         crate::part::ParsedPart::parse(joined, Bounds::ALL).ok()?.without(rows)
     }
 
-    fn with_rivalry(&self, part: Bytes, rivalry: &treering_engine::Rivalry) -> Bytes {
-        crate::part::with_rivalry(&part, rivalry)
+    fn with_rivalry(&self, part: Bytes, rivalry: &treering_engine::Rivalry) -> Option<Bytes> {
+        Some(crate::part::with_rivalry(&part, rivalry))
     }
 
     fn plan_within(&self, list: &[FileMeta], phase: Phase, _: Workspace) -> Vec<Job> {

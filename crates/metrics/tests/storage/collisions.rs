@@ -265,7 +265,7 @@ async fn send_after(
     }
     let part = |is_question, taken| {
         let rivalry = Rivalry { is_question, taken };
-        MetricsEngine::default().with_rivalry(batch.encode(&rows, &rows), &rivalry)
+        MetricsEngine::default().with_rivalry(batch.encode(&rows, &rows), &rivalry).unwrap()
     };
     let mut taken = Vec::new();
     for old in earlier {

@@ -7,6 +7,7 @@
 
 use std::collections::BTreeMap;
 
+use bytes::Bytes;
 use futures::future::try_join_all;
 use tokio::time::Instant;
 use treering_core::{
@@ -53,10 +54,10 @@ impl Gateway {
             taken = try_join_all(Vec::from_iter(questions)).await?.concat();
             taken.sort_unstable();
         }
-        if !taken.is_empty() {
-            let plain = batch.encode(&part.rows, &part.complete);
-            let rivalry = Rivalry { is_question: false, taken };
-            let plain = self.cx.engine(batch.signal()).with_rivalry(plain, &rivalry);
+        let rivalry = Rivalry { is_question: false, taken };
+        if !rivalry.taken.is_empty()
+            && let Some(plain) = self.encode_with(batch, (&part.rows, &part.complete), &rivalry)
+        {
             part.encoded = pack(batch.signal(), plain, part.rows.len());
         }
         Ok(())
@@ -77,8 +78,9 @@ impl Gateway {
         let is_taken = |at: &u32| taken.binary_search(&positions[*at as usize]).is_ok();
         let taken = complete.iter().copied().filter(is_taken).collect();
         let rivalry = Rivalry { is_question: true, taken };
-        let plain = batch.encode(&rows, &complete);
-        let plain = self.cx.engine(batch.signal()).with_rivalry(plain, &rivalry);
+        let Some(plain) = self.encode_with(batch, (&rows, &complete), &rivalry) else {
+            return Ok(Vec::new());
+        };
         let question = Part {
             database,
             // Like seeds, it has no record, and so is joined with no other part.
@@ -93,5 +95,14 @@ impl Gateway {
         let collisions = refusals.by_row().filter(|&(_, reason)| reason == Reason::Collision);
         let positions = collisions.filter_map(|(row, _)| part_rows.binary_search(&row).ok());
         Ok(positions.map(|at| at as u32).collect())
+    }
+
+    fn encode_with(
+        &self,
+        batch: &dyn Batch,
+        (rows, complete): (&[u32], &[u32]),
+        rivalry: &Rivalry,
+    ) -> Option<Bytes> {
+        self.cx.engine(batch.signal()).with_rivalry(batch.encode(rows, complete), rivalry)
     }
 }
