@@ -6,7 +6,7 @@ Do 18 writers of 4 cores in three zones carry it now, also when a zone is lost, 
 ## Method
 
 One run of 81b0689c, on 18 writers of 4 cores with `--memory 12GiB`, 8 stores and 8 generators. Each machine ran `scripts/fleet/play.py --zones 3 --bench-flags='--shape wide' --seed 105`, changed for this run so that all writers found the cluster, no incident comes,
-and the six writers of one zone are killed at second 210 of 270. That change is not in the script.
+and the six writers of one zone are killed at second 210 of 270. That change is now `--schedule zone-loss`.
 
 ## Result
 
