@@ -109,31 +109,6 @@ Generators were at times a limit from the join on, with an own delay of 167 ms a
 | Logging, after joining | 15 | 15 | 20 | Probably more work: it took a range of 12 MB/s |
 | Leaving | 17 | 31 | 39 | Waiting for the 12 that stay. Not traced |
 
-### The eighth run: 7aa16a54, with a cutover
-
-**The question.** No cutover has run at full size since the job went into the key. Does `treering scale 96` in the ramp make writes or queries dearer, and by how much? On one machine the 48 nodes share their cores, so a cutover's calls show but its waits do not.
-
-Seed 107 and `--ranges 96`, on machines without AVX-512 that lost only 2% to their hosts. The audit was exact, and no answer was wrong. **The acknowledgment p99 was 1.3 s, and 1.8% of the queries failed.**
-
-| Phase | Acknowledgments | Queries | Failed | Cores | Computing | Node's kernel time | Tunnel and interrupts | Stolen | Idle |
-| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
-| Cold start | 416; 9,390 | 138; 262 | 0 | 23 | 33 | 15 | 14 | 3 | 35 |
-| Steady | 347; 492 | 132; 235 | 0 | 16 | 27 | 6 | 12 | 2 | 52 |
-| Surge, on 12 | 453; 4,450 | 2,180; 8,640 | 3,983 | 29 | 46 | 14 | 17 | 4 | 19 |
-| 36 join | 339; 1,820 | 182; 5,980 | 469 | 68 | 25 | 11 | 16 | 2 | 46 |
-| Ramp | 333; 788 | 152; 4,760 | 1,034 | 71 | 30 | 7 | 18 | 2 | 43 |
-| Peak | 325; 466 | 142; 1,040 | 0 | 70 | 30 | 6 | 18 | 2 | 44 |
-| One is slow | 335; 688 | 152; 4,940 | 492 | 80 | 35 | 6 | 17 | 2 | 40 |
-| One is killed | 340; 870 | 149; 5,180 | 964 | 72 | 33 | 6 | 16 | 1 | 45 |
-| One is paused | 339; 842 | 153; 5,850 | 201 | 75 | 34 | 6 | 16 | 2 | 42 |
-| The load falls | 319; 427 | 134; 243 | 0 | 45 | 20 | 4 | 13 | 1 | 62 |
-| 35 leave | 377; 721 | 274; 10,900 | 1,156 | 32 | 19 | 4 | 10 | 3 | 64 |
-
-Every founder acknowledged in time after 20 s, and every added writer logged after 10. Half of those that left took 10 s, 90% took 15, and the last 18.
-
-- **The cutover, at about second 220, failed 1,034 queries in 20 s,** and then none. Tasks did not multiply: 12,700 a second at the peak, against 12,300 in the seventh run. But calls for reads and for changes rose from almost none to 14,500 a second, until the ended databases slept at second 350. So a query made about 1.8 times the calls meanwhile, for the same CPU.
-- **The cold start is not a robbed machine's.** Its p99 was 9.4 s with no such machine. A third of the phase was idle, which first suggested a wait. Second by second, the founders were full for 12 s, with 1.0 to 1.4 of their 4 cores in the kernel.
-
 ### What stands in the way
 
 1. **One range outgrows its machine, which does much else besides.** In seconds 195 to 225, over 90% of the late writes waited for a node that owned one range of 14 MB/s. It had 0.1 idle cores, while most machines had 0.9.
