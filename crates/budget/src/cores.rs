@@ -158,6 +158,11 @@ impl Budget {
         self.0.cores.state.lock().machine = machine;
     }
 
+    /// As last observed.
+    pub fn unused_cores(&self) -> f64 {
+        self.0.cores.state.lock().machine.unused_cores
+    }
+
     /// What queriers may send here without asking.
     pub fn credit(&self) -> Credit {
         self.0.cores.state.lock().queue.room.credit()

@@ -145,6 +145,11 @@ pub struct Args {
     /// The part of that memory which caches files and results [default: a fifth, and at most 2 GiB].
     #[arg(long, env = "TREERING_CACHE_SIZE", help_heading = "Limits")]
     pub cache_size: Option<ByteSize>,
+    /// Free memory that the node touches ahead of need while its cores are idle, up to half of --memory.
+    // A burst of new series then meets no fresh pages. It is off since an idle node would hold that much.
+    // Turn it on where a first touch is dear and the memory is the node's anyway: `journal/fresh-pages.md`.
+    #[arg(long, env = "TREERING_MEMORY_RESERVE", default_value = "0", help_heading = "Limits")]
+    pub memory_reserve: ByteSize,
     #[command(flatten)]
     pub disk: DiskArgs,
     /// The cores that this node may use [default: all that it is allowed].
@@ -205,6 +210,8 @@ pub struct Args {
 pub struct Shares {
     pub total: u64,
     pub headroom: Headroom,
+    /// Free pages that are kept touched. Any share may use them.
+    pub reserve: u64,
     pub requests: u64,
     pub tables: u64,
     /// How much of `tables` may be lines that are not compressed.
@@ -244,6 +251,7 @@ impl Args {
         Shares {
             total,
             headroom: Headroom::default(),
+            reserve: self.memory_reserve.0.min(total / 2),
             requests: total * 15 / 100,
             tables: total * 25 / 100,
             plain_lines: total / 16,

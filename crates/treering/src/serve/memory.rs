@@ -11,7 +11,7 @@ use sysinfo::System;
 use tokio::runtime::Handle;
 use treering_files::Cache;
 
-use super::{args::Shares, slack::Slack, threads::Threads};
+use super::{args::Shares, reserve::Reserve, slack::Slack, threads::Threads};
 use crate::allocator;
 
 /// Resident memory is measured more often as the headroom shrinks, between these two.
@@ -56,21 +56,27 @@ fn cgroup_limit_bytes(groups: &str, mount: &Path) -> Option<u64> {
     groups.lines().filter_map(limit).min()
 }
 
+pub fn resident_bytes() -> u64 {
+    memory_stats::memory_stats().map_or(0, |stats| stats.physical_mem as u64)
+}
+
 /// Keeps the budget's headroom true, on a thread of its own so that no queue can delay it.
-pub fn watch(shares: &Shares, cache: Cache, threads: &Threads) -> io::Result<()> {
+pub fn watch(shares: &Shares, cache: Cache, threads: &Threads, cores: usize) -> io::Result<()> {
     let total = shares.total;
     let cache_bytes = shares.cache;
     let headroom = shares.headroom.clone();
     let [usable, comfortable] = [USABLE_PERCENT, COMFORTABLE_PERCENT].map(|p| total / 100 * p);
     let runtimes = [&threads.writes, &threads.transfers].map(|runtime| runtime.handle().clone());
-    let cores = threads.writes.metrics().num_workers() as u64;
+    let write_threads = threads.writes.metrics().num_workers() as u64;
     let workers = threads.budget.clone();
-    let resident_bytes =
-        || memory_stats::memory_stats().map_or(0, |stats| stats.physical_mem as u64);
     allocator::keep_free_pages();
+    let mut slack = Slack::new(total, shares.reserve);
+    if shares.reserve > 0 {
+        let budget = workers.clone();
+        Reserve { bytes: shares.reserve, resident_limit_bytes: total / 2, cores, budget }.keep()?;
+    }
     let watch = move || {
         let started = Instant::now();
-        let mut slack = Slack::new(total);
         loop {
             let resident = resident_bytes();
             let live = allocator::live_bytes();
@@ -86,7 +92,8 @@ pub fn watch(shares: &Shares, cache: Cache, threads: &Threads) -> io::Result<()>
             cache.drop_unread(UNREAD_FILES_STAY);
             metrics::gauge!("treering_memory_headroom_bytes").set(headroom.bytes() as f64);
             metrics::gauge!("treering_memory_allocated_bytes").set(live as f64);
-            let pause = Duration::from_millis(headroom.bytes() / BYTES_PER_PAUSED_MS / cores);
+            let pause =
+                Duration::from_millis(headroom.bytes() / BYTES_PER_PAUSED_MS / write_threads);
             thread::sleep(pause.clamp(SHORTEST_PAUSE, LONGEST_PAUSE));
         }
     };

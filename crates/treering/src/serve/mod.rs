@@ -22,6 +22,7 @@ mod peer_tls;
 mod peers;
 pub mod queries;
 mod reload;
+mod reserve;
 mod rules;
 mod slack;
 mod socket;
@@ -122,7 +123,7 @@ async fn run_node(args: &Args, shares: &Shares, threads: &Threads, port: Port) -
     let peers = Arc::new(Client::new(peer_tls::client(args)?, threads.runtimes())?);
     let caches = Caches::new(shares);
     let env = environment(args, threads, caches.files.clone(), peers.clone(), engines)?;
-    memory::watch(shares, env.cache.clone(), threads)?;
+    memory::watch(shares, env.cache.clone(), threads, args.cores())?;
     let disk = args.disk.open(&caches.files, threads.transfers.handle())?;
     let join = args.store.once_usable(|| {
         // A new seed, so that a second attempt does not meet the first one's probe.

@@ -13,6 +13,8 @@ const LONGEST_GAP: Duration = Duration::from_secs(5);
 
 pub struct Slack {
     limit_bytes: u64,
+    /// So many free pages are wanted, unless memory is short.
+    reserve_bytes: u64,
     /// The most that was allocated in each part of the window, and the number of the latest part.
     peaks: [u64; PARTS],
     part: usize,
@@ -23,9 +25,9 @@ pub struct Slack {
 }
 
 impl Slack {
-    pub fn new(limit_bytes: u64) -> Self {
+    pub fn new(limit_bytes: u64, reserve_bytes: u64) -> Self {
         let (peaks, part, gave_back_at) = Default::default();
-        Self { limit_bytes, peaks, part, overhead_bytes: i64::MAX, gave_back_at }
+        Self { limit_bytes, reserve_bytes, peaks, part, overhead_bytes: i64::MAX, gave_back_at }
     }
 
     /// About what would be resident with `live` bytes allocated and no free pages.
@@ -55,8 +57,9 @@ impl Slack {
             let free = resident.saturating_sub(self.needed(live));
             gap > LONGEST_GAP || gap > SHORTEST_GAP && free > self.limit_bytes / 32
         } else {
-            let unneeded = resident.saturating_sub(self.needed(peak));
-            gap > WINDOW / 4 && unneeded > LEAST_WORTHWHILE_BYTES.max(peak / 4)
+            let unneeded = resident.saturating_sub(self.needed(peak) + self.reserve_bytes);
+            gap > WINDOW / 4
+                && unneeded > LEAST_WORTHWHILE_BYTES.max((peak + self.reserve_bytes) / 4)
         };
         if is_due {
             self.overhead_bytes = over;
@@ -72,7 +75,15 @@ mod tests {
 
     /// The seconds at which a process gives pages back, if `live_mib` is what it has allocated.
     fn give_backs(limit_mib: u64, live_mib: impl Fn(u64) -> u64) -> Vec<u64> {
-        let mut slack = Slack::new(limit_mib << 20);
+        give_backs_with_reserve(limit_mib, 0, live_mib)
+    }
+
+    fn give_backs_with_reserve(
+        limit_mib: u64,
+        reserve_mib: u64,
+        live_mib: impl Fn(u64) -> u64,
+    ) -> Vec<u64> {
+        let mut slack = Slack::new(limit_mib << 20, reserve_mib << 20);
         let mut touched = 0;
         let gives_back = |&second: &u64| {
             let live = live_mib(second) << 20;
@@ -80,7 +91,7 @@ mod tests {
             let now = Duration::from_secs(second);
             let resident = touched + (100 << 20);
             let is_due = slack.should_give_back(now, resident, live, resident > limit_mib << 19);
-            touched = if is_due { live } else { touched };
+            touched = if is_due { live } else { touched.max(live + (reserve_mib << 20)) };
             is_due
         };
         (0..1000).filter(gives_back).collect()
@@ -89,6 +100,12 @@ mod tests {
     #[test]
     fn a_table_that_fills_and_empties_keeps_its_pages() {
         assert_eq!(give_backs(16_000, |second| 200 + second % 120 * 4), [0; 0]);
+    }
+
+    #[test]
+    fn a_reserve_is_given_back_only_when_memory_is_short() {
+        assert_eq!(give_backs_with_reserve(16_000, 2000, |_| 300), [0; 0]);
+        assert_eq!(give_backs_with_reserve(4000, 2000, |_| 300)[0], 1);
     }
 
     #[test]
