@@ -16,9 +16,9 @@ use treering_files::Weigh;
 
 use super::{
     Needs, Series,
-    plan::{Page, Place, Plan, waves},
+    plan::{Page, Place, Plan, Selector, waves},
     presence::{ROUNDS, Round, take_present},
-    source::Source,
+    source::{Scope, Source},
 };
 use crate::{
     codec::dictionary::Dictionary,
@@ -28,7 +28,7 @@ use crate::{
     recorded::RECORDED_BY,
     replica::ReplicaLabels,
     samples::Millis,
-    table::{Detail, NewSeries, Unflushed},
+    table::{Among, Detail, NewSeries, Unflushed},
 };
 
 /// What a set spends on an entry beside its text.
@@ -164,6 +164,7 @@ impl Wave {
             });
         }
         for (&Place { source, has_orphans, .. }, page) in pages {
+            let mut stand_for_others = false;
             let block = match page {
                 Page::Stored(block) => block,
                 Page::New(page) => {
@@ -175,7 +176,9 @@ impl Wave {
                         treering_core::budget::give_way().await;
                         continue;
                     }
-                    Arc::new(dictionary_of(unflushed, some.as_ref().unwrap_or(&new_series[page]))?)
+                    let series = some.as_ref().unwrap_or(&new_series[page]);
+                    stand_for_others = !series.is_copy();
+                    Arc::new(dictionary_of(unflushed, series)?)
                 }
             };
             let mut rows = Vec::new();
@@ -183,6 +186,12 @@ impl Wave {
                 rows = plan.matching(source, &block, &prefixes, &mut pacer).await;
                 if let Some(picker) = &mut picker {
                     picker.pick(&block, plan, &mut rows)?;
+                }
+            }
+            // A witness may be another shard's, while a series that it stands for is this one's.
+            if let Some(Picker { texts, .. }) = picker.as_mut().filter(|_| stand_for_others) {
+                for (text, _) in texts.of(&block, plan) {
+                    texts.number(text, plan)?;
                 }
             }
             if !rows.is_empty() {
@@ -278,11 +287,20 @@ async fn texts(
     let is_wide =
         matchers.iter().all(|matcher| matcher.literals().is_none_or(|values| values == [""]));
     for &detail in &[Detail::None, Detail::OneEach][usize::from(!is_wide)..] {
-        let plan = Plan::new(&shard, matchers, time, detail, Needs::default()).await?;
-        let mut places = plan.places(&plan.prefixes());
+        let selector = Selector::new(&shard, matchers, time);
+        let snapshots = selector.snapshots(detail).await?;
         let mut unsettled = KeySet::default();
-        places.reverse();
         for pick in [Pick::Witnesses, Pick::Doubted] {
+            let among = match (pick, label) {
+                (Pick::Witnesses, _) => Among::Witnesses(label.map(String::from)),
+                _ if !texts.confirmed.contains(&false) => break,
+                (Pick::Doubted, Some(label)) => Among::Values(label.into(), texts.doubted()),
+                (Pick::Doubted, None) => Among::All,
+            };
+            let scoped = Scope::of(snapshots.clone(), &among);
+            let plan = Plan::of(selector.clone(), scoped, detail, Needs::default()).await?;
+            let mut places = plan.places(&plan.prefixes());
+            places.reverse();
             for places in waves(&places, plan.share_bytes(SHARES)) {
                 if pick == Pick::Doubted && !texts.confirmed.contains(&false) {
                     break;
@@ -368,19 +386,29 @@ impl Picker<'_, '_> {
             }
             is_picked
         });
-        let Texts { numbers, confirmed, .. } = &mut *self.texts;
-        for ((text, _), is_met) in texts.into_iter().zip(is_met) {
-            if is_met && !numbers.contains_key(text) {
-                plan.query.charge(text.len() + ENTRY_BYTES)?;
-                numbers.insert(text.to_owned(), confirmed.len());
-                confirmed.push(false);
-            }
+        for ((text, _), _) in texts.into_iter().zip(is_met).filter(|(_, is_met)| *is_met) {
+            self.texts.number(text, plan)?;
         }
         Ok(())
     }
 }
 
 impl Texts<'_> {
+    /// Notes a text as in doubt, unless it is known.
+    fn number(&mut self, text: &str, plan: &Plan) -> Result<()> {
+        if !self.numbers.contains_key(text) {
+            plan.query.charge(text.len() + ENTRY_BYTES)?;
+            self.numbers.insert(text.to_owned(), self.confirmed.len());
+            self.confirmed.push(false);
+        }
+        Ok(())
+    }
+
+    fn doubted(&self) -> Vec<String> {
+        let doubted = self.numbers.iter().filter(|&(_, &number)| !self.confirmed[number]);
+        doubted.map(|(text, _)| text.clone()).collect()
+    }
+
     /// Each text that a block can add, with the pairs that have it.
     fn of<'a>(&self, block: &'a Dictionary, plan: &Plan) -> Vec<(&'a str, Range<u32>)> {
         let Some(label) = self.label else {

@@ -1,6 +1,6 @@
 //! One database as a query sees it: the files that can hold its keys and times.
 
-use std::ops::{Range, RangeBounds};
+use std::ops::RangeBounds;
 
 use futures::future::try_join_all;
 use treering_core::{
@@ -20,7 +20,7 @@ use crate::{
     samples::Millis,
     segment::{self, Segment, index::Block, terms},
     stored::{holds_orphans, holds_samples},
-    table::{Detail, NewSeries, Unflushed},
+    table::{Among, Detail, NewSeries, Unflushed},
 };
 
 /// Which of a database's series are looked for.
@@ -28,18 +28,21 @@ use crate::{
 pub struct Scope {
     /// Whether to look for the series whose labels are in files.
     pub has_stored: bool,
-    /// Of the others, only those at these places of each generation.
-    pub rows: Option<Vec<Range<u32>>>,
+    /// Which of the others.
+    pub among: Among,
     /// The reader has the samples of these files already, and the snapshot has a copy and no view.
     pub read: Option<FileList>,
 }
 
 impl Scope {
     pub fn all_of(snapshots: Vec<Snapshot>) -> Vec<(Snapshot, Self)> {
-        snapshots
-            .into_iter()
-            .map(|snapshot| (snapshot, Self { has_stored: true, rows: None, read: None }))
-            .collect()
+        Self::of(snapshots, &Among::All)
+    }
+
+    /// All series in files, and some of the others.
+    pub fn of(snapshots: Vec<Snapshot>, among: &Among) -> Vec<(Snapshot, Self)> {
+        let scope = Self { has_stored: true, among: among.clone(), read: None };
+        snapshots.into_iter().map(|snapshot| (snapshot, scope.clone())).collect()
     }
 }
 
@@ -149,13 +152,13 @@ impl Source {
             stats.files_pruned += list.len() as u64 - read;
         });
         // A reader that names rows goes on to read what their generations gain.
-        let is_final = scope.rows.as_ref().is_none_or(Vec::is_empty);
+        let is_final = !matches!(&scope.among, Among::Rows(rows) if !rows.is_empty());
         if detail != Detail::None && is_final && unflushed.is_empty() && sample_files.is_empty() {
             return Ok(None);
         }
         sample_files.sort_by_key(|&position| std::cmp::Reverse(list[position].sequence));
 
-        let new_series = unflushed.new_series(scope.rows).await;
+        let new_series = unflushed.new_series(&scope.among).await;
         let mut charge = Charge::new(query);
         charge.add(unflushed.memory_bytes())?;
         let label_files = label_files.iter().map(|&position| &list[position]);

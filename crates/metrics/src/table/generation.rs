@@ -46,18 +46,37 @@ impl Generations {
     }
 }
 
+/// Which of a selector's new series a reader wants. Another node's copy has them all.
+#[derive(Clone)]
+pub enum Among {
+    All,
+    /// Those at these places of each generation.
+    Rows(Vec<Range<u32>>),
+    /// At least one for each value of this label, or without one, for each label's name.
+    Witnesses(Option<String>),
+    /// Those that have one of these values for the label of this name.
+    Values(String, Vec<String>),
+}
+
 /// The new series that a selector matches, in rising order of id, each with its generation's
 /// position and the place of its row.
 pub async fn new_series<'a>(
     generations: impl Iterator<Item = &'a Generation>,
-    rows: Option<&[Range<u32>]>,
-    (tenant, matchers, ids): (&str, &[Matcher], &KeySet),
+    among: &Among,
+    selector: (&str, &[Matcher], &KeySet),
 ) -> Vec<(Id, u32, u32)> {
     let mut found = Vec::new();
     for (number, Generation { postings, .. }) in (0..).zip(generations) {
-        let selected = match rows.map(|all| all[number as usize].clone()) {
-            Some(rows) => postings.select_among(rows, tenant, matchers, ids).await.0.into(),
-            None => postings.select(tenant, matchers, ids).await,
+        let selected = match among {
+            Among::All => postings.select(selector).await,
+            Among::Witnesses(label) => postings.witnesses(selector, label.as_deref()).await,
+            Among::Rows(all) => {
+                postings.select_among(all[number as usize].clone(), selector, None).await.0.into()
+            }
+            Among::Values(name, values) => {
+                let values = Some((name.as_str(), &values[..]));
+                postings.select_among(0..postings.end(), selector, values).await.0.into()
+            }
         };
         found.extend(selected.iter().map(|&(id, place)| (id, number, place)));
     }

@@ -63,7 +63,8 @@ pub async fn encode(
     let mut frame = Vec::new();
     let mut stored = String::new();
     let all_postings: Vec<_> = generations.iter().map(|generation| &*generation.postings).collect();
-    let mut new = new_series(generations.iter(), None, (tenant, &matchers, &families)).await;
+    let mut new =
+        new_series(generations.iter(), &super::Among::All, (tenant, &matchers, &families)).await;
     if families != selection.keys {
         keep_selected(&mut new, &all_postings, selection).await;
     }

@@ -64,6 +64,7 @@ use chunks::Tail;
 use directory::Directory;
 use ending::Ending;
 pub use gap::GapTable;
+pub use generation::Among;
 use generation::{GenerationWriter, Generations};
 pub use limit::SeriesLimit;
 use limit::Tenants;

@@ -5,18 +5,15 @@
 //! append. Readers take no lock that those need. A series shows here before its record is durable, which is harmless: no query or listing
 //! shows a series without a sample.
 
-use std::{
-    collections::VecDeque,
-    sync::{
-        Arc,
-        atomic::{AtomicU32, AtomicUsize, Ordering},
-    },
-};
+mod remembered;
+
+use std::sync::atomic::{AtomicU32, AtomicUsize, Ordering};
 
 use treering_core::{
     Key, KeySet, Labels, LabelsRef, MatchOp, Matcher, budget::Lock, re2::MatchPacer,
 };
 
+use self::remembered::Remembered;
 use super::{
     definitions::{Definition, Definitions},
     fresh::Fresh,
@@ -38,10 +35,6 @@ const SEGMENT_BITS: u32 = 12;
 const SEGMENT_WORDS: usize = 1 << SEGMENT_BITS;
 /// Rows are asked of memory this many ahead of their use.
 const ROWS_AHEAD: usize = 12;
-/// In an incident, rules ask for the same few large services many times a second.
-const REMEMBERED_SELECTORS: usize = 32;
-/// A selector that looks at fewer rows is not worth remembering.
-const REMEMBERED_FROM_ROWS: usize = 512;
 /// What an entry of a list and an allocation take beyond their content.
 const OVERHEAD_BYTES: usize = 16;
 
@@ -123,16 +116,6 @@ impl<'a> Row<'a> {
     }
 }
 
-/// Series in rising order of id, each with the place of its row.
-pub type Selected = Arc<[(Id, u32)]>;
-
-/// A selector's matches among the rows before some place.
-struct Remembered {
-    selector: (String, Vec<Matcher>, KeySet),
-    end: u32,
-    selected: Selected,
-}
-
 #[derive(Default)]
 pub struct Postings {
     /// The rows. A place is a segment's number above a position in it, so later rows have higher ones.
@@ -143,8 +126,7 @@ pub struct Postings {
     index: Index,
     bytes: AtomicUsize,
     appender: Lock<Appender>,
-    /// The last used first. Only readers take this lock.
-    remembered: Lock<VecDeque<Remembered>>,
+    remembered: Remembered,
 }
 
 #[inline]
@@ -234,64 +216,24 @@ impl Postings {
         self.find(&self.index.entries(), &bare_name(name)).is_some()
     }
 
-    /// A tenant's series that are in the families of `ids` and pass every matcher.
-    pub async fn select(&self, tenant: &str, matchers: &[Matcher], ids: &KeySet) -> Selected {
-        let is_same = |remembered: &Remembered| {
-            let (own_tenant, own_matchers, own_ids) = &remembered.selector;
-            own_ids == ids && own_matchers == matchers && own_tenant == tenant
-        };
-        let known = self
-            .remembered
-            .lock()
-            .iter()
-            .find(|remembered| is_same(remembered))
-            .map(|remembered| (remembered.end, remembered.selected.clone()));
-        let (start, selected) = known.unwrap_or_default();
-        let end = self.end.load(Ordering::Acquire);
-        if start == end {
-            return selected;
-        }
-        let (mut found, looked_at) = self.select_among(start..end, tenant, matchers, ids).await;
-        found.sort_unstable();
-        let selected = match found.is_empty() {
-            true => selected,
-            false => itertools::merge(selected.iter().copied(), found).collect(),
-        };
-        if start > 0 || looked_at >= REMEMBERED_FROM_ROWS {
-            let selector = (tenant.into(), matchers.to_vec(), ids.clone());
-            let selected = selected.clone();
-            let mut all = self.remembered.lock();
-            all.retain(|remembered| !is_same(remembered));
-            all.push_front(Remembered { selector, end, selected });
-            // Together they take at most half of what the rows do.
-            let mut words = 0;
-            let fitting = all.iter().take(REMEMBERED_SELECTORS).take_while(|remembered| {
-                words += size_of_val(&*remembered.selected) / 4;
-                words <= end as usize / 2
-            });
-            let count = fitting.count();
-            all.truncate(count);
-        }
-        selected
-    }
-
     /// The matches among the rows at some places, in no order, and how many rows were looked at.
+    /// With `values`, only those that have one of them for the label of that name.
     pub async fn select_among(
         &self,
         places: std::ops::Range<u32>,
-        tenant: &str,
-        matchers: &[Matcher],
-        ids: &KeySet,
+        (tenant, matchers, ids): (&str, &[Matcher], &KeySet),
+        values: Option<(&str, &[String])>,
     ) -> (Vec<(Id, u32)>, usize) {
         let mut pacer = MatchPacer::default();
         let mut lists = self.needed_pairs(tenant, matchers, &mut pacer).await;
+        let is_exact = lists.len() > matchers.len();
+        lists.extend(values.map(|(name, values)| self.pairs_of(name, values)));
         let size =
             |list: &Vec<u32>| list.iter().map(|&pair| self.pair(pair).count()).sum::<usize>();
         lists.sort_by_cached_key(size);
         let mut found = Vec::new();
         let mut looked_at = 0;
         let mut stored = String::new();
-        let is_exact = lists.len() > matchers.len();
         let newer = |&pair: &u32| self.rows_with(pair).take_while(|&place| place >= places.start);
         for place in lists[0].iter().flat_map(newer).filter(|&place| place < places.end) {
             let row = self.row(place);
@@ -326,13 +268,7 @@ impl Postings {
         pacer: &mut MatchPacer,
     ) -> Vec<Vec<u32>> {
         let entries = self.index.entries();
-        let mut packed = String::new();
-        let mut find = |name: &str, value: &str| {
-            packed.clear();
-            Labels::pack(&mut packed, name, value);
-            self.find(&entries, &packed)
-        };
-        let mut lists = vec![Vec::from_iter(find("", tenant))];
+        let mut lists = vec![self.pairs_of("", &[tenant])];
         let mut patterns = Vec::new();
         for matcher in
             matchers.iter().filter(|matcher| !matcher.matches("") && !matcher.name().is_empty())
@@ -341,9 +277,7 @@ impl Postings {
                 .literals()
                 .filter(|_| matches!(matcher.op(), MatchOp::Equal | MatchOp::Regex))
             {
-                Some(values) => {
-                    lists.push(values.iter().filter_map(|v| find(matcher.name(), v)).collect());
-                }
+                Some(values) => lists.push(self.pairs_of(matcher.name(), &values)),
                 None => patterns.push(matcher),
             }
         }
@@ -367,6 +301,20 @@ impl Postings {
         }
         lists.iter_mut().for_each(|list| list.sort_unstable());
         lists
+    }
+
+    /// The pairs that have a name and one of some values, sorted.
+    fn pairs_of(&self, name: &str, values: &[impl AsRef<str>]) -> Vec<u32> {
+        let entries = self.index.entries();
+        let mut packed = String::new();
+        let find = |value: &str| {
+            packed.clear();
+            Labels::pack(&mut packed, name, value);
+            self.find(&entries, &packed)
+        };
+        let mut pairs = Vec::from_iter(values.iter().map(AsRef::as_ref).filter_map(find));
+        pairs.sort_unstable();
+        pairs
     }
 
     /// The places of the rows that have a pair, newest first.

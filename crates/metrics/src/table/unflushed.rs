@@ -1,8 +1,6 @@
 //! One database's unflushed data, as a reader sees it: the table's own generations if this process
 //! owns the database, or else a copy of what the reader asked for.
 
-use std::ops::Range;
-
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use treering_core::{
@@ -12,7 +10,7 @@ use treering_engine::{Shard, Snapshot};
 
 use super::{
     chunks::{ChunkReader, decode},
-    generation::{Generation, Generations, new_series},
+    generation::{Among, Generation, Generations, new_series},
     message::{self, Chains, Message, Place, TURN_SERIES, visit_frame},
     postings::{Picker, Postings},
 };
@@ -51,6 +49,13 @@ pub struct NewSeries {
     /// Some have the group 0.
     pub has_ungrouped: bool,
     pub(super) labels: NewLabels,
+}
+
+impl NewSeries {
+    /// Whether they are from another node's message.
+    pub fn is_copy(&self) -> bool {
+        matches!(self.labels, NewLabels::Frame(_))
+    }
 }
 
 pub(super) enum NewLabels {
@@ -144,10 +149,10 @@ impl Unflushed {
             || self.message.generations.iter().any(|copy| copy.has_histograms)
     }
 
-    /// The matching series whose labels may be in no file yet, among each generation's `rows` if given.
-    pub async fn new_series(&mut self, rows: Option<Vec<Range<u32>>>) -> Vec<NewSeries> {
+    /// The matching series whose labels may be in no file yet.
+    pub async fn new_series(&mut self, among: &Among) -> Vec<NewSeries> {
         let selector = (self.tenant.as_str(), &self.matchers[..], &self.ids);
-        let found = new_series(self.generations.iter(), rows.as_deref(), selector).await;
+        let found = new_series(self.generations.iter(), among, selector).await;
         let local = found.chunks(TURN_SERIES).map(|some| NewSeries {
             prefixes: some[0].0.up_to(some[some.len() - 1].0),
             count: some.len(),

@@ -13,6 +13,7 @@ mod hot_selectors;
 mod kin;
 mod late;
 mod limits;
+mod look_ups;
 mod losses;
 mod model;
 mod pairs;

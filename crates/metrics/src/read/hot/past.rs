@@ -97,7 +97,14 @@ impl Past {
             copies.retain(|copy| written.contains_key(&copy.database));
             let scoped = copies.iter().map(|copy| {
                 let read = self.lists.entry(copy.database).or_default().read.clone();
-                (copy.clone(), source::Scope { has_stored: true, rows: None, read: Some(read) })
+                (
+                    copy.clone(),
+                    source::Scope {
+                        has_stored: true,
+                        among: crate::table::Among::All,
+                        read: Some(read),
+                    },
+                )
             });
             view.add_found(selector, scoped.collect()).await?;
             for Snapshot { database, list, .. } in copies {

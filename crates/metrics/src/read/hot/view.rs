@@ -12,7 +12,7 @@ use crate::{
     read::{Needs, parts, plan::Plan, plan::Selector, source::Scope},
     samples::Millis,
     stored::{holds_orphans, holds_samples},
-    table::{Detail, Tailer, generations_of},
+    table::{Among, Detail, Tailer, generations_of},
 };
 
 /// Queries of the present end a little apart, so this much more is kept than recent ones have read.
@@ -233,14 +233,16 @@ impl View {
             let rows =
                 Vec::from_iter(both.map(|(tailer, new)| tailer.rows_seen..new.postings.end()));
             if has_stored || rows.iter().any(|unseen| !unseen.is_empty()) {
-                scoped.push((snapshot.clone(), Scope { has_stored, rows: Some(rows), read: None }));
+                let scope = Scope { has_stored, among: Among::Rows(rows), read: None };
+                scoped.push((snapshot.clone(), scope));
             }
         }
         self.add_found(selector, scoped.clone()).await?;
-        for (snapshot, Scope { rows, .. }) in scoped {
+        for (snapshot, Scope { among, .. }) in scoped {
+            let Among::Rows(rows) = among else { continue };
             let at = self.position(snapshot.database);
             self.databases[at].has_read_files = true;
-            let both = self.databases[at].tailers.iter_mut().zip(rows.into_iter().flatten());
+            let both = self.databases[at].tailers.iter_mut().zip(rows);
             both.for_each(|(tailer, rows)| tailer.rows_seen = rows.end);
         }
         Ok(())
