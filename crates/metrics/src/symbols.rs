@@ -16,9 +16,12 @@ use hashbrown::HashTable;
 use treering_core::{Labels, LabelsRef, Result};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::codec::{
-    cursor::{Cursor, Put},
-    damaged,
+use crate::{
+    codec::{
+        cursor::{Cursor, Put},
+        damaged,
+    },
+    siblings::starts_with,
 };
 
 const END: u32 = 0;
@@ -44,23 +47,6 @@ fn split_label(packed: &str) -> Option<(&str, &str)> {
     let mut labels = LabelsRef::from_packed(packed);
     labels.next()?;
     Some(packed.split_at(packed.len() - labels.packed().len()))
-}
-
-/// Compares a label of the usual length in two overlapping steps, which need no call.
-#[inline(always)]
-fn starts_with(text: &[u8], label: &[u8]) -> bool {
-    #[inline(always)]
-    fn ends_match<const BYTES: usize>(one: &[u8], other: &[u8]) -> bool {
-        (one.first_chunk::<BYTES>() == other.first_chunk())
-            & (one.last_chunk::<BYTES>() == other.last_chunk())
-    }
-    let Some(start) = text.get(..label.len()) else { return false };
-    match label.len() {
-        8..16 => ends_match::<8>(start, label),
-        16..32 => ends_match::<16>(start, label),
-        32..64 => ends_match::<32>(start, label),
-        _ => start == label,
-    }
 }
 
 /// For a few dozen bytes, a test for ASCII is several times quicker than one for UTF-8.
@@ -437,19 +423,6 @@ mod tests {
                 let kept = Vec::from_iter(kept.iter().map(|&at| all[at as usize].clone()));
                 assert!(among == all.len() || again == coded(&kept), "seed {seed}");
                 assert_eq!(read_all(&again, kept.len(), &mut Symbols::default()).unwrap(), kept);
-            }
-        }
-    }
-
-    #[test]
-    fn a_label_that_differs_in_any_one_byte_is_told_apart() {
-        for length in 1..80 {
-            let label = vec![b'a'; length];
-            assert!(starts_with(&[b'a'; 80], &label) && !starts_with(&label[1..], &label));
-            for at in 0..length {
-                let mut text = [b'a'; 80];
-                text[at] = b'b';
-                assert!(!starts_with(&text, &label), "{at} of {length}");
             }
         }
     }

@@ -98,6 +98,13 @@ impl<V: Clone> Samples<V> {
         }
     }
 
+    pub fn push_one(&mut self, id: Id, time_ms: i64, value: V) {
+        self.times.push(time_ms);
+        self.values.push(value);
+        self.ids.push(id);
+        self.ends.push(self.times.len());
+    }
+
     pub fn clear(&mut self) {
         self.ids.clear();
         self.ends.clear();

@@ -107,6 +107,23 @@ impl Elder {
     }
 }
 
+/// Compares a label of the usual length in two overlapping steps, which need no call.
+#[inline(always)]
+pub fn starts_with(text: &[u8], label: &[u8]) -> bool {
+    #[inline(always)]
+    fn ends_match<const BYTES: usize>(one: &[u8], other: &[u8]) -> bool {
+        (one.first_chunk::<BYTES>() == other.first_chunk())
+            & (one.last_chunk::<BYTES>() == other.last_chunk())
+    }
+    let Some(start) = text.get(..label.len()) else { return false };
+    match label.len() {
+        8..16 => ends_match::<8>(start, label),
+        16..32 => ends_match::<16>(start, label),
+        32..64 => ends_match::<32>(start, label),
+        _ => start == label,
+    }
+}
+
 /// How many first bytes are equal. It may miss the last few.
 #[inline(always)]
 fn common_start(one: &[u8], other: &[u8]) -> usize {
@@ -188,6 +205,19 @@ mod tests {
             }
         }
         assert!(siblings > 20_000, "{siblings}");
+    }
+
+    #[test]
+    fn a_label_that_differs_in_any_one_byte_is_told_apart() {
+        for length in 1..80 {
+            let label = vec![b'a'; length];
+            assert!(starts_with(&[b'a'; 80], &label) && !starts_with(&label[1..], &label));
+            for at in 0..length {
+                let mut text = [b'a'; 80];
+                text[at] = b'b';
+                assert!(!starts_with(&text, &label), "{at} of {length}");
+            }
+        }
     }
 
     #[test]

@@ -48,7 +48,7 @@ impl<'a> Flush<'a> {
 
     /// A new series, in stored form, with the time of its first sample.
     pub fn labels(&mut self, id: Id, first_ms: i64, stored: &str) {
-        self.labels.push(id, &[first_ms], &[Labels::from_packed(stored)]);
+        self.labels.push_one(id, first_ms, Labels::from_packed(stored));
     }
 
     pub fn floats(&mut self, id: Id, times: &[i64], values: &[f64]) {

@@ -48,9 +48,10 @@ pub async fn write(
     sort(&mut new).await;
     for (at, &(id, place)) in new.iter().enumerate() {
         Postings::look_ahead(&new[at..], |entry| (postings, entry.1));
-        speller.spell(postings, postings.row(place)).clone_into(&mut stored);
-        postings.row(place).variant().mark(&mut stored);
-        flush.labels(id, postings.row(place).first_ms(), &stored);
+        let row = postings.row(place);
+        speller.spell(postings, row).clone_into(&mut stored);
+        row.variant().mark(&mut stored);
+        flush.labels(id, row.first_ms(), &stored);
         pause(&mut flush, stored.len()).await?;
     }
 

@@ -196,9 +196,10 @@ impl Census {
     fn add_name(&mut self, name: u32, change: i64) {
         let count = self.by_name.entry(name).or_default();
         *count += change;
-        if *count >= LEAST_RUNAWAY as i64 {
-            self.large_names.entry(name).or_default();
-        } else if change < 0 {
+        let [was_large, is_large] = [*count - change, *count].map(|n| n >= LEAST_RUNAWAY as i64);
+        if is_large && !was_large {
+            self.large_names.insert(name, false);
+        } else if was_large && !is_large {
             self.large_names.remove(&name);
         }
         if *count == 0 {

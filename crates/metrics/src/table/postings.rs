@@ -1,38 +1,42 @@
 //! The labels of series that are in no file yet, with an index of them.
 //!
-//! Each distinct label is kept once, and links the series that have it, newest first. A selector
+//! Each distinct label is kept once, and links the [`rows`] that have it, newest first. A selector
 //! follows the links of its rarest label. Writers look their labels up side by side, and take turns to
 //! append. Readers take no lock that those need. A series shows here before its record is durable, which is harmless: no query or listing
 //! shows a series without a sample.
 
 mod remembered;
+mod rows;
 
-use std::sync::atomic::{AtomicU32, AtomicUsize, Ordering};
+use std::{
+    iter::successors,
+    ops::Range,
+    sync::atomic::{AtomicU32, AtomicUsize, Ordering},
+};
 
 use treering_core::{
     Key, KeySet, Labels, LabelsRef, MatchOp, Matcher, budget::Lock, re2::MatchPacer,
 };
 
-use self::remembered::Remembered;
+use self::{
+    remembered::Remembered,
+    rows::{Entry, Link, Row, Run, SEGMENT_BITS, SEGMENT_WORDS},
+};
 use super::{
-    definitions::{Definition, Definitions},
+    definitions::Definitions,
     fresh::Fresh,
     index::{Entries, Index, IndexWriter, Probe},
     prefetch::prefetch,
 };
 use crate::{
     id::Id,
-    identity::{Variant, pack_stored, series_id, unpack_stored},
-    life::Tick,
-    source::Source,
+    identity::{pack_stored, series_id, unpack_stored},
     symbols::{Symbols, hash_of},
 };
 
 /// The index has a pair's number above four bits of its hash, so that a search seldom reads another pair.
 const TAGS: u32 = 16;
 const NONE: u32 = u32::MAX;
-const SEGMENT_BITS: u32 = 12;
-const SEGMENT_WORDS: usize = 1 << SEGMENT_BITS;
 /// Rows are asked of memory this many ahead of their use.
 const ROWS_AHEAD: usize = 12;
 /// What an entry of a list and an allocation take beyond their content.
@@ -66,59 +70,15 @@ impl Pair {
     }
 
     #[inline]
-    fn link(&self, last: u32) {
-        self.count.store(self.count.load(Ordering::Relaxed) + 1, Ordering::Relaxed);
+    fn link(&self, last: u32, count: u32) {
+        self.count.store(self.count.load(Ordering::Relaxed) + count, Ordering::Relaxed);
         self.last.store(last, Ordering::Release);
-    }
-}
-
-/// A series' row: its id, its first [`Tick`], its number of labels, its variant and its hash. Then each of its
-/// pairs, with the row before it that has that pair.
-#[derive(Clone, Copy)]
-pub struct Row<'a>(&'a [AtomicU32]);
-
-impl<'a> Row<'a> {
-    const HEAD_WORDS: usize = 11;
-
-    #[inline]
-    fn word(self, at: usize) -> u32 {
-        self.0[at].load(Ordering::Relaxed)
-    }
-
-    #[inline]
-    pub fn id(self) -> Id {
-        Id { family: self.word(0), group: self.word(1), ordinal: self.word(2) }
-    }
-
-    pub fn variant(self) -> Variant {
-        Variant { form: self.word(5), source: Source(self.word(6)) }
-    }
-
-    /// The series' [`crate::identity::series_hash`].
-    #[inline]
-    pub fn hash(self) -> u128 {
-        (7..11).fold(0, |hash, at| hash << 32 | u128::from(self.word(at)))
-    }
-
-    /// No sample is earlier.
-    pub fn first_ms(self) -> i64 {
-        Tick(self.word(3) as i32).first_ms()
-    }
-
-    #[inline]
-    fn labels(self) -> impl Iterator<Item = [u32; 2]> + 'a {
-        let labels = &self.0[Self::HEAD_WORDS..][..2 * self.word(4) as usize];
-        labels
-            .as_chunks::<2>()
-            .0
-            .iter()
-            .map(|words| [words[0].load(Ordering::Relaxed), words[1].load(Ordering::Relaxed)])
     }
 }
 
 #[derive(Default)]
 pub struct Postings {
-    /// The rows. A place is a segment's number above a position in it, so later rows have higher ones.
+    /// The runs and rows. A place is a segment's number above a position in it, so later rows have higher ones.
     segments: boxcar::Vec<Box<[AtomicU32]>>,
     /// Every row before this place is linked.
     end: AtomicU32,
@@ -158,31 +118,35 @@ impl Postings {
 
     /// Every series, in no order, with the place of its row.
     pub fn all(&self) -> impl Iterator<Item = (Id, u32)> {
-        let end = self.end.load(Ordering::Acquire);
-        let rows = self.segments.iter().flat_map(|(number, words)| {
-            let next = move |&at: &usize| {
-                Some(at + Row::HEAD_WORDS + 2 * Row(&words[at..]).word(4) as usize)
-            };
-            // No series is without labels, so a count of none ends a segment's rows.
-            let is_row = move |&at: &usize| {
-                at + Row::HEAD_WORDS < words.len() && Row(&words[at..]).word(4) > 0
-            };
-            let starts = std::iter::successors(Some(0), move |at| next(at).filter(is_row));
-            starts.map(move |at| (Row(&words[at..]).id(), (number << SEGMENT_BITS | at) as u32))
-        });
-        rows.take_while(move |row| row.1 < end)
+        let end = self.end();
+        self.segments.iter().flat_map(move |(number, segment)| {
+            let place_of = move |entry: Entry<'_>| (number << SEGMENT_BITS | entry.at) as u32;
+            let is_whole = move |&entry: &Entry<'_>| place_of(entry) < end && entry.exists();
+            let first = Some(Entry { segment, at: 0 }).filter(is_whole);
+            let entries = successors(first, move |entry| Some(entry.next()).filter(is_whole));
+            entries.filter_map(move |entry| Some((entry.as_row()?.id(), place_of(entry))))
+        })
+    }
+
+    #[inline]
+    fn entry(&self, place: u32) -> Entry<'_> {
+        let segment = &self.segments[(place >> SEGMENT_BITS) as usize];
+        Entry { segment, at: place as usize % SEGMENT_WORDS }
     }
 
     #[inline]
     pub fn row(&self, place: u32) -> Row<'_> {
-        Row(&self.segments[(place >> SEGMENT_BITS) as usize][place as usize % SEGMENT_WORDS..])
+        Row(self.entry(place))
     }
 
-    /// Asks for the row that will be wanted some steps after the first of these.
+    /// Asks for the rows that will be wanted some steps after the first of these, and then for their runs.
     #[inline]
     pub fn look_ahead<'a, T>(rest: &[T], row: impl Fn(&T) -> (&'a Self, u32)) {
-        if let Some((postings, place)) = rest.get(ROWS_AHEAD).map(row) {
-            postings.row(place).0.iter().step_by(14).take(3).for_each(prefetch);
+        if let Some((postings, place)) = rest.get(ROWS_AHEAD).map(&row) {
+            postings.entry(place).warm();
+        }
+        if let Some((postings, place)) = rest.get(ROWS_AHEAD / 2).map(&row) {
+            postings.row(place).run().warm();
         }
     }
 
@@ -190,7 +154,7 @@ impl Postings {
     #[inline]
     pub fn stored(&self, row: Row<'_>, out: &mut String) {
         out.clear();
-        row.labels().for_each(|[pair, _]| out.push_str(&self.pair(pair).packed));
+        row.pairs().for_each(|pair| out.push_str(&self.pair(pair).packed));
     }
 
     #[inline]
@@ -220,7 +184,7 @@ impl Postings {
     /// With `values`, only those that have one of them for the label of that name.
     pub async fn select_among(
         &self,
-        places: std::ops::Range<u32>,
+        places: Range<u32>,
         (tenant, matchers, ids): (&str, &[Matcher], &KeySet),
         values: Option<(&str, &[String])>,
     ) -> (Vec<(Id, u32)>, usize) {
@@ -234,13 +198,12 @@ impl Postings {
         let mut found = Vec::new();
         let mut looked_at = 0;
         let mut stored = String::new();
-        let newer = |&pair: &u32| self.rows_with(pair).take_while(|&place| place >= places.start);
-        for place in lists[0].iter().flat_map(newer).filter(|&place| place < places.end) {
+        for place in lists[0].iter().flat_map(|&pair| self.rows_with(pair, places.clone())) {
             let row = self.row(place);
             looked_at += 1;
             let has_one_of = |list: &Vec<u32>| match list[..] {
-                [only] => row.labels().any(|[pair, _]| pair == only),
-                _ => row.labels().any(|[pair, _]| list.binary_search(&pair).is_ok()),
+                [only] => row.has_pair(|pair| pair == only),
+                _ => row.has_pair(|pair| list.binary_search(&pair).is_ok()),
             };
             if !ids.contains(Key(series_id(row.id().family, 0)))
                 || !lists[1..].iter().all(has_one_of)
@@ -317,12 +280,20 @@ impl Postings {
         pairs
     }
 
-    /// The places of the rows that have a pair, newest first.
-    fn rows_with(&self, pair: u32) -> impl Iterator<Item = u32> {
+    /// The rows at some places that have a pair. Those places begin and end as an [`Self::end`] once did.
+    fn rows_with(&self, pair: u32, places: Range<u32>) -> impl Iterator<Item = u32> {
         let previous = move |place: u32| {
-            self.row(place).labels().find(|label| label[0] == pair).map_or(NONE, |label| label[1])
+            let mut links = self.entry(place).links().iter();
+            let link = links.find(|[linked, _]| linked.load(Ordering::Relaxed) == pair);
+            link.map_or(NONE, |[_, previous]| previous.load(Ordering::Relaxed))
         };
-        chain(self.pair(pair).last.load(Ordering::Acquire), previous)
+        let Range { start, end } = places;
+        let newest_first = chain(self.pair(pair).last.load(Ordering::Acquire), previous);
+        let entries = newest_first.take_while(move |&place| place >= start);
+        entries.filter(move |&place| place < end).flat_map(|place| {
+            let segment_start = place >> SEGMENT_BITS << SEGMENT_BITS;
+            self.entry(place).rows().map(move |at| segment_start + at as u32)
+        })
     }
 }
 
@@ -338,11 +309,10 @@ impl Speller {
     /// Leaves out the variant. All rows must be of the same postings.
     #[inline]
     pub fn spell(&mut self, postings: &Postings, row: Row<'_>) -> &str {
-        let pairs = || row.labels().map(|[pair, _]| pair);
-        let same = pairs().zip(&self.pairs).take_while(|(pair, last)| *pair == last.0).count();
+        let same = row.pairs().zip(&self.pairs).take_while(|(pair, last)| *pair == last.0).count();
         self.stored.truncate(self.pairs.get(same).map_or(usize::MAX, |last| last.1));
         self.pairs.truncate(same);
-        for pair in pairs().skip(same) {
+        for pair in row.pairs().skip(same) {
             self.pairs.push((pair, self.stored.len()));
             self.stored.push_str(&postings.pair(pair).packed);
         }
@@ -371,7 +341,7 @@ impl<'a> Picker<'a> {
     pub fn pick(&mut self, row: Row<'_>) {
         self.pairs.clear();
         // The first is the tenant.
-        for [pair, _] in row.labels().skip(1) {
+        for pair in row.pairs().skip(1) {
             let known = &mut self.known[pair as usize % Self::KNOWN_PAIRS];
             if known.0 != pair {
                 let name = self.postings.pair(pair).label().0;
@@ -388,7 +358,7 @@ impl<'a> Picker<'a> {
 
 fn chain(last: u32, previous: impl Fn(u32) -> u32) -> impl Iterator<Item = u32> {
     let some = |number| Some(number).filter(|&number| number != NONE);
-    std::iter::successors(some(last), move |&number| some(previous(number)))
+    successors(some(last), move |&number| some(previous(number)))
 }
 
 /// A pair, with its number.
@@ -403,34 +373,31 @@ impl Postings {
         let mut pairs = self.look_up(symbols);
         let mut of_tenant = String::new();
         pack_stored(&mut of_tenant, tenant, "");
-        let words_of = |series: &Definition| {
-            Row::HEAD_WORDS + 2 * (1 + symbols.labels_of(series.labels).len())
-        };
-        let words: usize = series.iter().map(words_of).sum();
+        let mut rest = &series[..];
+        let runs = Vec::from_iter(std::iter::from_fn(|| Run::take(&mut rest, symbols)));
+        let words: usize = runs.iter().map(|run| run.words).sum();
         SEGMENTS.with(|segments| segments.prepare(words.div_ceil(SEGMENT_WORDS)));
 
         let mut appender = self.appender.lock();
         let tenant_pair = appender.intern(self, &of_tenant);
-        let mut place = 0;
-        for series in series {
-            let labels = symbols.labels_of(series.labels);
-            place = appender.new_row(self, words_of(series));
-            let (head, label_words) = self.row(place).0.split_at(Row::HEAD_WORDS);
-            put_head(series, 1 + labels.len(), head);
-            // A reader that meets the row before `end` has passed it only follows the link that led there.
-            let link = |(number, pair): (u32, &Pair), [pair_word, previous]: &[AtomicU32; 2]| {
+        let mut last_row = 0;
+        for run in runs {
+            let place = appender.make_room(self, run.words);
+            let entry = self.entry(place);
+            let segment_start = place - entry.at as u32;
+            // A reader that meets an entry before `end` has passed it only follows the link that led there.
+            let link = |[pair_word, previous]: &Link, label: Option<u32>, at: usize, rows: u32| {
+                let (number, pair) = label.map_or(tenant_pair, |label| {
+                    let intern = || appender.intern(self, symbols.packed(label));
+                    *pairs[label as usize].get_or_insert_with(intern)
+                });
                 pair_word.store(number, Ordering::Relaxed);
                 previous.store(pair.last.load(Ordering::Relaxed), Ordering::Relaxed);
-                pair.link(place);
+                pair.link(segment_start + at as u32, rows);
             };
-            let label_words = label_words.as_chunks().0;
-            link(tenant_pair, &label_words[0]);
-            for (&label, words) in labels.iter().zip(&label_words[1..]) {
-                let intern = || appender.intern(self, symbols.packed(label));
-                link(*pairs[label as usize].get_or_insert_with(intern), words);
-            }
+            last_row = segment_start + run.put(entry, link) as u32;
         }
-        self.end.store(place + 1, Ordering::Release);
+        self.end.store(last_row + 1, Ordering::Release);
     }
 
     /// Finds most of the labels that have a pair. A look-up misses the cache in the index, the pair and
@@ -456,28 +423,6 @@ impl Postings {
     }
 }
 
-#[inline]
-fn put_head(
-    &Definition { id, first_ms, variant, hash, .. }: &Definition,
-    labels: usize,
-    words: &[AtomicU32],
-) {
-    let head: [u32; Row::HEAD_WORDS] = [
-        id.family,
-        id.group,
-        id.ordinal,
-        Tick::of(first_ms).0 as u32,
-        labels as u32,
-        variant.form,
-        variant.source.0,
-        (hash >> 96) as u32,
-        (hash >> 64) as u32,
-        (hash >> 32) as u32,
-        hash as u32,
-    ];
-    words.iter().zip(head).for_each(|(word, value)| word.store(value, Ordering::Relaxed));
-}
-
 /// What only the thread that appends may touch.
 #[derive(Default)]
 struct Appender {
@@ -487,8 +432,8 @@ struct Appender {
 }
 
 impl Appender {
-    /// A row that is larger than a segment gets one of its own.
-    fn new_row(&mut self, postings: &Postings, words: usize) -> u32 {
+    /// Returns the place for a run. One that is larger than a segment gets one of its own.
+    fn make_room(&mut self, postings: &Postings, words: usize) -> u32 {
         if words > self.free_words {
             let segment =
                 if words > SEGMENT_WORDS { new_segment(words) } else { SEGMENTS.with(Fresh::take) };
@@ -516,7 +461,7 @@ impl Appender {
         let known = postings.find(&self.index.entries, &bare);
         let name = known.unwrap_or_else(|| self.push(postings, &bare, NONE));
         let pair = self.push(postings, packed, postings.pair(name).last.load(Ordering::Relaxed));
-        postings.pair(name).link(pair);
+        postings.pair(name).link(pair, 1);
         pair
     }
 
@@ -531,5 +476,100 @@ impl Appender {
         let bytes = size_of::<Pair>() + packed.len() + OVERHEAD_BYTES;
         postings.bytes.fetch_add(bytes, Ordering::Relaxed);
         number
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
+
+    use super::{super::definitions::Definition, *};
+    use crate::{
+        codec::cursor::Cursor,
+        identity::Variant,
+        symbols::{SymbolReader, SymbolWriter},
+    };
+
+    /// Adds series as one writer would code them. Their ordinals begin at `first`.
+    fn add(postings: &Postings, series: &[(Labels, Variant)], first: usize) {
+        let mut coded = Vec::new();
+        let mut writer = SymbolWriter::default();
+        series.iter().for_each(|(labels, _)| writer.put(&[labels.packed()], &mut coded));
+        let mut symbols = Symbols::default();
+        SymbolReader::default().take(&mut Cursor(&coded), series.len(), &mut symbols).unwrap();
+        let series = (0..).zip(series).map(|(labels, &(_, variant))| {
+            let id = Id { ordinal: first as u32 + labels, ..Id::MIN };
+            let hash = u128::MAX / u128::from(id.ordinal + 1);
+            Definition { id, first_ms: 0, variant, hash, shown: None, labels }
+        });
+        postings.add(&Definitions { tenant: "t".into(), symbols, series: series.collect() });
+    }
+
+    #[tokio::test]
+    async fn rows_in_runs_are_spelt_and_selected_as_their_series_would_be() {
+        let names = ["__name__", "a", "f3", "job", "le", "pod"];
+        for seed in 0..40 {
+            let random = &mut StdRng::seed_from_u64(seed);
+            let fillers = [0, 5, 28, 40, 99, 2100][seed as usize % 6];
+            let fillers = Vec::from_iter((0..fillers).map(|number| format!("f{number}")));
+            let mut labels = Labels::from_pairs(fillers.iter().map(|name| (&**name, "0")));
+            let postings = Postings::default();
+            let mut all = Vec::new();
+            let mut ends = vec![(0, 0)];
+            for _ in 0..6 {
+                let first = all.len();
+                for _ in 0..random.random_range(1..if fillers.len() > 99 { 4 } else { 150 }) {
+                    for _ in 0..*[1, 1, 1, 2, 9].choose(random).unwrap() {
+                        let value = ["", "0", "1", "2"].choose(random).unwrap();
+                        labels = labels.with(names.choose(random).unwrap(), value);
+                    }
+                    let bits = if random.random_bool(0.2) { random.random() } else { 0 };
+                    all.push((labels.clone(), Variant::from_bits(bits)));
+                }
+                add(&postings, &all[first..], first);
+                ends.push((all.len(), postings.end()));
+            }
+
+            let rows = Vec::from_iter(postings.all());
+            assert!(rows.iter().map(|(id, _)| id.ordinal).eq(0..all.len() as u32));
+            let mut speller = Speller::default();
+            for (&(id, place), (labels, variant)) in rows.iter().zip(&all) {
+                let row = postings.row(place);
+                assert_eq!(unpack_stored(speller.spell(&postings, row)), ("t", labels.packed()));
+                assert_eq!(row.variant(), *variant);
+                assert_eq!(row.hash(), u128::MAX / u128::from(id.ordinal + 1));
+            }
+            for _ in 0..30 {
+                let matchers = Vec::from_iter((0..random.random_range(0..3)).map(|_| {
+                    let pattern = ["0", "1|2", ".+", "1|"].choose(random).unwrap();
+                    Matcher::new(*names.choose(random).unwrap(), MatchOp::Regex, *pattern).unwrap()
+                }));
+                let mut bounds = [0, 1].map(|_| *ends.choose(random).unwrap());
+                bounds.sort_unstable();
+                let [(first, start), (after, end)] = bounds;
+                let selector = ("t", &matchers[..], &KeySet::all());
+                let (mut found, _) = postings.select_among(start..end, selector, None).await;
+                found.sort_unstable();
+                let passes = |&at: &usize| {
+                    let value = |name| all[at].0.get(name).unwrap_or_default();
+                    matchers.iter().all(|matcher| matcher.matches(value(matcher.name())))
+                };
+                let expected = Vec::from_iter((first..after).filter(passes).map(|at| rows[at]));
+                assert_eq!(found, expected, "{seed} {matchers:?}");
+            }
+        }
+    }
+
+    #[test]
+    fn a_bucket_of_a_pod_with_ten_labels_takes_under_60_bytes() {
+        let series = Vec::from_iter((0..1200).map(|number| {
+            let [le, pod] = [number % 12, number / 12].map(|value| value.to_string());
+            let of_pod =
+                ["a", "b", "c", "d", "e", "f", "g", "h", "i", "j"].map(|name| (name, &*pod));
+            (Labels::from_pairs(of_pod).with("le", &le), Variant::NONE)
+        }));
+        let postings = Postings::default();
+        add(&postings, &series, 0);
+        assert!(4 * (postings.end() as usize) < 60 * series.len(), "{}", postings.end());
     }
 }

@@ -83,6 +83,22 @@ impl<'a, V: Value> SegmentWriter<'a, V> {
     /// Adds a series whose id is above all so far, and whose times rise.
     #[inline]
     pub fn push(&mut self, id: Id, times: &[i64], values: &[V]) {
+        self.cut_before(id);
+        self.slab.push(id, times, values);
+        self.slab_weight += V::weight(values);
+    }
+
+    /// Does what [`Self::push`] does for a series of one value, without copying that.
+    #[inline]
+    pub fn push_one(&mut self, id: Id, time_ms: i64, value: V) {
+        self.cut_before(id);
+        self.slab_weight += V::weight(std::slice::from_ref(&value));
+        self.slab.push_one(id, time_ms, value);
+    }
+
+    /// Encodes the slab, unless the series with this id should join it.
+    #[inline]
+    fn cut_before(&mut self, id: Id) {
         let target = V::block_weight(self.effort);
         let weight = self.slab_weight;
         if weight * SERVICE_SHARES >= target
@@ -97,8 +113,6 @@ impl<'a, V: Value> SegmentWriter<'a, V> {
                 self.cut();
             }
         }
-        self.slab.push(id, times, values);
-        self.slab_weight += V::weight(values);
     }
 
     /// Adds some of a long series' samples, later than its pieces so far. They share no block with

@@ -130,7 +130,7 @@ impl Postings {
         let mut adds_a_text = |place: u32| {
             let mut is_new = false;
             // The first is the tenant.
-            for [pair, _] in self.row(place).labels().skip(1) {
+            for pair in self.row(place).pairs().skip(1) {
                 if std::mem::replace(&mut recent[pair as usize % RECENT_PAIRS], pair) != pair {
                     let (name, value) = self.pair(pair).label();
                     is_new |= match label {

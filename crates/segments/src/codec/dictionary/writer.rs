@@ -12,6 +12,7 @@ use crate::{
     id::Id,
     identity::{Variant, label_hash},
     life::Tick,
+    siblings::starts_with,
     source::Source,
 };
 
@@ -69,10 +70,10 @@ impl<'a> Writer<'a> {
             let rest = labels.packed();
             // Most labels are those of the series before, and need not be taken apart.
             if let Some(column) = self.shape.get(width).map(|&column| &mut self.columns[column])
-                && let Some(after) = rest.strip_prefix(column.last.0)
+                && starts_with(rest.as_bytes(), column.last.0.as_bytes())
             {
                 column.codes.push(SAME_VALUE);
-                labels = LabelsRef::from_packed(after);
+                labels = LabelsRef::from_packed(&rest[column.last.0.len()..]);
                 width += 1;
                 continue;
             }
