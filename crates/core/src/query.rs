@@ -164,6 +164,11 @@ impl Query {
         Self { key_scheme: Some(key_scheme), ..self }
     }
 
+    /// The default one, if it was not [`Self::keyed`].
+    pub fn key_scheme(&self) -> KeyScheme {
+        self.key_scheme.unwrap_or_default()
+    }
+
     /// The keys of the series that a selector can match. A query that was not [`Self::keyed`] looks
     /// wherever any scheme puts them.
     pub fn series_keys(&self, matchers: &[Matcher]) -> KeySet {

@@ -24,7 +24,7 @@ pub use self::{
     api::{Permission, Tails, router},
     deletion::{reads_lines_of, subject},
     syntax::parse_matchers,
-    worker::work,
+    worker::{scan_task, work},
 };
 use self::{
     syntax::{Expr, LogQuery, Metric, RangeQuery},

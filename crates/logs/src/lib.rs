@@ -66,6 +66,7 @@ pub use output::{Block, Run};
 pub use prefilter::Prefilter;
 pub use scan::{Order, Scan, Select, selector_keys};
 pub use stages::{Scans, scan};
+pub use stream::keys_of_groups;
 pub use totals::{MINUTE_NANOS, Totals};
 pub use treering_columns::{Capture, Parsers, Positional, numbers_in};
-pub use unit::{Blocks, Tally, Unit};
+pub use unit::{BlockSize, Blocks, Tally, Unit};

@@ -63,10 +63,24 @@ impl StreamId {
         u128::from(self.hash[1]) << 64 | u128::from(self.hash[0])
     }
 
+    /// Its key without the salt, by which files are sorted.
+    pub fn group(self) -> u64 {
+        self.order >> SALT_BITS
+    }
+
     /// The hash of tenant and service name.
     pub fn service(self) -> u32 {
         (self.order >> (SALT_BITS + SPREAD_BITS)) as u32
     }
+}
+
+/// The keys that, without their salt, lie in `groups`.
+pub fn keys_of_groups(groups: &std::ops::RangeInclusive<u64>) -> treering_core::KeySet {
+    let first = *groups.start();
+    let last = (u64::MAX >> SALT_BITS).min(*groups.end());
+    let salts = (0..1u64 << SALT_BITS).map(|salt| salt.rotate_right(SALT_BITS));
+    let salts = salts.filter(|_| first <= last);
+    salts.map(|salt| KeyRange::new(Key(salt | first), Key(salt | last))).collect()
 }
 
 pub(crate) fn service_of(key: Key) -> u32 {

@@ -37,6 +37,15 @@ pub struct Tally {
     pub line_bytes: u64,
 }
 
+/// At most how much of a block is wanted, and where that lies.
+pub struct BlockSize {
+    /// See [`crate::keys_of_groups`].
+    pub groups: std::ops::RangeInclusive<u64>,
+    pub time: TimeRange,
+    pub entries: u64,
+    pub line_bytes: u64,
+}
+
 impl Unit {
     pub(crate) fn new(context: Arc<Context>, pieces: Vec<Piece>, within: TimeRange) -> Self {
         let time = pieces.iter().map(Piece::time).fold(TimeRange::EMPTY, TimeRange::hull);
@@ -54,6 +63,19 @@ impl Unit {
     /// Covers every entry of the unit.
     pub fn time(&self) -> TimeRange {
         self.time
+    }
+
+    /// What the indexes say of its blocks.
+    pub fn block_sizes(&self) -> impl Iterator<Item = BlockSize> {
+        self.pieces.iter().filter_map(|piece| {
+            let groups = || piece.runs().map(|run| piece.source.index.stream_of(run).id.group());
+            Some(BlockSize {
+                groups: groups().min()?..=groups().max()?,
+                time: piece.time(),
+                entries: piece.runs().map(|run| u64::from(run.count)).sum(),
+                line_bytes: piece.runs().map(|run| run.line_bytes).sum(),
+            })
+        })
     }
 
     /// Leaves out the entries outside `time`, and the blocks that have no others.

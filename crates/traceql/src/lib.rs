@@ -11,5 +11,5 @@ mod task;
 mod value;
 
 pub use api::{has_spans, named_traces, router};
-pub use task::{Derivation, SpanSeries, work};
+pub use task::{Derivation, SpanSeries, scan_task, work};
 pub use value::Literal;

@@ -40,7 +40,7 @@ pub use field::{Field, Place, REFERENCE_TYPE, TraceId};
 pub use filter::{Filter, Test};
 pub use index::lifetimes::LEAST_LONG_NANOS;
 pub use otlp::shred::{MAX_SPAN_BYTES, MAX_SPAN_VALUES};
-pub use read::{Reader, Search, Spans, Steps, Unit};
+pub use read::{BlockSize, Entries, Reader, Search, Spans, Steps, Unit, WholeSpan, WholeSpans};
 pub use segment::counts::{LEAST_COUNTED_ID, Listed, NAMED_MINUTES, SpanCounts};
 pub use value::{Elements, MAX_NESTING, Value};
 pub use values::Values;

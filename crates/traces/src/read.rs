@@ -14,6 +14,7 @@ mod tags;
 mod ties;
 mod unit;
 mod visible;
+mod whole;
 
 use std::sync::Arc;
 
@@ -29,6 +30,7 @@ pub use spans::Spans;
 use treering_core::{Charge, Key, Query, Result, Selection, Signal, TimeRange, wire};
 use treering_engine::{Shard, Snapshot};
 pub use unit::Unit;
+pub use whole::{BlockSize, Entries, WholeSpan, WholeSpans};
 
 use self::spans::{Grouping, Order};
 use crate::{

@@ -131,6 +131,14 @@ impl Frame {
         self.parents.iter().any(|parent| (RANKED..NO_PARENT).contains(parent))
     }
 
+    pub fn traces_with_ranked_parents(&self) -> impl Iterator<Item = Key> {
+        let has_one = |trace: &&Trace| {
+            let parents = &self.parents[trace.rows.start as usize..trace.rows.end as usize];
+            parents.iter().any(|parent| (RANKED..NO_PARENT).contains(parent))
+        };
+        self.traces.iter().filter(has_one).map(|trace| trace.key)
+    }
+
     /// Replaces ranks with ids. `all` must have every span that the segment has of these traces.
     pub fn find_parents(&mut self, all: &SpanIds) -> Result<()> {
         let mut ids = Vec::from(std::mem::take(&mut self.ids));

@@ -1,20 +1,24 @@
 //! `treering export`: writes a tenant's records as Parquet, one file for each window.
 
-use std::{cell::RefCell, fs, path::PathBuf, pin::pin};
+mod earlier_rows;
+mod scans;
+
+use std::{fs, path::PathBuf, pin::pin};
 
 use anyhow::{Context, Result};
 use futures::{StreamExt, stream};
-use reqwest::Method;
 use treering_client::{Target, print};
+use treering_core::{METRIC_NAME, Signal};
 use treering_eval::http::now;
+use treering_segments::replica::REPLICA_LIST_LABEL;
 
-use super::{
-    Scope, Source, Window, earlier_rows::EarlierRows, parquet_file::ParquetFile, rows, show_millis,
-    source::Reader,
-};
+use self::{earlier_rows::EarlierRows, scans::Scans};
+use super::{Scope, Window, show_millis};
 
 /// Senders may still be sending the records of a window that ended less long ago.
 const SETTLED_AFTER_MS: i64 = 600_000;
+/// One scan already reads many parts at once. A second hides the gaps between scans.
+const WINDOWS_AT_ONCE: usize = 2;
 const PART: &str = "-part.parquet";
 
 #[derive(clap::Args)]
@@ -30,8 +34,8 @@ pub struct Args {
 pub async fn run(Args { mut folder, scope, target }: Args) -> Result<()> {
     let windows = scope.windows()?;
     let length = scope.window_ms();
-    let source = Source::new(target.request(Method::GET, "")?, &scope);
-    let reader = Reader::new(&source, scope.signal).await?;
+    let scans = Scans::new(&target, &scope)?;
+    let signal = scope.signal.into();
     folder.extend(scope.tenant.iter().map(|tenant| format!("tenant={tenant}")));
     folder.push(scope.signal.name());
     fs::create_dir_all(&folder).with_context(|| format!("cannot make {}", folder.display()))?;
@@ -62,27 +66,26 @@ pub async fn run(Args { mut folder, scope, target }: Args) -> Result<()> {
             [".parquet", &part, ".tmp"].map(|end| folder.join(format!("{stem}{end}")));
         let is_whole =
             last_ms - first_ms + 1 == length && last_ms + SETTLED_AFTER_MS < now().millis();
-        let read = |path: PathBuf| {
-            EarlierRows::read(&path, rows::key_columns(scope.signal))
-                .with_context(|| format!("cannot read {}: restore or remove it", path.display()))
-        };
-        let kept = earlier.map(|(name, _)| read(folder.join(name))).transpose()?;
-        let file = ParquetFile::create(&unfinished, rows::schema(scope.signal), kept);
-        let file =
-            RefCell::new(file.with_context(|| format!("cannot write {}", unfinished.display()))?);
-        reader.read(window, async |batch| rows::write(batch, &mut file.borrow_mut())).await?;
-        let mut file = file.into_inner();
-        if let Reader::Metrics(merged) = &reader
-            && let Some(kept) =
-                file.earlier.as_mut().filter(|earlier| earlier.has_due()).map(RefCell::new)
-        {
-            let mut apart = merged.clone();
-            apart.keeps_replicas_apart = true;
-            apart
-                .read(window, async |batch| rows::dismiss_replicas(batch, &mut kept.borrow_mut()))
-                .await?;
+        let mut rows = scans.download(window, None, &unfinished).await?;
+        let mut differs = true;
+        if let Some((name, _)) = earlier {
+            let path = folder.join(name);
+            let mut earlier = EarlierRows::read(&path, signal)
+                .with_context(|| format!("cannot read {}: restore or remove it", path.display()))?;
+            earlier.note_all(&unfinished)?;
+            let spare = unfinished.with_extension("2.tmp");
+            if signal == Signal::Metrics && earlier.has_due() {
+                let replicas = format!(r#"{{{METRIC_NAME}=~".+", {REPLICA_LIST_LABEL}=~".*"}}"#);
+                scans.download(window, Some(&replicas), &spare).await?;
+                earlier.dismiss_replicas(&spare)?;
+                fs::remove_file(&spare)?;
+            }
+            if earlier.has_due() {
+                rows = earlier.complete(&unfinished, &spare).await?;
+                fs::rename(&spare, &unfinished)?;
+            }
+            differs = earlier.differs();
         }
-        let (rows, differs) = file.finish()?;
         if whole.exists() && !differs {
             fs::remove_file(&unfinished)?;
             return Ok(format!("{}: there already", whole.display()));
@@ -101,7 +104,7 @@ pub async fn run(Args { mut folder, scope, target }: Args) -> Result<()> {
     });
     let total = windows.len();
     let mut files =
-        pin!(stream::iter(windows).map(export).buffered(scope.windows_at_once()).enumerate());
+        pin!(stream::iter(windows).map(export).buffered(WINDOWS_AT_ONCE).enumerate());
     while let Some((done, outcome)) = files.next().await {
         let file = outcome.context("stopped: to go on, run the same command again")?;
         print(format!("{file} ({} of {total})", done + 1))?;

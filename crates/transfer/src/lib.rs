@@ -1,17 +1,14 @@
 //! Imports from other stores, and exports to Parquet.
 //!
-//! Both read a [`Source`] through the APIs of Prometheus, Loki and Tempo, one [`Window`] at a time.
-//! Treering serves all three, so it is a source like the others.
+//! An import reads a [`Source`] through the APIs of Prometheus, Loki and Tempo, one [`Window`] at a time.
+//! Treering serves all three, so it is a source like the others. An export downloads a scan for each window.
 
 mod destination;
-mod earlier_rows;
 pub mod export;
 pub mod import;
 mod logs;
 mod metrics;
-mod parquet_file;
 mod retries;
-mod rows;
 mod source;
 mod traces;
 
@@ -43,6 +40,12 @@ impl Signal {
     /// What a [`Batch`] counts.
     fn unit(self) -> &'static str {
         ["series", "lines", "spans"][self as usize]
+    }
+}
+
+impl From<Signal> for treering_core::Signal {
+    fn from(signal: Signal) -> Self {
+        [Self::Metrics, Self::Logs, Self::Traces][signal as usize]
     }
 }
 

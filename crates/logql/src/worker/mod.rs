@@ -7,6 +7,7 @@ mod member;
 mod partials;
 mod reuse;
 mod samples;
+mod scan;
 mod seconds;
 
 use std::ops::RangeInclusive;
@@ -23,6 +24,7 @@ pub use self::{
     lookup::{Shape, Streams, Volumes},
     reuse::work,
     samples::Samples,
+    scan::scan_task,
 };
 
 /// Enough to hide the store's latency behind the work on units that have arrived.
@@ -34,6 +36,7 @@ enum Task {
     Samples(Samples),
     Streams(Streams),
     Volumes(Volumes),
+    Scan(treering_scan::Task),
 }
 
 fn compute(shard: Shard, task: Bytes) -> BoxFuture<'static, Result<Bytes>> {
@@ -42,6 +45,7 @@ fn compute(shard: Shard, task: Bytes) -> BoxFuture<'static, Result<Bytes>> {
             Task::Entries(task) => wire::encode(&task.run(&shard).await?),
             Task::Samples(task) => wire::encode(&task.run(&shard).await?),
             Task::Streams(task) => wire::encode(&task.run(&shard).await?),
+            Task::Scan(task) => wire::encode(&scan::run(&shard, task).await?),
             Task::Volumes(task) => wire::encode(&task.run(&shard).await?),
         })
     })

@@ -9,6 +9,7 @@ mod fingerprints;
 mod growth;
 mod job;
 pub mod keep;
+mod parquet;
 mod ranked;
 mod raw;
 mod reduce;
@@ -32,6 +33,7 @@ use futures::{FutureExt, TryStreamExt, future::BoxFuture, future::try_join_all};
 pub use growth::{Growth, copies_samples, lists_metrics};
 use itertools::Itertools;
 pub use keep::{Keep, Top};
+pub use parquet::scan_task;
 pub use ranked::{Counted, Focus, Ranked};
 pub use raw::{RawKind, RawSeries};
 pub use reduce::{Fold, Reduce, series_bytes};
@@ -62,6 +64,8 @@ pub enum Task {
     Cardinality(Lookup),
     /// Replies with each [`RawSeries`] in one window.
     Raw(Vec<Matcher>, Extent, RawKind),
+    /// Replies with a [`treering_scan::Reply`]. Its sender knows its scope.
+    Parquet(treering_scan::Task),
 }
 
 /// A selector, and what is done to each of its series in turn.
@@ -133,6 +137,7 @@ impl Task {
             Self::Samples(matchers, extent) | Self::Raw(matchers, extent, _) => {
                 (keys(matchers), extent.time())
             }
+            Self::Parquet(task) => (task.part.keys.clone(), task.part.time),
             Self::Series(lookup) | Self::Labels(_, lookup) | Self::Cardinality(lookup) => {
                 let each = lookup.selectors.iter().map(keys);
                 (each.fold(KeySet::default(), |all, keys| all.union(&keys)), lookup.time)
@@ -172,6 +177,7 @@ pub fn asked_by(task: &[u8]) -> Result<(Vec<Vec<Matcher>>, Option<metrics::Windo
         Task::Series(lookup) | Task::Labels(_, lookup) | Task::Cardinality(lookup) => {
             (lookup.selectors, None)
         }
+        Task::Parquet(_) => (Vec::new(), None),
     })
 }
 
@@ -181,7 +187,7 @@ pub fn with_matchers(task: &[u8], more: impl FnOnce(&[Matcher]) -> Vec<Matcher>)
     let matchers = match &mut task {
         Task::Columns(scan, _) => &mut scan.source.matchers,
         Task::Samples(matchers, _) | Task::Raw(matchers, ..) => matchers,
-        Task::Series(_) | Task::Labels(..) | Task::Cardinality(_) => &mut Vec::new(),
+        Task::Series(_) | Task::Labels(..) | Task::Cardinality(_) | Task::Parquet(_) => &mut Vec::new(),
     };
     matchers.extend(more(matchers));
     Ok(task.encode())
@@ -198,6 +204,7 @@ fn compute(shard: Shard, task: Bytes) -> BoxFuture<'static, Result<Bytes>> {
             Task::Raw(matchers, extent, kind) => {
                 wire::encode(&raw::read(shard, &matchers, extent, kind).await?)
             }
+            Task::Parquet(task) => wire::encode(&parquet::run(shard, task).await?),
             Task::Cardinality(lookup) => wire::encode(&cardinality::count(shard, &lookup).await?),
             Task::Series(Lookup { selectors, time, limit }) => {
                 let found = selectors.iter().map(|matchers| metrics::series(shard, matchers, time));

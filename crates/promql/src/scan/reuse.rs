@@ -26,7 +26,7 @@ pub fn work(shard: Shard, task: Bytes) -> BoxFuture<'static, Result<Bytes>> {
                 }
                 columns.time()
             }
-            Task::Samples(..) | Task::Raw(..) | Task::Cardinality(_) => {
+            Task::Samples(..) | Task::Raw(..) | Task::Cardinality(_) | Task::Parquet(_) => {
                 return compute(shard, task).await;
             }
             Task::Series(lookup) | Task::Labels(_, lookup) => lookup.time,

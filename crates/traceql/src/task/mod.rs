@@ -8,6 +8,7 @@ mod fetch;
 mod grouper;
 mod metrics;
 mod reuse;
+mod scan;
 mod search;
 mod span_metrics;
 mod tags;
@@ -20,6 +21,7 @@ pub use dependencies::{NO_SERVICE, shown_service};
 use futures::future::BoxFuture;
 pub use metrics::{Series, Steps};
 pub use reuse::work;
+pub use scan::scan_task;
 pub use search::{Hit, ShownSet, ShownSpan};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 pub use span_metrics::{Derivation, SpanSeries};
@@ -43,6 +45,7 @@ enum Task {
     TagNamesAfter(Vec<Stage>, tags::Names),
     TagValuesAfter(Vec<Stage>, tags::Values),
     Derive(span_metrics::Derive),
+    Scan(treering_scan::Task),
 }
 
 fn compute(shard: Shard, task: Bytes) -> BoxFuture<'static, Result<Bytes>> {
@@ -55,6 +58,7 @@ fn compute(shard: Shard, task: Bytes) -> BoxFuture<'static, Result<Bytes>> {
             Task::TagNames(names) => wire::encode(&names.run(&shard, Vec::new()).await?),
             Task::TagValues(values) => wire::encode(&values.run(&shard, Vec::new()).await?),
             Task::Derive(derive) => wire::encode(&derive.run(&shard).await?),
+            Task::Scan(task) => wire::encode(&scan::run(&shard, task).await?),
             Task::Dependencies(time) => wire::encode(&dependencies::run(&shard, time).await?),
             Task::TagNamesAfter(stages, names) => wire::encode(&names.run(&shard, stages).await?),
             Task::TagValuesAfter(stages, values) => {

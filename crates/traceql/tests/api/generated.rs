@@ -14,7 +14,7 @@ use crate::{
 };
 
 /// Five epochs, with resent spans in compacted files, fresh files and heads.
-async fn scattered(rng: &mut StdRng, mut spans: Vec<Span>) -> Server {
+pub async fn scattered(rng: &mut StdRng, mut spans: Vec<Span>) -> Server {
     let server = Server::new().await;
     for (epoch, ranges) in (1..).zip([3, 12, 8, 2]) {
         let start = T0 + epoch * DURATION_SECONDS / 5;

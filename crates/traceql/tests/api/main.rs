@@ -8,6 +8,7 @@ mod jaeger;
 mod language;
 mod large;
 mod peer;
+mod scans;
 mod server;
 mod shortcuts;
 mod summaries;

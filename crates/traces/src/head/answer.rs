@@ -29,6 +29,8 @@ pub(crate) enum Wanted {
     Matches { filter: Filter, fields: Vec<Field>, newest: Option<usize> },
     /// What the spans that pass have, up to about `limit`.
     Listing { subject: Subject, filter: Filter, limit: usize },
+    /// The spans that pass, in the form of [`Self::Rows`].
+    Whole(Filter),
 }
 
 /// Only the member for what was wanted has anything.
@@ -131,6 +133,19 @@ impl Reading<'_> {
                     let part = self.rows(chunk)?;
                     charge.add(part.as_ref().map_or(0, Bytes::len))?;
                     answer.parts.extend(part);
+                    self.pause(chunk).await?;
+                }
+            }
+            Wanted::Whole(filter) => {
+                let mut charge = Charge::new(self.query);
+                for chunk in chunks {
+                    let hits = self.matches(chunk, filter)?;
+                    if !hits.rows.is_empty() {
+                        let mut found = Rows::default();
+                        hits.expand(&hits.rows, &mut found, &mut charge)?;
+                        let tenant = &self.selection.tenant;
+                        answer.parts.push(part::encode(tenant, &found, found.rows.iter()));
+                    }
                     self.pause(chunk).await?;
                 }
             }

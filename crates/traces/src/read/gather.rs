@@ -92,7 +92,7 @@ impl Reader {
     }
 }
 
-fn unflushed_spans(query: &Query, head: Answer) -> Result<Option<Hits>> {
+pub(super) fn unflushed_spans(query: &Query, head: Answer) -> Result<Option<Hits>> {
     let mut all = Rows::default();
     let mut charge = Charge::new(query);
     head.parts.iter().try_for_each(|part| Part::open(part)?.read_into(&mut all, |_, _| true))?;

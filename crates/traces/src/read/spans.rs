@@ -74,6 +74,15 @@ impl Spans {
 
     /// The traces' pieces as they lie in their sources. No two spans may tie.
     pub(super) async fn concatenate(query: &Query, all: &[Hits], fields: &[Field]) -> Result<Self> {
+        Ok(Self::concatenate_noting_rows(query, all, fields).await?.0)
+    }
+
+    /// Also gives each source's rows in their order here. Spans that tie are all kept.
+    pub(super) async fn concatenate_noting_rows(
+        query: &Query,
+        all: &[Hits],
+        fields: &[Field],
+    ) -> Result<(Self, Vec<Vec<u32>>)> {
         let count = all.iter().map(|hits| hits.rows.len()).sum();
         let mut charge = Charge::new(query);
         charge.add(ROW_BYTES * count)?;
@@ -116,7 +125,7 @@ impl Spans {
             spans.columns.push(project(all, moves, count, field, &mut spans.charge)?);
             budget::give_way().await;
         }
-        Ok(spans)
+        Ok((spans, placed.into_iter().map(|(_, rows)| rows).collect()))
     }
 
     pub(super) async fn arrange(

@@ -5,11 +5,9 @@ use std::collections::BTreeMap;
 use anyhow::{Result, ensure};
 use bitstream_io::{BigEndian, BitRead, BitReader};
 use prost::Message;
-use serde_json::{Value, json};
 use treering_core::varint::unzigzag;
 use treering_segments::is_stale;
 
-use crate::rows::number;
 
 /// The bits of a number, by the count of ones before it: in a float's time, and in histograms.
 const TIME_WIDTHS: [u32; 5] = [0, 14, 17, 20, 64];
@@ -113,24 +111,6 @@ impl Histogram {
         (self.negative_spans, self.negative_counts) =
             added(indexed(&self.negative_spans, &self.negative_counts).chain(negative));
         Some(self)
-    }
-
-    /// For one with float counts, as all of Treering's are. Each bucket is its index and its own count.
-    pub fn float_json(&self) -> Value {
-        let buckets = |spans, counts| {
-            Value::from_iter(indexed(spans, counts).map(|(at, count)| json!([at, number(count)])))
-        };
-        json!({
-            "count": self.float_count.map(number),
-            "sum": self.sum.map(number),
-            "schema": self.schema,
-            "is_gauge": self.hint == i32::from(GAUGE),
-            "zero_threshold": number(self.zero_threshold),
-            "zero_count": self.float_zero_count.map(number),
-            "positive": buckets(&self.positive_spans, &self.positive_counts),
-            "negative": buckets(&self.negative_spans, &self.negative_counts),
-            "custom_values": Value::from_iter(self.custom_values.iter().copied().map(number)),
-        })
     }
 }
 

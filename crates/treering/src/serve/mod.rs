@@ -24,6 +24,7 @@ pub mod queries;
 mod reload;
 mod reserve;
 mod rules;
+mod scan;
 mod slack;
 mod socket;
 mod span_metrics;
@@ -224,6 +225,7 @@ async fn run_node(args: &Args, shares: &Shares, threads: &Threads, port: Port) -
         let deletions =
             deletions::routes(node.clone(), scatter.clone(), queries.clone(), ruler.clone());
         routes = routes.merge(access.require(&[Right::Delete], deletions));
+        routes = routes.merge(scan::routes(scatter.clone(), &access, govern));
         let root = read_routes(scatter).layer(Extension(tails.clone())).merge(prometheus.clone());
         let root = root.merge(span_metrics.routes_apart());
         let reads = govern(root).nest("/prometheus", govern(prometheus));

@@ -47,6 +47,7 @@ mod resends;
 mod revisions;
 mod rights;
 mod rules;
+mod scans;
 mod senders;
 mod series_flood;
 mod sick_node;

@@ -191,15 +191,17 @@ fn one_stream_with_more_lines_at_an_instant_than_a_reply_may_have_is_copied_by_t
 }
 
 #[test]
-fn a_second_with_more_traces_than_a_reply_may_have_is_exported_by_id() {
+fn a_second_with_more_traces_than_a_reply_may_have_is_imported_by_id() {
     let cluster = Cluster::start(1, &[]);
     let start = past_second();
     // Their last five digits are the same.
     let spans = (1..=5100).map(|trace| span("cart", trace << 20, start + 500)).collect();
     assert_eq!(deliver(otlp_spans(cluster.url(0), spans)).0, 200);
     let (_serving, source) = with_low_limit(&cluster);
+    let new = Cluster::start(1, &[]);
+    transfer(&["import", &source], "traces", [start, start + 1000], new.url(0));
     let folder = cluster.dir.path().join("out").display().to_string();
-    let said = transfer(&["export", &folder], "traces", [start, start + 1000], &source);
+    let said = transfer(&["export", &folder], "traces", [start, start + 1000], new.url(0));
     assert!(said.contains(": 5100 rows"), "{said}");
 }
 

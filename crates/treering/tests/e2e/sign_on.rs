@@ -22,13 +22,13 @@ use crate::{
 };
 
 struct Signer {
-    id: &'static str,
+    id: Option<&'static str>,
     pair: rcgen::KeyPair,
 }
 
 impl Signer {
     fn new(id: &'static str) -> Self {
-        Self { id, pair: rcgen::KeyPair::generate_for(&rcgen::PKCS_ED25519).unwrap() }
+        Self { id: Some(id), pair: rcgen::KeyPair::generate_for(&rcgen::PKCS_ED25519).unwrap() }
     }
 
     fn published(&self) -> Value {
@@ -215,6 +215,22 @@ fn keys_may_rotate_and_their_provider_may_be_down() {
     signal(cluster.nodes[0].pid, Signal::HUP);
     await_status(&cluster, &by_new, 403);
     await_status(&cluster, &new.sign(&provider.claims(&["ops"])), 200);
+}
+
+#[test]
+fn a_key_may_change_under_its_old_name_or_under_none() {
+    let provider = Provider::start(Some(vec![Signer::new("same").published()]));
+    let cluster = provider.cluster();
+    for id in [Some("same"), Some("same"), None, None] {
+        let signer = Signer { id, ..Signer::new("") };
+        let token = signer.sign(&provider.claims(&["sre"]));
+        // An agent drops what gets 401, so that must wait until the provider has disowned the key.
+        *provider.keys.lock() = None;
+        assert_eq!(teams_seen(&cluster, &token).0, 503);
+        *provider.keys.lock() = Some(vec![signer.published()]);
+        assert_ne!(teams_seen(&cluster, &token).0, 401);
+        await_status(&cluster, &token, 200);
+    }
 }
 
 #[test]

@@ -209,6 +209,10 @@ const PROBES: &[&str] = &[
     "/jaeger/api/v3/operations?service=bank-api",
     "/jaeger/api/v3/traces?query.service_name=cart-api&query.start_time_min=2020-01-01T00:00:00Z&query.start_time_max=2090-01-01T00:00:00Z",
     "/jaeger/api/v3/traces/1?",
+    "/scan/metrics.parquet?",
+    "/scan/logs.parquet?",
+    "/scan/traces.parquet?",
+    "/scan/traces.parquet?query={span.who=~\".*-api\"}",
 ];
 
 fn probe(url: &str, probe: &str, end: i64) -> RequestBuilder {
@@ -284,7 +288,12 @@ fn compare_with_tenants_of_their_own(cluster: &Cluster, settle: impl FnOnce()) {
         // Readers take turns with one text, so that each meets what the others have left in the caches.
         for round in 0..3 {
             let ask = |sign: &dyn Fn(RequestBuilder) -> RequestBuilder| {
-                essence(deliver(sign(request(cluster.url(round % cluster.nodes.len())))))
+                let request = sign(request(cluster.url(round % cluster.nodes.len())));
+                if !name.starts_with("/scan/") {
+                    return essence(deliver(request));
+                }
+                let file = request.send().unwrap().error_for_status().unwrap().bytes().unwrap();
+                format!("200 {:?}", crate::scans::rows_of(file).0)
             };
             let whole = ask(&|request| as_reader("all", "shared", request));
             assert!(whole.starts_with("200"), "{name}: {whole}");

@@ -1,0 +1,207 @@
+//! Some records as columns, and then as a Parquet file of one row group.
+
+use std::{ops::Range, sync::Arc};
+
+use bytes::Bytes;
+use parquet::{
+    basic::Compression,
+    column::writer::{ColumnWriter, get_column_writer},
+    data_type::ByteArray,
+    file::{
+        properties::{EnabledStatistics, WriterProperties},
+        writer::{SerializedFileWriter, SerializedPageWriter, TrackedWrite},
+    },
+    schema::types::SchemaDescriptor,
+};
+use treering_core::{Charge, Query, Result, budget::give_way};
+
+use crate::{Columns, columns::Kind, unwritable};
+
+/// How many rows of a column are encoded in one turn on a core.
+const BATCH_ROWS: usize = 2048;
+
+/// A value of one column, which further rows can [repeat](Column::repeat) without a copy.
+#[derive(Clone, Default)]
+pub struct Text(Range<usize>);
+
+/// Each row gets one value, of the column's type. A column that is not wanted ignores them.
+#[derive(Default)]
+pub struct Column {
+    is_wanted: bool,
+    /// 0 for a null, and else 1.
+    levels: Vec<i16>,
+    integers: Vec<i64>,
+    floats: Vec<f64>,
+    texts: Vec<Text>,
+    characters: String,
+}
+
+impl Column {
+    pub fn is_wanted(&self) -> bool {
+        self.is_wanted
+    }
+
+    #[inline]
+    pub fn null(&mut self) {
+        if self.is_wanted {
+            self.levels.push(0);
+        }
+    }
+
+    #[inline]
+    pub fn integer(&mut self, value: i64) {
+        if self.is_wanted {
+            self.levels.push(1);
+            self.integers.push(value);
+        }
+    }
+
+    #[inline]
+    pub fn float(&mut self, value: f64) {
+        if self.is_wanted {
+            self.levels.push(1);
+            self.floats.push(value);
+        }
+    }
+
+    #[inline]
+    pub fn text(&mut self, text: &str) {
+        self.write(|out| out.push_str(text));
+    }
+
+    /// The row's value is what `append` appends.
+    #[inline]
+    pub fn write(&mut self, append: impl FnOnce(&mut String)) {
+        let text = self.keep(append);
+        self.repeat(&text);
+    }
+
+    /// Keeps what `append` appends, for rows to repeat.
+    #[inline]
+    pub fn keep(&mut self, append: impl FnOnce(&mut String)) -> Text {
+        let start = self.characters.len();
+        if self.is_wanted {
+            append(&mut self.characters);
+        }
+        Text(start..self.characters.len())
+    }
+
+    #[inline]
+    pub fn repeat(&mut self, text: &Text) {
+        if self.is_wanted {
+            self.levels.push(1);
+            self.texts.push(text.clone());
+        }
+    }
+
+    fn memory_bytes(&self) -> usize {
+        let numbers = size_of_val(&*self.integers) + size_of_val(&*self.floats);
+        size_of_val(&*self.levels) + numbers + size_of_val(&*self.texts) + self.characters.len()
+    }
+
+    async fn encode(self, writer: &mut ColumnWriter<'_>, charge: &mut Charge) -> Result<()> {
+        let characters = Bytes::from(self.characters);
+        let mut texts = Vec::new();
+        let mut done = 0;
+        for levels in self.levels.chunks(BATCH_ROWS) {
+            let values = done..done + levels.iter().filter(|&&level| level == 1).count();
+            done = values.end;
+            let levels = Some(levels);
+            let written = match writer {
+                ColumnWriter::Int64ColumnWriter(writer) => {
+                    writer.write_batch(&self.integers[values], levels, None)
+                }
+                ColumnWriter::DoubleColumnWriter(writer) => {
+                    writer.write_batch(&self.floats[values], levels, None)
+                }
+                ColumnWriter::ByteArrayColumnWriter(writer) => {
+                    let shared = |text: &Text| ByteArray::from(characters.slice(text.0.clone()));
+                    texts.clear();
+                    texts.extend(self.texts[values].iter().map(shared));
+                    writer.write_batch(&texts, levels, None)
+                }
+                _ => unreachable!("no column has that type"),
+            };
+            written.map_err(unwritable)?;
+            // Fails once the query is cancelled.
+            charge.add(0)?;
+            give_way().await;
+        }
+        Ok(())
+    }
+}
+
+pub struct Page {
+    wanted: Columns,
+    /// All of the signal's, in order.
+    columns: Vec<Column>,
+    charge: Charge,
+}
+
+impl Page {
+    pub fn new(query: &Query, wanted: Columns) -> Self {
+        let column = |(_, is_wanted)| Column { is_wanted, ..Column::default() };
+        Self { wanted, columns: wanted.choices().map(column).collect(), charge: Charge::new(query) }
+    }
+
+    /// All of the signal's columns, in order.
+    pub fn columns(&mut self) -> &mut [Column] {
+        &mut self.columns
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        self.columns.iter().map(Column::memory_bytes).sum()
+    }
+
+    /// Counts the rows so far against the query's memory, with their encoded form.
+    pub fn charge(&mut self) -> Result<()> {
+        self.charge.raise_to(2 * self.memory_bytes())
+    }
+
+    pub async fn finish(mut self) -> Result<Bytes> {
+        self.charge()?;
+        let properties = Arc::new(properties(self.wanted));
+        let schema = self.wanted.schema();
+        let described = SchemaDescriptor::new(schema.clone());
+        let mut chunks = Vec::new();
+        if self.memory_bytes() > 0 {
+            // Each column is encoded apart, since the file's own writers cannot be held while giving way.
+            let columns = self.columns.into_iter().filter(Column::is_wanted);
+            for (column, described) in columns.zip(described.columns()) {
+                let mut out = TrackedWrite::new(Vec::new());
+                let pages = Box::new(SerializedPageWriter::new(&mut out));
+                let mut writer = get_column_writer(described.clone(), properties.clone(), pages);
+                column.encode(&mut writer, &mut self.charge).await?;
+                let closed = writer.close().map_err(unwritable)?;
+                chunks.push((Bytes::from(out.into_inner().map_err(unwritable)?), closed));
+            }
+        }
+        let mut file = SerializedFileWriter::new(Vec::new(), schema, properties).map_err(unwritable)?;
+        if !chunks.is_empty() {
+            let mut group = file.next_row_group().map_err(unwritable)?;
+            for (bytes, closed) in chunks {
+                group.append_column(&bytes, closed).map_err(unwritable)?;
+            }
+            group.close().map_err(unwritable)?;
+        }
+        Ok(file.into_inner().map_err(unwritable)?.into())
+    }
+}
+
+/// Only times have statistics, since a reader skips by nothing else, and the footer is held until the end.
+pub(crate) fn properties(columns: Columns) -> WriterProperties {
+    let mut builder = WriterProperties::builder()
+        .set_compression(Compression::SNAPPY)
+        .set_statistics_enabled(EnabledStatistics::None)
+        .set_offset_index_disabled(true)
+        .set_dictionary_enabled(false);
+    for field in columns.fields() {
+        builder = builder.set_column_dictionary_enabled(field.name.into(), field.repeats);
+        if matches!(field.kind, Kind::Millis | Kind::Nanos) {
+            builder =
+                builder.set_column_statistics_enabled(field.name.into(), EnabledStatistics::Chunk);
+        }
+    }
+    // Past this, the library would spell out a series' labels for each of its samples.
+    builder.set_dictionary_page_size_limit(usize::MAX).build()
+}

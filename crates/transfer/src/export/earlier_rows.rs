@@ -1,0 +1,228 @@
+//! The rows of a file that an export is about to replace. The cluster may no longer have them.
+
+use std::{
+    fs::File,
+    num::Wrapping,
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Result, bail, ensure};
+use parquet::{
+    column::reader::{ColumnReader, ColumnReaderImpl},
+    data_type::{ByteArray, DataType},
+    file::reader::{FileReader, SerializedFileReader},
+};
+use serde_json::{Map, Value};
+use treering_core::{Query, Signal};
+use treering_scan::{Columns, Joiner, Page};
+use treering_segments::replica::{REPLICA_LIST_LABEL, ReplicaLabels};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+/// The lowest bit of a row's hash. Clearing it in the first of equal hashes keeps them sorted.
+const IS_DUE: u64 = 1;
+/// A sample's column of labels.
+const LABELS: usize = 2;
+const BATCH_ROWS: usize = 1024;
+/// The rows that are kept become a row group once they take this much.
+const GROUP_BYTES: usize = 32 << 20;
+
+enum Cell {
+    Null,
+    Integer(i64),
+    Float(f64),
+    Text(ByteArray),
+}
+
+pub struct EarlierRows {
+    path: PathBuf,
+    signal: Signal,
+    /// Of the columns that say which record a row is.
+    sorted_hashes: Vec<u64>,
+    /// The sum of the new rows' hashes, less that of the earlier ones.
+    difference: Wrapping<u64>,
+}
+
+impl EarlierRows {
+    pub fn read(path: &Path, signal: Signal) -> Result<Self> {
+        let mut earlier =
+            Self { path: path.into(), signal, sorted_hashes: Vec::new(), difference: Wrapping(0) };
+        let mut batches = Batches::open(path)?;
+        while let Some(batch) = batches.next()? {
+            for row in batch {
+                earlier.sorted_hashes.push(earlier.key_hash(&row));
+                earlier.difference -= hash(&row);
+            }
+        }
+        earlier.sorted_hashes.sort_unstable();
+        Ok(earlier)
+    }
+
+    /// Each of the new file's rows stands for one earlier row of the same record.
+    pub fn note_all(&mut self, new: &Path) -> Result<()> {
+        let mut batches = Batches::open(new)?;
+        while let Some(batch) = batches.next()? {
+            for row in batch {
+                self.take(&row);
+                self.difference += hash(&row);
+            }
+        }
+        Ok(())
+    }
+
+    /// Whether the new file lacks any of them.
+    pub fn has_due(&self) -> bool {
+        self.sorted_hashes.iter().any(|hash| hash & IS_DUE != 0)
+    }
+
+    /// Takes samples with their replicas apart. An earlier row that one of them still has was only left
+    /// out of the new file because another replica has since sent that time.
+    pub fn dismiss_replicas(&mut self, apart: &Path) -> Result<()> {
+        let mut batches = Batches::open(apart)?;
+        let mut last: Option<(ByteArray, Option<ByteArray>)> = None;
+        while let Some(batch) = batches.next()? {
+            for mut row in batch {
+                let Some(Cell::Text(labels)) = row.get_mut(LABELS) else { bail!("a row lacks labels") };
+                if last.as_ref().is_none_or(|(known, _)| known != labels) {
+                    last = Some((labels.clone(), without_replica(labels.data())?));
+                }
+                if let Some((_, Some(merged))) = &last {
+                    labels.clone_from(merged);
+                    self.take(&row);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Writes the new file's rows and those that it lacks to `out`. Returns how many that has, once on disk.
+    pub async fn complete(&mut self, new: &Path, out: &Path) -> Result<u64> {
+        let columns = Columns::all(self.signal);
+        let mut file = Joiner::new(File::create(out)?, columns)?;
+        file.append(&File::open(new)?)?;
+        let new_page = || Page::new(&Query::default(), columns);
+        let mut page = new_page();
+        let mut batches = Batches::open(&self.path)?;
+        while let Some(batch) = batches.next()? {
+            for row in batch {
+                if self.take(&row) {
+                    self.difference += hash(&row);
+                    add_row(&mut page, &row)?;
+                }
+            }
+            if page.memory_bytes() > GROUP_BYTES {
+                file.append(&std::mem::replace(&mut page, new_page()).finish().await?)?;
+            }
+        }
+        file.append(&page.finish().await?)?;
+        let rows = file.rows();
+        file.finish()?.sync_all()?;
+        Ok(rows)
+    }
+
+    /// Whether the new file, once complete, has other rows than the earlier one.
+    pub fn differs(&self) -> bool {
+        self.difference.0 != 0
+    }
+
+    /// A recorded sample's value may be revised, and a span's attributes have no fixed order.
+    fn key_hash(&self, row: &[Cell]) -> u64 {
+        let key_columns = match self.signal {
+            Signal::Metrics => 3,
+            Signal::Logs => 4,
+            Signal::Traces => 11,
+        };
+        hash(&row[..key_columns.min(row.len())])
+    }
+
+    /// Whether an earlier row of the same record was still due.
+    fn take(&mut self, row: &[Cell]) -> bool {
+        let hash = self.key_hash(row);
+        let first = self.sorted_hashes.partition_point(|&held| held < hash);
+        let found = self.sorted_hashes.get_mut(first).filter(|held| **held == hash);
+        found.map(|held| *held &= !IS_DUE).is_some()
+    }
+}
+
+/// The labels of a replica's pair, or `None` for a series that is no replica.
+fn without_replica(json: &[u8]) -> Result<Option<ByteArray>> {
+    let mut labels: Map<String, Value> = serde_json::from_slice(json)?;
+    let list = labels.get(REPLICA_LIST_LABEL).cloned();
+    let hidden = ReplicaLabels::of(list.as_ref().and_then(Value::as_str).unwrap_or_default());
+    let count = labels.len();
+    labels.retain(|name, _| !hidden.contains(name));
+    Ok((labels.len() < count).then(|| Value::from(labels).to_string().into_bytes().into()))
+}
+
+fn add_row(page: &mut Page, row: &[Cell]) -> Result<()> {
+    ensure!(row.len() == page.columns().len(), "a row has other columns than an export writes");
+    for (column, cell) in page.columns().iter_mut().zip(row) {
+        match cell {
+            Cell::Null => column.null(),
+            Cell::Integer(integer) => column.integer(*integer),
+            Cell::Float(float) => column.float(*float),
+            Cell::Text(text) => column.text(text.as_utf8()?),
+        }
+    }
+    Ok(())
+}
+
+fn hash(cells: &[Cell]) -> u64 {
+    let mix = |seed, cell: &Cell| match cell {
+        Cell::Null => xxh3_64_with_seed(&[0xff], seed),
+        Cell::Integer(integer) => xxh3_64_with_seed(&integer.to_le_bytes(), seed),
+        Cell::Float(float) => xxh3_64_with_seed(&float.to_le_bytes(), seed),
+        Cell::Text(text) => xxh3_64_with_seed(text.data(), seed),
+    };
+    cells.iter().fold(0, mix) | IS_DUE
+}
+
+/// A file's rows, some at a time. The library's own reader of rows copies every text and column name.
+struct Batches {
+    file: SerializedFileReader<File>,
+    next_group: usize,
+    columns: Vec<ColumnReader>,
+}
+
+impl Batches {
+    fn open(path: &Path) -> Result<Self> {
+        let file = SerializedFileReader::new(File::open(path)?)?;
+        Ok(Self { file, next_group: 0, columns: Vec::new() })
+    }
+
+    fn next(&mut self) -> Result<Option<Vec<Vec<Cell>>>> {
+        loop {
+            let mut rows = Vec::new();
+            let width = self.columns.len();
+            for column in &mut self.columns {
+                let cells = match column {
+                    ColumnReader::Int64ColumnReader(column) => cells(column, Cell::Integer),
+                    ColumnReader::DoubleColumnReader(column) => cells(column, Cell::Float),
+                    ColumnReader::ByteArrayColumnReader(column) => cells(column, Cell::Text),
+                    _ => bail!("a column has a type that no export writes"),
+                }?;
+                rows.resize_with(cells.len(), || Vec::with_capacity(width));
+                rows.iter_mut().zip(cells).for_each(|(row, cell)| row.push(cell));
+            }
+            if !rows.is_empty() {
+                return Ok(Some(rows));
+            } else if self.next_group == self.file.num_row_groups() {
+                return Ok(None);
+            }
+            let group = self.file.get_row_group(self.next_group)?;
+            let each = (0..group.num_columns()).map(|column| group.get_column_reader(column));
+            self.columns = each.collect::<Result<_, _>>()?;
+            self.next_group += 1;
+        }
+    }
+}
+
+fn cells<T: DataType>(column: &mut ColumnReaderImpl<T>, cell: fn(T::T) -> Cell) -> Result<Vec<Cell>> {
+    let mut levels = Vec::new();
+    let mut values = Vec::new();
+    let (rows, ..) = column.read_records(BATCH_ROWS, Some(&mut levels), None, &mut values)?;
+    // A column that cannot be null has no levels.
+    levels.resize(rows, 1);
+    let mut values = values.into_iter().map(cell);
+    let each = levels.into_iter().map(|level| (level > 0).then(|| values.next()).flatten());
+    Ok(each.map(|cell| cell.unwrap_or(Cell::Null)).collect())
+}

@@ -1,0 +1,311 @@
+//! `/scan/SIGNAL.parquet`: streams all records of a selector and a time as one Parquet file.
+//!
+//! Each [`Part`] is a request of its own, with the caller's headers, through the guard and the frontend of
+//! all queries. So rights, limits, admission and the deadline hold for each, and one that meets a
+//! failover or a busy node is simply asked for again. The footer comes only after the last part.
+
+use std::{collections::VecDeque, sync::Arc, time::Duration};
+
+use axum::{
+    Extension, Router,
+    body::{Body, to_bytes},
+    extract::{Request, State},
+    http::{HeaderMap, HeaderValue, Method, StatusCode, Uri, header},
+    response::{IntoResponse, Response},
+    routing::get,
+};
+use bytes::Bytes;
+use futures::{StreamExt, stream};
+use tokio::{
+    sync::{OwnedSemaphorePermit, Semaphore},
+    time::{Instant, sleep},
+};
+use tokio_util::task::AbortOnDropHandle;
+use tower::ServiceExt;
+use treering_core::{
+    Confinement, Error, KeySet, Query, Result, Signal, Tenant, TimeRange, Timestamp, wire,
+};
+use treering_engine::{Backend, Scope};
+use treering_eval::http::{Params, now, status};
+use treering_promql::TIME;
+use treering_scan::{Columns, FAILURE_MARK, Joiner, PAGE_COST, Part, Reply, Task};
+
+use super::{
+    access::{Access, Denial, TENANT_HEADER},
+    starting::unavailable,
+};
+use crate::signals;
+
+const PATHS: [(&str, Signal); 3] = [
+    ("/scan/metrics.parquet", Signal::Metrics),
+    ("/scan/logs.parquet", Signal::Logs),
+    ("/scan/traces.parquet", Signal::Traces),
+];
+const PARAMETERS: [&str; 4] = ["query", "start", "end", "columns"];
+const HOUR_NANOS: i64 = 3_600_000_000_000;
+/// Each hour costs a query even if it is empty.
+const MAX_DAYS: i64 = 400;
+/// These two bound the pages that a node holds for its clients.
+const PARTS_AT_ONCE: usize = 8;
+const MAX_SCANS: usize = 16;
+/// A part that gets 503 is asked for again, for this long.
+const PATIENCE: Duration = Duration::from_secs(120);
+const RETRY_GAP: Duration = Duration::from_secs(1);
+/// An error makes the server drop what it has not yet sent, such as the cause.
+const TIME_TO_SEND_CAUSE: Duration = Duration::from_millis(200);
+
+/// Among the extensions of a part's request.
+#[derive(Clone)]
+struct Order {
+    task: Task,
+    /// The scan's, which must not change midway.
+    confinement: Confinement,
+}
+
+/// Among the extensions of its reply, whose body is the pages.
+#[derive(Clone, Default)]
+struct Outcome {
+    parts: Vec<Part>,
+    page_lengths: Vec<usize>,
+    is_over_memory: bool,
+}
+
+#[derive(Clone)]
+struct Scans {
+    /// Has the same paths, and answers for one part.
+    parts: Router,
+    places: Arc<Semaphore>,
+}
+
+pub fn routes(backend: Arc<dyn Backend>, access: &Access, govern: impl Fn(Router) -> Router) -> Router {
+    let parts = PATHS.iter().fold(Router::new(), |all, (path, _)| all.route(path, get(run_part)));
+    let parts = access.require_for_queries(govern(parts.with_state(backend))).with_state(());
+    let scans = Scans { parts, places: Arc::new(Semaphore::new(MAX_SCANS)) };
+    let routes = PATHS.iter().fold(Router::new(), |all, &(path, signal)| {
+        all.route(path, get(begin).layer(Extension(signal)))
+    });
+    access.require_for_queries(routes.with_state(scans))
+}
+
+async fn run_part(
+    State(backend): State<Arc<dyn Backend>>,
+    Extension(query): Extension<Query>,
+    Extension(Order { task, confinement }): Extension<Order>,
+) -> Response {
+    if *query.confinement() != confinement {
+        return (StatusCode::FORBIDDEN, "the credentials' selectors have changed").into_response();
+    }
+    query.expect(PAGE_COST);
+    let mut outcome = Outcome::default();
+    match ask_shards(&*backend, &query, task, &mut outcome).await {
+        Ok(pages) => (Extension(outcome), pages).into_response(),
+        Err(error) => {
+            outcome.is_over_memory = Query::is_over_memory(&error);
+            (status(&error), Extension(outcome), error.to_string()).into_response()
+        }
+    }
+}
+
+async fn ask_shards(
+    backend: &dyn Backend,
+    query: &Query,
+    task: Task,
+    outcome: &mut Outcome,
+) -> Result<Vec<u8>> {
+    let signal = task.columns.signal;
+    let Part { keys, time, .. } = task.part.clone();
+    let (selected, task) = signals::scan_task(query, task)?;
+    let scope = Scope { signal, keys: keys.intersect(&selected), time };
+    let mut pages = Vec::new();
+    if !scope.keys.is_empty() {
+        for reply in backend.scatter(query, scope, task).await? {
+            query.charge(2 * reply.len())?;
+            match wire::decode(&reply)? {
+                Reply::Parts(parts) => outcome.parts.extend(parts),
+                Reply::Page(page) => {
+                    outcome.page_lengths.push(page.len());
+                    pages.extend_from_slice(&page);
+                }
+            }
+        }
+    }
+    Ok(pages)
+}
+
+/// What every part of a scan is asked with.
+struct Asking {
+    parts: Router,
+    uri: Uri,
+    headers: HeaderMap,
+    selector: String,
+    columns: Columns,
+    confinement: Confinement,
+}
+
+/// What a part has given.
+#[derive(Default)]
+struct Found {
+    pages: Vec<Bytes>,
+    /// What is left of it.
+    parts: Vec<Part>,
+}
+
+impl Asking {
+    async fn ask(self: Arc<Self>, part: Part) -> Result<Found, Denial> {
+        let began = Instant::now();
+        loop {
+            let (head, body) = self.ask_once(part.clone()).await.into_parts();
+            let body = to_bytes(body, usize::MAX).await;
+            let mut body = body.map_err(|error| (StatusCode::BAD_GATEWAY, error.to_string()))?;
+            let outcome = head.extensions.get::<Outcome>().cloned().unwrap_or_default();
+            if head.status == StatusCode::OK {
+                let pages = outcome.page_lengths.iter().map(|&length| body.split_to(length));
+                return Ok(Found { pages: pages.collect(), parts: outcome.parts });
+            } else if outcome.is_over_memory
+                && let Some(halves) = part.halves(self.columns.signal)
+            {
+                return Ok(Found { parts: halves.into(), ..Found::default() });
+            } else if head.status != StatusCode::SERVICE_UNAVAILABLE || began.elapsed() > PATIENCE {
+                return Err((head.status, String::from_utf8_lossy(&body).trim().into()));
+            }
+            metrics::counter!("treering_scan_retries_total").increment(1);
+            sleep(RETRY_GAP).await;
+        }
+    }
+
+    async fn ask_once(&self, part: Part) -> Response {
+        let task = Task { selector: self.selector.clone(), columns: self.columns, part };
+        let mut request = Request::new(Body::empty());
+        request.uri_mut().clone_from(&self.uri);
+        request.headers_mut().clone_from(&self.headers);
+        request.extensions_mut().insert(Order { task, confinement: self.confinement.clone() });
+        self.parts.clone().oneshot(request).await.into_response()
+    }
+}
+
+struct Scan {
+    asking: Arc<Asking>,
+    /// The next is last, so that a part's pieces go before further windows are measured.
+    pending: Vec<Part>,
+    running: VecDeque<AbortOnDropHandle<Result<Found, Denial>>>,
+    /// `None` once the footer is out.
+    file: Option<Joiner<Vec<u8>>>,
+    _place: OwnedSemaphorePermit,
+}
+
+impl Scan {
+    /// The file's next bytes. Parts are started only from here, so a slow client slows its scan.
+    async fn next(&mut self) -> Result<Option<Bytes>, Denial> {
+        let Some(file) = &mut self.file else { return Ok(None) };
+        while file.out().is_empty() {
+            while self.running.len() < PARTS_AT_ONCE
+                && let Some(part) = self.pending.pop()
+            {
+                let task = tokio::spawn(self.asking.clone().ask(part));
+                self.running.push_back(AbortOnDropHandle::new(task));
+            }
+            let Some(oldest) = self.running.pop_front() else {
+                metrics::counter!("treering_scanned_rows_total").increment(file.rows());
+                let footer = self.file.take().map(Joiner::finish).transpose().map_err(denial)?;
+                return Ok(footer.map(Bytes::from));
+            };
+            let found = oldest.await.map_err(|error| denial(error.into()))??;
+            self.pending.extend(found.parts.into_iter().rev());
+            found.pages.iter().try_for_each(|page| file.append(page)).map_err(denial)?;
+        }
+        Ok(Some(std::mem::take(file.out()).into()))
+    }
+}
+
+fn denial(error: Error) -> Denial {
+    (status(&error), error.to_string())
+}
+
+async fn begin(
+    State(scans): State<Scans>,
+    Extension(signal): Extension<Signal>,
+    Extension(tenant): Extension<Tenant>,
+    Extension(confinement): Extension<Confinement>,
+    request: Request,
+) -> Result<Response, Denial> {
+    let (head, _) = request.into_parts();
+    let params = Params::of(&head, &[]);
+    let (columns, time) = read_params(&params, signal).map_err(denial)?;
+    let named = HeaderValue::from_str(tenant.as_str()).ok().filter(|_| !tenant.is_federation());
+    let one_tenant = "a scan reads one tenant: scan each, and join them in SQL";
+    let mut headers = head.headers;
+    headers.insert(TENANT_HEADER, named.ok_or((StatusCode::BAD_REQUEST, one_tenant.into()))?);
+    // That would give its parts the priority of rules.
+    headers.remove("fromalert");
+    let everything = if signal == Signal::Metrics { r#"{__name__=~".+"}"# } else { "{}" };
+    let selector = params.get("query").unwrap_or(everything).to_owned();
+    let asking = Asking { parts: scans.parts, uri: head.uri, headers, selector, columns, confinement };
+
+    let reply = |body: Body| {
+        let headers = [
+            (header::CONTENT_TYPE, "application/vnd.apache.parquet"),
+            (header::ACCEPT_RANGES, "none"),
+            (header::CACHE_CONTROL, "no-store"),
+        ];
+        (headers, body).into_response()
+    };
+    // A reader that is told no length downloads the file whole, and asks for no ranges.
+    if head.method == Method::HEAD {
+        return Ok(reply(Body::from_stream(stream::empty::<Result<Bytes>>())));
+    }
+    let Ok(_place) = scans.places.try_acquire_owned() else {
+        return Ok(unavailable("this node is running as many scans as it may\n"));
+    };
+    let mut scan = Scan {
+        asking: Arc::new(asking),
+        pending: windows(signal, time).rev().map(|time| Part::of(KeySet::all(), time)).collect(),
+        running: VecDeque::new(),
+        file: Some(Joiner::new(Vec::new(), columns).map_err(denial)?),
+        _place,
+    };
+    // So that a scan which cannot begin gets its status.
+    let first = scan.next().await?;
+    let rest = stream::unfold(Ok::<_, String>(scan), async |state| match state {
+        Ok(mut scan) => match scan.next().await {
+            Ok(bytes) => Some((Ok(bytes?), Ok(scan))),
+            Err((status, cause)) => {
+                tracing::warn!(%status, cause, "a scan failed midway");
+                metrics::counter!("treering_scans_cut_off_total").increment(1);
+                Some((Ok(format!("{FAILURE_MARK}{cause}\n").into()), Err(cause)))
+            }
+        },
+        Err(cause) => {
+            sleep(TIME_TO_SEND_CAUSE).await;
+            Some((Err(cause.clone()), Err(cause)))
+        }
+    });
+    Ok(reply(Body::from_stream(stream::iter(first.map(Ok)).chain(rest))))
+}
+
+fn read_params(params: &Params, signal: Signal) -> Result<(Columns, TimeRange)> {
+    let invalid = |cause: String| Err(Error::Invalid(cause));
+    for (name, _) in &params.0 {
+        if !PARAMETERS.contains(&name.as_str()) || params.all(name).count() > 1 {
+            return invalid(format!("a scan takes each of {PARAMETERS:?} once, and not {name:?}"));
+        }
+    }
+    let Some(start) = params.read_as("start", TIME)? else {
+        return invalid("a scan needs a start".into());
+    };
+    let end = params.read_as("end", TIME)?.unwrap_or_else(now);
+    if end <= start {
+        return invalid("the start must be before the end".into());
+    } else if end > start.plus_nanos(MAX_DAYS * 24 * HOUR_NANOS) {
+        return invalid(format!("a scan may cover {MAX_DAYS} days"));
+    }
+    let columns = params.get("columns").map(|names| Columns::named(signal, names));
+    Ok((columns.unwrap_or(Ok(Columns::all(signal)))?, TimeRange::new(start, end)))
+}
+
+/// Cuts at each hour, or for samples at each even one, as their files are.
+fn windows(signal: Signal, time: TimeRange) -> impl DoubleEndedIterator<Item = TimeRange> {
+    let length = if signal == Signal::Metrics { 2 * HOUR_NANOS } else { HOUR_NANOS };
+    let edge = move |number: i64| Timestamp(number.saturating_mul(length));
+    let numbers = time.start.0.div_euclid(length)..=(time.end.0 - 1).div_euclid(length);
+    numbers.map(move |number| TimeRange::new(edge(number), edge(number + 1)).intersect(time))
+}

@@ -1,0 +1,261 @@
+//! `/scan`: each record once, as the query APIs show it, or else a file that no reader takes.
+
+use std::{collections::BTreeMap, io::Read, process::Command};
+
+use bytes::Bytes;
+use parquet::{
+    file::reader::{FileReader, SerializedFileReader},
+    record::Field,
+};
+use rand::{Rng, SeedableRng, rngs::StdRng};
+use reqwest::blocking::RequestBuilder;
+use serde_json::{Value, json};
+
+use crate::{
+    cutovers::cut_over,
+    harness::{Cluster, HTTP, TREERING, counter, eventually, now_millis, promql, write_file},
+    rights::set_store_latency,
+    senders::{deliver, loki_push, nanos, otlp_spans, remote_write, series, span},
+};
+
+const HOUR_MS: i64 = 3_600_000;
+
+fn request(url: &str, signal: &str, times: [i64; 2]) -> RequestBuilder {
+    let [start, end] = times.map(|millis| millis as f64 / 1000.0);
+    HTTP.get(format!("{url}/scan/{signal}.parquet")).query(&[("start", start), ("end", end)])
+}
+
+/// A file's rows as lists in JSON, sorted, and how many row groups it has.
+pub fn rows_of(file: Bytes) -> (Vec<String>, usize) {
+    let cell = |(_, field)| match field {
+        Field::Long(number) | Field::TimestampMillis(number) => number.into(),
+        Field::Double(number) => number.into(),
+        Field::Str(text) if text.starts_with('{') => serde_json::from_str(&text).unwrap(),
+        Field::Str(text) => text.into(),
+        _ => Value::Null,
+    };
+    let file = SerializedFileReader::new(file).unwrap();
+    let rows = file.get_row_iter(None).unwrap().map(|row| row.unwrap().into_columns());
+    let mut rows =
+        Vec::from_iter(rows.map(|row| Value::from_iter(row.into_iter().map(cell)).to_string()));
+    rows.sort();
+    (rows, file.num_row_groups())
+}
+
+fn scanned(request: RequestBuilder) -> (Vec<String>, usize) {
+    let reply = request.send().unwrap();
+    assert_eq!(reply.status(), 200, "{}", reply.text().unwrap());
+    rows_of(reply.bytes().unwrap())
+}
+
+fn assert_same(rows: &[String], mut expected: Vec<String>, what: &str) {
+    expected.sort();
+    let odd = rows.iter().zip(&expected).find(|(row, wanted)| row != wanted);
+    assert_eq!((rows.len(), odd), (expected.len(), None), "{what}");
+    assert!(!rows.is_empty(), "{what}");
+}
+
+/// What Loki's API gives, a few streams at a time.
+fn queried_lines(url: &str, stages: &str, times: [i64; 2]) -> Vec<String> {
+    let mut rows = Vec::new();
+    for app in 0..APPS {
+        let query = format!("{{app=`{app}`}} {stages}");
+        let [start, end] = times.map(nanos);
+        let params = [("query", &*query), ("start", &start), ("end", &end), ("limit", "20000")];
+        let request = HTTP.get(format!("{url}/loki/api/v1/query_range")).query(&params);
+        let (status, reply) =
+            deliver(request.header("x-loki-response-encoding-flags", "categorize-labels"));
+        assert_eq!(status, 200, "{reply}");
+        let reply: Value = serde_json::from_str(&reply).unwrap();
+        for stream in reply["data"]["result"].as_array().unwrap() {
+            for line in stream["values"].as_array().unwrap() {
+                let kinds = ["structuredMetadata", "parsed"].map(|kind| line[2][kind].as_object());
+                let others = BTreeMap::from_iter(kinds.into_iter().flatten().flatten());
+                let time: i64 = line[0].as_str().unwrap().parse().unwrap();
+                rows.push(json!([time, stream["stream"], line[1], others]).to_string());
+            }
+        }
+    }
+    rows
+}
+
+fn queried_samples(url: &str, [start, end]: [i64; 2]) -> Vec<String> {
+    let mut rows = Vec::new();
+    for name in (0..APPS).map(|app| format!("load_{app}")) {
+        let result = promql(url, &format!("{name}[{}ms]", end - start), end - 1);
+        for series in result.as_array().unwrap() {
+            let mut labels = series["metric"].clone();
+            labels.as_object_mut().unwrap().remove("__name__");
+            for point in series["values"].as_array().unwrap() {
+                let millis = (point[0].as_f64().unwrap() * 1000.0).round() as i64;
+                let value: f64 = point[1].as_str().unwrap().parse().unwrap();
+                rows.push(json!([millis, name, labels, value, null]).to_string());
+            }
+        }
+    }
+    rows
+}
+
+const APPS: u64 = 12;
+
+/// Sends lines, samples and spans of some times twice over. Some series come from an HA pair.
+fn write_twice(url: &str, rng: &mut StdRng, [start, end]: [i64; 2]) -> Vec<String> {
+    let mut streams = Vec::new();
+    let mut all_series = Vec::new();
+    let mut spans = Vec::new();
+    let mut span_rows = Vec::new();
+    for pod in 0..5 * APPS {
+        let app = (pod % APPS).to_string();
+        // The first app is far busier than the others.
+        let count = if pod % APPS == 0 { 900 } else { 120 };
+        let lines = (0..count).map(|_| {
+            let text = format!("n={} \"é\"\t{}", rng.random_range(0..9), "x".repeat(300));
+            let metadata = json!({"user": rng.random_range(0..4).to_string(), "pod": "clash"});
+            json!([nanos(rng.random_range(start..end)), text, metadata])
+        });
+        let labels = json!({"app": app, "pod": pod.to_string()});
+        streams.push(json!({"stream": labels, "values": Vec::from_iter(lines)}));
+
+        let step = (end - start) / 400 + 1;
+        let times = (start..end).step_by(step as usize);
+        let samples = Vec::from_iter(times.map(|time| (time, rng.random_range(0..99).into())));
+        let labels = [("__name__", &*format!("load_{app}")), ("pod", &pod.to_string())];
+        for replica in if pod % 5 == 0 { &["a", "b"][..] } else { &[""] } {
+            all_series.push(series(&[&labels[..], &[("__replica__", replica)]].concat(), &samples));
+        }
+        for _ in 0..count / 4 {
+            let trace = rng.random();
+            let millis = rng.random_range(start..end);
+            spans.push(span(&app, trace, millis));
+            span_rows.push(json!([millis * 1_000_000, format!("{trace:032x}")]).to_string());
+        }
+    }
+    for _ in 0..2 {
+        for request in [
+            loki_push(url, streams.clone().into()),
+            remote_write(url, all_series.clone()),
+            otlp_spans(url, spans.clone()),
+        ] {
+            let (status, reply) = deliver(request);
+            assert!(status < 300, "{status} {reply:.300}");
+        }
+    }
+    span_rows
+}
+
+#[test]
+fn a_scan_has_what_the_query_apis_show_across_files_a_cutover_resends_pairs_and_deletions() {
+    let variables = [
+        ("TREERING_MAX_FUTURE", "10s"),
+        ("TREERING_FLUSH_INTERVAL", "3s"),
+        ("TREERING_QUERY_MEMORY", "32MiB"),
+    ];
+    let cluster = Cluster::start(3, &variables);
+    set_store_latency(&cluster, "0ms");
+    let url = cluster.url(0);
+    let rng = &mut StdRng::seed_from_u64(5);
+    let start = now_millis() - 3 * HOUR_MS;
+    let mut spans = write_twice(url, rng, [start, start + 5 * HOUR_MS / 2]);
+    let (_, cutover) = cut_over(url, "7");
+    spans.extend(write_twice(url, rng, [cutover - 20_000, cutover + 1000]));
+    let deletion = HTTP.post(format!("{url}/loki/api/v1/delete"));
+    assert_eq!(deliver(deletion.query(&[("query", "{app=`3`} |= `n=4`")])).0, 204);
+    let deletion = HTTP.post(format!("{url}/api/v1/admin/tsdb/delete_series"));
+    assert_eq!(deliver(deletion.query(&[("match[]", "load_2{pod=`2`}")])).0, 204);
+
+    let times = [start, cutover + 2000];
+    let inner = [start + 1_234_567, cutover + 500];
+    for (node, times) in [(1, times), (2, inner)] {
+        let reader = cluster.url(node);
+        let (lines, pages) = scanned(request(reader, "logs", times));
+        assert_same(&lines, queried_lines(url, "", times), "lines");
+        assert!(pages > 4, "{pages} pages");
+        for stages in ["|= `n=7`", "| logfmt | n > 5 | user = `2` | line_format `{{.n}}`"] {
+            let query = [("query", format!("{{app=~`.+`}} {stages}"))];
+            let (lines, _) = scanned(request(reader, "logs", times).query(&query));
+            assert_same(&lines, queried_lines(url, stages, times), stages);
+        }
+        let (samples, _) = scanned(request(reader, "metrics", times));
+        assert_same(&samples, queried_samples(url, times), "samples");
+    }
+    let ids = request(url, "traces", times).query(&[("columns", "trace_id,time")]);
+    assert_same(&scanned(ids).0, spans, "spans");
+}
+
+#[test]
+fn a_bad_scan_is_told_why_and_an_empty_one_is_a_file() {
+    let cluster = Cluster::start(1, &[]);
+    let url = cluster.url(0);
+    let now = now_millis();
+    let hour = [now - HOUR_MS, now];
+    let with = |signal, name, value| request(url, signal, hour).query(&[(name, value)]);
+    for (request, cause) in [
+        (HTTP.get(format!("{url}/scan/logs.parquet")), "needs a start"),
+        (request(url, "logs", [now, now]), "before the end"),
+        (request(url, "logs", [0, now]), "400 days"),
+        (with("logs", "limit", "5"), "not \"limit\""),
+        (with("logs", "start", "5"), "once"),
+        (with("logs", "columns", "time,text"), "no column \"text\""),
+        (with("logs", "query", "rate({a=`b`}[1m])"), "parse error"),
+        (with("metrics", "query", "sum(up)"), "parse error"),
+        (with("traces", "query", "{} >> {}"), "each span alone"),
+        (request(url, "logs", hour).header("X-Scope-OrgID", "a|b"), "one tenant"),
+    ] {
+        let (status, reply) = deliver(request);
+        assert!(status == 400 && reply.contains(cause), "{cause}: {status} {reply}");
+    }
+    for signal in ["metrics", "logs", "traces"] {
+        assert_eq!(scanned(request(url, signal, hour)), (vec![], 0));
+    }
+    // DuckDB would ask for ranges of a file whose length it is told.
+    let head = HTTP.head(format!("{url}/scan/logs.parquet?start={}", now / 1000 - 9));
+    let head = head.send().unwrap().error_for_status().unwrap();
+    assert_eq!(head.headers().get("content-length"), None);
+}
+
+#[test]
+fn a_scan_that_loses_its_right_midway_is_cut_off_and_is_no_file() {
+    let dir = tempfile::tempdir().unwrap();
+    let credential = |token| {
+        format!("[[credential]]\ntoken = '{token}'\ntenants = ['*']\nrights = ['read', 'write']")
+    };
+    let file = write_file(dir.path(), "credentials.toml", &credential("first"));
+    let cluster = Cluster::start_in(dir, 1, &[("TREERING_CREDENTIALS", &file)]);
+    let url = cluster.url(0);
+    let end = now_millis();
+    let start = end - 40 * HOUR_MS;
+    let rng = &mut StdRng::seed_from_u64(6);
+    // More than the sockets and the parts in flight hold, so that the scan must wait for its reader.
+    for hour in 0..40 {
+        let lines = (0..16).map(|at| {
+            let text = (0..6250).map(|_| format!("{:016x}", rng.random::<u64>()));
+            json!([nanos(start + hour * HOUR_MS + at), String::from_iter(text)])
+        });
+        let streams = json!([{"stream": {"app": "dump"}, "values": Vec::from_iter(lines)}]);
+        assert_eq!(deliver(loki_push(url, streams).bearer_auth("first")).0, 204);
+    }
+    let mut reply = request(url, "logs", [start, end]).bearer_auth("first").send().unwrap();
+    assert_eq!(reply.status(), 200);
+    std::fs::write(&file, credential("second")).unwrap();
+    let probe = || request(url, "traces", [end - 1, end]).bearer_auth("first");
+    eventually("the reload", || (deliver(probe()).0 == 401).then_some(()));
+    let mut received = Vec::new();
+    assert!(reply.read_to_end(&mut received).is_err());
+    assert!(received.starts_with(b"PAR1"));
+    assert!(SerializedFileReader::new(Bytes::from(received)).is_err());
+    assert_eq!(counter(url, "treering_scans_cut_off_total"), 1);
+}
+
+#[test]
+fn an_export_keeps_no_reply_that_a_proxy_has_cut_short() {
+    let (_serving, url) = crate::harness::stand_in(axum::Router::new().fallback("PAR1 and a page"));
+    let dir = tempfile::tempdir().unwrap();
+    let start = (now_millis() / 1000 - 5).to_string();
+    let mut export = Command::new(TREERING);
+    export.args(["export", "--signal", "logs", "--start", &start, "--url", &url]);
+    let said = String::from_utf8(export.arg(dir.path()).output().unwrap().stderr).unwrap();
+    assert!(said.contains("no whole Parquet file"), "{said}");
+    for entry in std::fs::read_dir(dir.path().join("logs")).unwrap() {
+        assert_eq!(entry.unwrap().path().extension().unwrap(), "tmp");
+    }
+}
