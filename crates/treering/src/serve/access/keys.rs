@@ -23,7 +23,7 @@ use url::{Host, Url};
 
 /// A key that the provider withdraws is refused after at most this long.
 const REFRESH_EVERY: Duration = Duration::from_secs(60);
-/// Anyone can send a token that names an unknown key, and must not flood the provider through us.
+/// Anyone can send a token that no known key has signed, and must not flood the provider through us.
 const LEAST_GAP: Duration = Duration::from_secs(1);
 const FETCH_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_DOCUMENT_BYTES: usize = 1 << 20;

@@ -18,7 +18,7 @@ use super::{
     claims::{self, Mapping},
     file::Fingerprint,
     grants::Identity,
-    keys::{Key, Keys, Origin},
+    keys::{Fetched, Key, Keys, Origin},
 };
 
 /// A node's clock may be this wrong.
@@ -64,6 +64,8 @@ struct Verified {
     keys: Weak<[Key]>,
 }
 
+type Verdict = Result<Verified, Denial>;
+
 /// What a token says of itself, before its signature is checked.
 struct Unchecked<'a> {
     provider: &'a Provider,
@@ -104,35 +106,26 @@ impl Provider {
         is_good.then_some(identity)
     }
 
-    fn verify(&self, token: &str, header: &Header) -> Result<Verified, Denial> {
-        let fetched = self.keys.fetched();
+    /// `None` if none of the keys has signed it.
+    fn verify(&self, token: &str, header: &Header, keys: &Arc<[Key]>) -> Option<Verdict> {
         let mut validation = Validation::new(header.alg);
         validation.set_required_spec_claims(&["exp", "iss", "aud", "sub"]);
         validation.set_issuer(&[self.issuer()]);
         validation.set_audience(&self.audiences);
         validation.validate_nbf = true;
         validation.leeway = LEEWAY_SECS;
-        let attempts = possible_signers(&fetched.keys, header)
+        let mut attempts = possible_signers(keys, header)
             .map(|key| jsonwebtoken::decode::<Value>(token, &key.key, &validation));
-        let is_by_another_key = |kind: &ErrorKind| {
-            matches!(kind, ErrorKind::InvalidSignature | ErrorKind::InvalidAlgorithm)
+        let is_by_another_key = |error: &jsonwebtoken::errors::Error| {
+            matches!(error.kind(), ErrorKind::InvalidSignature | ErrorKind::InvalidAlgorithm)
         };
-        let decided = attempts.reduce(|first, next| match first {
-            Err(error) if is_by_another_key(error.kind()) => next,
-            first => first,
-        });
-        let claims = match (decided, fetched.failure) {
-            (Some(Ok(decoded)), _) => decoded.claims,
-            (Some(Err(error)), _) => return Err(refusal(self.explain(error.kind()))),
-            (None, None) => {
-                return Err(refusal("is signed by a key that its issuer does not publish"));
-            }
-            // The sender will retry, so that its records are not lost.
-            (None, Some(_)) => {
-                let cause = format!("the keys of {} cannot be fetched now", self.issuer());
-                return Err((StatusCode::SERVICE_UNAVAILABLE, cause));
-            }
-        };
+        Some(match attempts.find(|attempt| !attempt.as_ref().is_err_and(is_by_another_key))? {
+            Ok(decoded) => self.grant(&decoded.claims, keys),
+            Err(error) => Err(refusal(self.explain(error.kind()))),
+        })
+    }
+
+    fn grant(&self, claims: &Value, keys: &Arc<[Key]>) -> Verdict {
         // The library takes one that is no number for none.
         if !claims["nbf"].is_null() && !claims["nbf"].is_number() {
             return Err(refusal("lacks a valid nbf claim"));
@@ -140,7 +133,7 @@ impl Provider {
         let subject = claims["sub"].as_str().unwrap_or_default();
         let label = ["email", "preferred_username"].iter().find_map(|&name| claims[name].as_str());
         let grants =
-            Vec::from_iter(self.mappings.iter().flat_map(|mapping| mapping.grants(&claims)));
+            Vec::from_iter(self.mappings.iter().flat_map(|mapping| mapping.grants(claims)));
         if grants.is_empty() {
             let cause = "the token is good, but no [[oidc.grant]] matches its claims";
             return Err((StatusCode::FORBIDDEN, cause.into()));
@@ -149,7 +142,7 @@ impl Provider {
         Ok(Verified {
             identity: Arc::new(Identity { name, label: label.map(Into::into), grants }),
             expires_secs: claims["exp"].as_f64().unwrap_or_default() as u64,
-            keys: Arc::downgrade(&fetched.keys),
+            keys: Arc::downgrade(keys),
         })
     }
 
@@ -161,9 +154,6 @@ impl Provider {
                 format!("is not for the audience {}", self.audiences.join(" or "))
             }
             ErrorKind::MissingRequiredClaim(name) => format!("lacks a valid {name} claim"),
-            ErrorKind::InvalidSignature | ErrorKind::InvalidAlgorithm => {
-                "has a wrong signature".into()
-            }
             _ => "is malformed".into(),
         }
     }
@@ -198,14 +188,16 @@ fn remembered(providers: &[Provider], fingerprint: &Fingerprint) -> Option<Arc<I
     providers.iter().find_map(|provider| provider.remembered(fingerprint))
 }
 
-/// Asks a token's issuer for its keys if the token names a new one, as after a rotation.
+/// Asks a token's issuer for its keys if no known one has signed the token. A new key need not have a
+/// new name, or any.
 pub async fn prepare(providers: &[Provider], fingerprint: &Fingerprint, token: &str) {
     if remembered(providers, fingerprint).is_none()
         && let Ok(Unchecked { provider, header }) = Unchecked::of(providers, token)
     {
-        let is_known = possible_signers(&provider.keys.fetched().keys, &header).next().is_some();
-        if !is_known {
-            provider.keys.refresh().await;
+        match provider.verify(token, &header, &provider.keys.fetched().keys) {
+            Some(Ok(verified)) => provider.verified.insert(*fingerprint, verified),
+            Some(Err(_)) => {}
+            None => provider.keys.refresh().await,
         }
     }
 }
@@ -219,7 +211,19 @@ pub fn identify(
         return Ok(identity);
     }
     let Unchecked { provider, header } = Unchecked::of(providers, token)?;
-    let verified = provider.verify(token, &header)?;
+    let Fetched { keys, failure } = provider.keys.fetched();
+    let Some(verdict) = provider.verify(token, &header, &keys) else {
+        return Err(if failure.is_some() {
+            // The sender will retry, so that its records are not lost.
+            let cause = format!("the keys of {} cannot be fetched now", provider.issuer());
+            (StatusCode::SERVICE_UNAVAILABLE, cause)
+        } else if possible_signers(&keys, &header).next().is_some() {
+            refusal("has a wrong signature")
+        } else {
+            refusal("is signed by a key that its issuer does not publish")
+        });
+    };
+    let verified = verdict?;
     provider.verified.insert(*fingerprint, verified.clone());
     Ok(verified.identity)
 }
