@@ -58,8 +58,9 @@ spec:
             requests: {cpu: "4", memory: 8Gi}
             # The node reads this limit, and shares it out.
             limits: {memory: 8Gi}
+          # An unready pod holds up drains and rollouts, so one that is merely busy passes.
           readinessProbe:
-            httpGet: {path: /ready, port: http}
+            httpGet: {path: "/ready?despite=relief", port: http}
             periodSeconds: 2
             timeoutSeconds: 2
             failureThreshold: 5

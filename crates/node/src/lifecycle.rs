@@ -25,8 +25,16 @@ const LEAVE_WITHIN: Duration = Duration::from_secs(3);
 const SLOW_TO_REPLAY_BYTES: u64 = 8 << 20;
 
 impl Node {
-    /// Whether this node can take writes and reads now, or else why not.
+    /// Whether clients should send this node their writes and reads now, or else why not.
     pub fn ready(&self) -> Result<()> {
+        self.can_serve()?;
+        let cause = "the node is not ready: its databases need all of its cores, so clients should use the other nodes";
+        if self.is_relieved() { Err(Error::Unavailable(cause.into())) } else { Ok(()) }
+    }
+
+    /// Like [`Self::ready`], but a [relieved](Self::is_relieved) node passes: it is sound, and must not
+    /// count as a disruption to whoever drains machines or rolls out a release.
+    pub fn can_serve(&self) -> Result<()> {
         let cx = &self.0.cx;
         let map = self.map();
         if let Some(damage) = cx.view.damage() {
@@ -51,8 +59,6 @@ impl Node {
             "the object store fails its requests, or is slow for them, and not for other nodes"
         } else if cordon == Some(Cordon::Slow) && can_be_spared(&map, cx.config.roles) {
             "it is much slower than the other nodes"
-        } else if self.is_relieved() {
-            "its databases need all of its cores, so clients should use the other nodes"
         } else if !map.members.contains_key(&cx.id) {
             "no coordinator has admitted it yet"
         } else if !cx.links.are_all_proven(&map) {

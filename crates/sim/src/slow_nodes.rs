@@ -379,6 +379,7 @@ fn one_that_shares_its_cores_with_other_programs_leaves_its_load_balancer_and_st
         *victim.idle_cores.lock() = Some(0.0);
         assert_eq!(cluster.last_late_write(seconds(9)).await, Duration::ZERO);
         assert_eq!((unready(), cluster.cordons()), (vec![victim.machine], vec![]));
+        assert_eq!(cluster.node(victim.machine).can_serve(), Ok(()), "its pod would block drains");
         *victim.idle_cores.lock() = None;
         sleep(seconds(30)).await;
         assert_eq!((unready(), cluster.total(|counters| counters.handoffs)), (vec![], 0));

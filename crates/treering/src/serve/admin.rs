@@ -5,7 +5,7 @@ use std::sync::Arc;
 use axum::{
     Extension, Json, Router,
     extract::{State, rejection::JsonRejection},
-    http::StatusCode,
+    http::{StatusCode, Uri},
     response::{IntoResponse, Response},
     routing::{get, post},
 };
@@ -64,8 +64,9 @@ impl Admin {
     }
 }
 
-async fn ready(State(admin): Shared) -> Response {
-    match admin.node.ready() {
+async fn ready(State(admin): Shared, uri: Uri) -> Response {
+    let node = &admin.node;
+    match if uri.query() == Some("despite=relief") { node.can_serve() } else { node.ready() } {
         Ok(()) => "ready\n".into_response(),
         Err(error) => (StatusCode::SERVICE_UNAVAILABLE, format!("{error}\n")).into_response(),
     }

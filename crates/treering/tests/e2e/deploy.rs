@@ -46,6 +46,19 @@ fn a_new_node_exports_every_metric_that_the_alerts_dashboard_and_autoscaler_name
     output(Command::new(promtool).args(["check", "metrics"]).stdin(scraped));
 }
 
+/// The simulation shows that a relieved node passes this probe, and fails the plain one.
+#[test]
+fn pods_are_probed_in_a_way_that_a_relieved_node_passes() {
+    let path = "/ready?despite=relief";
+    for file in ["kubernetes/treering.yaml", "helm/treering/templates/deployments.yaml"] {
+        let text = read(file);
+        let probe = text.split_once("readinessProbe:\n").unwrap().1.lines().next().unwrap();
+        assert!(probe.contains(&format!("{path:?}")), "{file}: {probe}");
+    }
+    let cluster = Cluster::start(1, &[]);
+    crate::harness::await_ready(&format!("{}{path}", cluster.url(0)));
+}
+
 #[test]
 fn promtool_accepts_the_configuration_and_each_alert_fires_only_on_its_fault() {
     let tests = read("prometheus/alerts.test.yml");

@@ -101,8 +101,9 @@ spec:
             # The node reads this limit, and shares it out.
             limits:
               memory: {{ .memory }}
+          # An unready pod holds up drains and rollouts, so one that is merely busy passes.
           readinessProbe:
-            httpGet: {path: /ready, port: http, scheme: {{ $scheme }}}
+            httpGet: {path: "/ready?despite=relief", port: http, scheme: {{ $scheme }}}
             periodSeconds: 2
             timeoutSeconds: 2
             failureThreshold: 5
