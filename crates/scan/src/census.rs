@@ -66,7 +66,8 @@ impl Census {
     pub fn add(&mut self, Lump { groups, time, bytes }: Lump) -> Result<()> {
         let [of_groups, of_time] = extents(&self.part.groups, self.part.time);
         let whole = Region { extents: extents(&groups, time), bytes };
-        if let Some(kept) = whole.clip(GROUPS, &of_groups).and_then(|kept| kept.clip(TIME, &of_time))
+        if let Some(kept) =
+            whole.clip(GROUPS, &of_groups).and_then(|kept| kept.clip(TIME, &of_time))
         {
             self.bytes += kept.bytes;
             self.regions.push(kept);
@@ -84,7 +85,8 @@ impl Census {
     pub fn into_pages(mut self, most_bytes: u64) -> Vec<Part> {
         let Some(time) = hull(&self.regions, TIME) else { return Vec::new() };
         if may_cut_time(self.signal) {
-            self.part.time = TimeRange::new(Timestamp(time.start as i64), Timestamp(time.end as i64));
+            self.part.time =
+                TimeRange::new(Timestamp(time.start as i64), Timestamp(time.end as i64));
         }
         self.part.is_measured = true;
         self.cut(most_bytes)
@@ -146,7 +148,8 @@ fn best_cut(regions: &[Region], bytes: u64, signal: Signal) -> Option<(usize, i1
 /// The most bytes that can lie wholly on each side of one place, and that place.
 fn most_sparing(regions: &[Region], axis: usize) -> Option<(u64, i128)> {
     let sorted = |edge: fn(&Range<i128>) -> i128| {
-        let mut edges = Vec::from_iter(regions.iter().map(|one| (edge(&one.extents[axis]), one.bytes)));
+        let mut edges =
+            Vec::from_iter(regions.iter().map(|one| (edge(&one.extents[axis]), one.bytes)));
         edges.sort_unstable();
         edges
     };
@@ -199,12 +202,13 @@ mod tests {
             }));
             for signal in [Signal::Logs, Signal::Metrics] {
                 let pages = pages(signal, &lumps, 1000);
-                assert!(signal == Signal::Logs || pages.iter().all(|page| page.time == time(0, 1000)));
+                assert!(
+                    signal == Signal::Logs || pages.iter().all(|page| page.time == time(0, 1000))
+                );
                 for Lump { groups, time, .. } in &lumps {
-                    for (group, nanos) in groups
-                        .clone()
-                        .flat_map(|group| (time.start.0..time.end.0).map(move |nanos| (group, nanos)))
-                    {
+                    for (group, nanos) in groups.clone().flat_map(|group| {
+                        (time.start.0..time.end.0).map(move |nanos| (group, nanos))
+                    }) {
                         let has = |page: &&Part| {
                             page.groups.contains(&group) && page.time.contains(Timestamp(nanos))
                         };

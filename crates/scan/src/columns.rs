@@ -114,7 +114,8 @@ impl Columns {
             Kind::Text => format!("optional binary {name} (STRING);"),
             Kind::Json => format!("optional binary {name} (JSON);"),
         };
-        let text = format!("message record {{ {} }}", String::from_iter(self.fields().map(declare)));
+        let text =
+            format!("message record {{ {} }}", String::from_iter(self.fields().map(declare)));
         parse_message_type(&text).expect("the columns are fixed").into()
     }
 }

@@ -176,7 +176,8 @@ impl Page {
                 chunks.push((Bytes::from(out.into_inner().map_err(unwritable)?), closed));
             }
         }
-        let mut file = SerializedFileWriter::new(Vec::new(), schema, properties).map_err(unwritable)?;
+        let mut file =
+            SerializedFileWriter::new(Vec::new(), schema, properties).map_err(unwritable)?;
         if !chunks.is_empty() {
             let mut group = file.next_row_group().map_err(unwritable)?;
             for (bytes, closed) in chunks {

@@ -103,8 +103,7 @@ pub async fn run(Args { mut folder, scope, target }: Args) -> Result<()> {
         place_of(window).2.is_some_and(|(name, _)| !name.ends_with(PART))
     });
     let total = windows.len();
-    let mut files =
-        pin!(stream::iter(windows).map(export).buffered(WINDOWS_AT_ONCE).enumerate());
+    let mut files = pin!(stream::iter(windows).map(export).buffered(WINDOWS_AT_ONCE).enumerate());
     while let Some((done, outcome)) = files.next().await {
         let file = outcome.context("stopped: to go on, run the same command again")?;
         print(format!("{file} ({} of {total})", done + 1))?;

@@ -102,7 +102,9 @@ impl Rows {
         if !pipeline.run(&mut record)? {
             return Ok(());
         }
-        let [time, labels, line, metadata] = page.columns() else { unreachable!("a line's columns") };
+        let [time, labels, line, metadata] = page.columns() else {
+            unreachable!("a line's columns")
+        };
         time.integer(record.time.0);
         line.text(record.line);
         let all = record.labels();

@@ -30,7 +30,9 @@ impl Dependence {
                 let needs = replicas::needs_to_merge();
                 (matchers, extent.time(), (needs.history_ms, needs.lookahead_ms))
             }
-            Task::Series(_) | Task::Labels(..) | Task::Cardinality(_) | Task::Parquet(_) => return Ok(None),
+            Task::Series(_) | Task::Labels(..) | Task::Cardinality(_) | Task::Parquet(_) => {
+                return Ok(None);
+            }
         };
         let end_ms = time.end.millis() + lookahead_ms + MAX_REVISIONS;
         Ok(Some(Self { matchers, millis: time.start.millis() - history_ms..end_ms }))

@@ -17,7 +17,9 @@ pub fn edges_of(task: &[u8]) -> Result<Option<Vec<(i64, i64)>>> {
             | Read::InfoTime(extent) => extent,
         },
         Task::Samples(_, extent) | Task::Raw(_, extent, _) => extent,
-        Task::Series(_) | Task::Labels(..) | Task::Cardinality(_) | Task::Parquet(_) => return Ok(None),
+        Task::Series(_) | Task::Labels(..) | Task::Cardinality(_) | Task::Parquet(_) => {
+            return Ok(None);
+        }
     };
     // A plain window is open at its start.
     let inside_ms = i64::from(edges == Edges::Plain);

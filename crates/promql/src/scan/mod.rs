@@ -187,7 +187,9 @@ pub fn with_matchers(task: &[u8], more: impl FnOnce(&[Matcher]) -> Vec<Matcher>)
     let matchers = match &mut task {
         Task::Columns(scan, _) => &mut scan.source.matchers,
         Task::Samples(matchers, _) | Task::Raw(matchers, ..) => matchers,
-        Task::Series(_) | Task::Labels(..) | Task::Cardinality(_) | Task::Parquet(_) => &mut Vec::new(),
+        Task::Series(_) | Task::Labels(..) | Task::Cardinality(_) | Task::Parquet(_) => {
+            &mut Vec::new()
+        }
     };
     matchers.extend(more(matchers));
     Ok(task.encode())

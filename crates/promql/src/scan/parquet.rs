@@ -10,7 +10,11 @@ use treering_engine::Shard;
 use treering_eval::{Grid, json::push_labels};
 use treering_metrics::{self as metrics, Histogram, Needs};
 use treering_scan::{self as scan, Census, Lump, Page, Part, Reply, json_number, page_bytes};
-use treering_segments::{histogram::{CounterResetHint, Span}, identity::Hasher, is_stale};
+use treering_segments::{
+    histogram::{CounterResetHint, Span},
+    identity::Hasher,
+    is_stale,
+};
 
 use super::{Extent, RawKind, RawSeries, Task, raw};
 use crate::{replica_list, syntax::Edges};
@@ -118,7 +122,9 @@ fn histogram_json(histogram: &Histogram) -> Value {
             end = first + i64::from(span.length);
             first..end
         });
-        Value::from_iter(indexes.zip(counts).map(|(index, &count)| json!([index, json_number(count)])))
+        Value::from_iter(
+            indexes.zip(counts).map(|(index, &count)| json!([index, json_number(count)])),
+        )
     };
     json!({
         "count": json_number(histogram.count),

@@ -19,7 +19,12 @@ use crate::{
 };
 
 /// The rows, sorted. Each part is `halved` so many times, as if it had proved too large.
-async fn scan(server: &Server, selector: &str, time: TimeRange, halved: u32) -> Result<Vec<String>> {
+async fn scan(
+    server: &Server,
+    selector: &str,
+    time: TimeRange,
+    halved: u32,
+) -> Result<Vec<String>> {
     let backend: Arc<dyn Backend> = Arc::new(server.local.clone());
     let mut pending = vec![(Part::of(KeySet::all(), time), halved)];
     let mut rows = Vec::new();

@@ -98,7 +98,8 @@ impl Reader {
             for Section { stored, blocks } in self.sections(&snapshot, &filter, time).await? {
                 sizes.extend(blocks.into_iter().map(|(block, time)| {
                     let entry = stored.entry(block);
-                    let stored_bytes = u64::from(entry.front.length) + u64::from(entry.values.length);
+                    let stored_bytes =
+                        u64::from(entry.front.length) + u64::from(entry.values.length);
                     let services = entry.services.clone();
                     BlockSize { services, time, spans: entry.spans.into(), stored_bytes }
                 }));
@@ -116,7 +117,8 @@ impl Reader {
     ) -> Result<WholeSpans> {
         let filter = &filter.and(&self.visible);
         let mut found = Vec::new();
-        for (snapshot, head) in snapshots(&self.shard, time, &Wanted::Whole(filter.clone())).await? {
+        for (snapshot, head) in snapshots(&self.shard, time, &Wanted::Whole(filter.clone())).await?
+        {
             let time = time.intersect(snapshot.bounds.time);
             let services = services.clone();
             let wish = &Wish { filter, time, services, traces: None, detail: Detail::Whole };

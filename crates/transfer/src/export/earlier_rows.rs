@@ -81,7 +81,9 @@ impl EarlierRows {
         let mut last: Option<(ByteArray, Option<ByteArray>)> = None;
         while let Some(batch) = batches.next()? {
             for mut row in batch {
-                let Some(Cell::Text(labels)) = row.get_mut(LABELS) else { bail!("a row lacks labels") };
+                let Some(Cell::Text(labels)) = row.get_mut(LABELS) else {
+                    bail!("a row lacks labels")
+                };
                 if last.as_ref().is_none_or(|(known, _)| known != labels) {
                     last = Some((labels.clone(), without_replica(labels.data())?));
                 }
@@ -216,7 +218,10 @@ impl Batches {
     }
 }
 
-fn cells<T: DataType>(column: &mut ColumnReaderImpl<T>, cell: fn(T::T) -> Cell) -> Result<Vec<Cell>> {
+fn cells<T: DataType>(
+    column: &mut ColumnReaderImpl<T>,
+    cell: fn(T::T) -> Cell,
+) -> Result<Vec<Cell>> {
     let mut levels = Vec::new();
     let mut values = Vec::new();
     let (rows, ..) = column.read_records(BATCH_ROWS, Some(&mut levels), None, &mut values)?;

@@ -27,7 +27,8 @@ impl Scans {
     /// Returns how many rows the file has, once it is whole and on disk.
     pub async fn download(&self, window: Window, query: Option<&str>, path: &Path) -> Result<u64> {
         let request = self.0.try_clone().context("the address or token is not valid")?;
-        let [start, end] = [window.first_ms, window.last_ms + 1].map(|millis| millis as f64 / 1000.0);
+        let [start, end] =
+            [window.first_ms, window.last_ms + 1].map(|millis| millis as f64 / 1000.0);
         let request = request.query(&[("start", start), ("end", end)]);
         let mut reply = reach(request.query(query.map(|text| ("query", text)).as_slice())).await?;
         if !reply.status().is_success() {
@@ -57,6 +58,7 @@ impl Scans {
         file.sync_all().with_context(unwritable)?;
         // A proxy may have ended a broken reply as if it were whole.
         let described = ParquetMetaDataReader::new().parse_and_finish(&File::open(path)?);
-        Ok(described.context("the reply is no whole Parquet file")?.file_metadata().num_rows() as u64)
+        Ok(described.context("the reply is no whole Parquet file")?.file_metadata().num_rows()
+            as u64)
     }
 }

@@ -8,7 +8,6 @@ use prost::Message;
 use treering_core::varint::unzigzag;
 use treering_segments::is_stale;
 
-
 /// The bits of a number, by the count of ones before it: in a float's time, and in histograms.
 const TIME_WIDTHS: [u32; 5] = [0, 14, 17, 20, 64];
 const WIDTHS: [u32; 9] = [0, 3, 6, 9, 12, 18, 25, 56, 64];

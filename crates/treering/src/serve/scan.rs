@@ -77,7 +77,11 @@ struct Scans {
     places: Arc<Semaphore>,
 }
 
-pub fn routes(backend: Arc<dyn Backend>, access: &Access, govern: impl Fn(Router) -> Router) -> Router {
+pub fn routes(
+    backend: Arc<dyn Backend>,
+    access: &Access,
+    govern: impl Fn(Router) -> Router,
+) -> Router {
     let parts = PATHS.iter().fold(Router::new(), |all, (path, _)| all.route(path, get(run_part)));
     let parts = access.require_for_queries(govern(parts.with_state(backend))).with_state(());
     let scans = Scans { parts, places: Arc::new(Semaphore::new(MAX_SCANS)) };
@@ -239,7 +243,8 @@ async fn begin(
     headers.remove("fromalert");
     let everything = if signal == Signal::Metrics { r#"{__name__=~".+"}"# } else { "{}" };
     let selector = params.get("query").unwrap_or(everything).to_owned();
-    let asking = Asking { parts: scans.parts, uri: head.uri, headers, selector, columns, confinement };
+    let asking =
+        Asking { parts: scans.parts, uri: head.uri, headers, selector, columns, confinement };
 
     let reply = |body: Body| {
         let headers = [

@@ -175,7 +175,8 @@ fn keys_of(entries: Entries) -> Keys {
     let mut item = 0;
     let each = entries.keys().map(|(place, key)| {
         item += usize::from(matches!(place, Place::EventOffset | Place::LinkTraceId));
-        let set = if matches!(place, Place::EventAttribute | Place::LinkAttribute) { item } else { 0 };
+        let set =
+            if matches!(place, Place::EventAttribute | Place::LinkAttribute) { item } else { 0 };
         (place.is_attribute() && seen.insert((place, set, key))).then(|| {
             let mut json = String::new();
             push_string(&mut json, key);
@@ -204,7 +205,9 @@ fn push_attributes(out: &mut String, entries: Entries) {
 }
 
 fn push_scope(out: &mut String, scope: Entries) {
-    for (opening, wanted) in [(r#"{"name":"#, Place::ScopeName), (r#","version":"#, Place::ScopeVersion)] {
+    for (opening, wanted) in
+        [(r#"{"name":"#, Place::ScopeName), (r#","version":"#, Place::ScopeVersion)]
+    {
         let found = scope.values().find(|&(place, _)| place == wanted);
         out.push_str(opening);
         push_string(out, found.and_then(|(_, value)| value.as_str()).unwrap_or_default());
@@ -222,15 +225,22 @@ fn push_value(out: &mut String, value: Value, depth: usize) {
         Value::Double(number) => _ = write!(out, "{}", json_number(number)),
         Value::Bytes(bytes) => push_string(out, &BASE64_STANDARD.encode(bytes)),
         Value::Array(elements) if depth > 0 => {
-            push_list(out, ["[", "]"], elements, |out, element| push_value(out, element, depth - 1));
+            push_list(out, ["[", "]"], elements, |out, element| {
+                push_value(out, element, depth - 1)
+            });
         }
         Value::Map(elements) if depth > 0 => {
             let members = elements.tuples().filter_map(|(key, value)| Some((key.as_str()?, value)));
-            push_list(out, ["{", "}"], members.unique_by(|member| member.0), |out, (key, value)| {
-                push_string(out, key);
-                out.push(':');
-                push_value(out, value, depth - 1);
-            });
+            push_list(
+                out,
+                ["{", "}"],
+                members.unique_by(|member| member.0),
+                |out, (key, value)| {
+                    push_string(out, key);
+                    out.push(':');
+                    push_value(out, value, depth - 1);
+                },
+            );
         }
         _ => out.push_str("null"),
     }
