@@ -199,10 +199,13 @@ fn keys_may_rotate_and_their_provider_may_be_down() {
     await_status(&cluster, &by_new, 200);
     assert!(await_status(&cluster, &by_old, 401).contains("does not publish"));
 
+    let forged = Signer::new("new").sign(&provider.claims(&["sre"]));
     let began = std::time::Instant::now();
     let before = provider.fetches.load(SeqCst);
     std::thread::scope(|scope| {
-        (0..30).for_each(|_| drop(scope.spawn(|| await_status(&cluster, &by_unknown, 401))));
+        for token in [&by_unknown, &forged].repeat(30) {
+            scope.spawn(|| (0..3).for_each(|_| drop(await_status(&cluster, token, 401))));
+        }
     });
     let fetches = provider.fetches.load(SeqCst) - before;
     assert!(fetches as u64 <= 2 + began.elapsed().as_secs(), "{fetches} fetches");
