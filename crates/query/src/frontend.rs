@@ -131,6 +131,7 @@ async fn govern(
         path if path.starts_with("/loki/") => "loki",
         path if path.starts_with("/api/v1/") || path == "/federate" => "prometheus",
         path if path.starts_with("/jaeger/") => "jaeger",
+        path if path.starts_with("/scan/") => "scan",
         _ => "tempo",
     };
     let wants_stats = request.headers().contains_key(STATS_HEADER);

@@ -4,7 +4,7 @@
 //! all queries. So rights, limits, admission and the deadline hold for each, and one that meets a
 //! failover or a busy node is simply asked for again. The footer comes only after the last part.
 
-use std::{collections::VecDeque, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 use axum::{
     Extension, Router,
@@ -15,15 +15,16 @@ use axum::{
     routing::get,
 };
 use bytes::Bytes;
-use futures::{StreamExt, stream};
+use futures::{future::select_all, stream};
 use tokio::{
-    sync::{OwnedSemaphorePermit, Semaphore},
-    time::{Instant, sleep},
+    sync::{OwnedSemaphorePermit, Semaphore, mpsc},
+    time::{Instant, sleep, timeout},
 };
 use tokio_util::task::AbortOnDropHandle;
 use tower::ServiceExt;
 use treering_core::{
-    Confinement, Error, KeySet, Query, Result, Signal, Tenant, TimeRange, Timestamp, wire,
+    Confinement, Error, KeySet, Query, Result, Signal, Tenant, TimeRange, Timestamp,
+    budget::Budget, wire,
 };
 use treering_engine::{Backend, Scope};
 use treering_eval::http::{Params, now, status};
@@ -48,9 +49,11 @@ const MAX_DAYS: i64 = 400;
 /// These two bound the pages that a node holds for its clients.
 const PARTS_AT_ONCE: usize = 8;
 const MAX_SCANS: usize = 16;
-/// A part that gets 503 is asked for again, for this long.
+/// A scan waits this long for a part that gets 503, and for a client that reads nothing.
 const PATIENCE: Duration = Duration::from_secs(120);
 const RETRY_GAP: Duration = Duration::from_secs(1);
+/// A page is handed on in such pieces, so that a slow client is not taken for a stalled one.
+const PIECE_BYTES: usize = 256 << 10;
 /// An error makes the server drop what it has not yet sent, such as the cause.
 const TIME_TO_SEND_CAUSE: Duration = Duration::from_millis(200);
 
@@ -75,16 +78,18 @@ struct Scans {
     /// Has the same paths, and answers for one part.
     parts: Router,
     places: Arc<Semaphore>,
+    budget: Budget,
 }
 
 pub fn routes(
     backend: Arc<dyn Backend>,
+    budget: Budget,
     access: &Access,
     govern: impl Fn(Router) -> Router,
 ) -> Router {
     let parts = PATHS.iter().fold(Router::new(), |all, (path, _)| all.route(path, get(run_part)));
     let parts = access.require_for_queries(govern(parts.with_state(backend))).with_state(());
-    let scans = Scans { parts, places: Arc::new(Semaphore::new(MAX_SCANS)) };
+    let scans = Scans { parts, places: Arc::new(Semaphore::new(MAX_SCANS)), budget };
     let routes = PATHS.iter().fold(Router::new(), |all, &(path, signal)| {
         all.route(path, get(begin).layer(Extension(signal)))
     });
@@ -187,13 +192,21 @@ impl Asking {
     }
 }
 
+/// A part that has been asked for, and is not yet in the file.
+struct Running {
+    part: Part,
+    found: AbortOnDropHandle<Result<Found, Denial>>,
+}
+
 struct Scan {
     asking: Arc<Asking>,
     /// The next is last, so that a part's pieces go before further windows are measured.
     pending: Vec<Part>,
-    running: VecDeque<AbortOnDropHandle<Result<Found, Denial>>>,
+    running: Vec<Running>,
+    parts_at_once: usize,
     /// `None` once the footer is out.
     file: Option<Joiner<Vec<u8>>>,
+    budget: Budget,
     _place: OwnedSemaphorePermit,
 }
 
@@ -202,22 +215,84 @@ impl Scan {
     async fn next(&mut self) -> Result<Option<Bytes>, Denial> {
         let Some(file) = &mut self.file else { return Ok(None) };
         while file.out().is_empty() {
-            while self.running.len() < PARTS_AT_ONCE
+            while self.running.len() < self.parts_at_once
                 && let Some(part) = self.pending.pop()
             {
-                let task = tokio::spawn(self.asking.clone().ask(part));
-                self.running.push_back(AbortOnDropHandle::new(task));
+                let task = tokio::spawn(self.asking.clone().ask(part.clone()));
+                self.running.push(Running { part, found: AbortOnDropHandle::new(task) });
             }
-            let Some(oldest) = self.running.pop_front() else {
+            if self.running.is_empty() {
                 metrics::counter!("treering_scanned_rows_total").increment(file.rows());
                 let footer = self.file.take().map(Joiner::finish).transpose().map_err(denial)?;
                 return Ok(footer.map(Bytes::from));
-            };
-            let found = oldest.await.map_err(|error| denial(error.into()))??;
+            }
+            // Were they taken in order, finished pages could hold the memory that the first one lacks.
+            let (found, position, _) =
+                select_all(self.running.iter_mut().map(|running| &mut running.found)).await;
+            self.running.remove(position);
+            let found = found.map_err(|error| denial(error.into()))??;
             self.pending.extend(found.parts.into_iter().rev());
             found.pages.iter().try_for_each(|page| file.append(page)).map_err(denial)?;
         }
         Ok(Some(std::mem::take(file.out()).into()))
+    }
+
+    /// Sends the whole file, of which `unsent` is the beginning.
+    async fn send(mut self, mut unsent: Bytes, client: mpsc::Sender<Bytes>) -> Result<(), Denial> {
+        let mut last_read_at = Instant::now();
+        let mut page_began_at = last_read_at;
+        loop {
+            if unsent.is_empty() {
+                let Some(bytes) = self.next().await? else { return Ok(()) };
+                unsent = bytes;
+                last_read_at = Instant::now();
+                page_began_at = last_read_at;
+            }
+            // Pages that wait for a slow client count as queries' memory, which dashboards need.
+            if page_began_at.elapsed() >= RETRY_GAP && self.budget.is_short_of_memory() {
+                self.give_way();
+            }
+            if let Ok(Ok(room)) = timeout(RETRY_GAP, client.reserve()).await {
+                room.send(unsent.split_to(PIECE_BYTES.min(unsent.len())));
+                last_read_at = Instant::now();
+            } else if client.is_closed() || last_read_at.elapsed() > PATIENCE {
+                return Err((StatusCode::REQUEST_TIMEOUT, "its client has stopped reading".into()));
+            }
+        }
+    }
+
+    /// Frees the pages that were read ahead, to be asked for again, and reads less far ahead from now on.
+    fn give_way(&mut self) {
+        if !self.running.is_empty() {
+            self.pending.extend(self.running.drain(..).map(|running| running.part));
+            self.parts_at_once = self.parts_at_once.div_ceil(2);
+        }
+    }
+}
+
+/// A reply's body, in the steps that it takes.
+enum Sending {
+    File { pieces: mpsc::Receiver<Bytes>, outcome: AbortOnDropHandle<Result<(), Denial>> },
+    CutOff { cause: String },
+}
+
+impl Sending {
+    async fn step(self) -> Result<Option<(Bytes, Self)>, String> {
+        let (mut pieces, outcome) = match self {
+            Self::File { pieces, outcome } => (pieces, outcome),
+            Self::CutOff { cause } => {
+                sleep(TIME_TO_SEND_CAUSE).await;
+                return Err(cause);
+            }
+        };
+        if let Some(piece) = pieces.recv().await {
+            return Ok(Some((piece, Self::File { pieces, outcome })));
+        }
+        let outcome = outcome.await.unwrap_or_else(|error| Err(denial(error.into())));
+        let Err((status, cause)) = outcome else { return Ok(None) };
+        tracing::warn!(%status, cause, "a scan failed midway");
+        metrics::counter!("treering_scans_cut_off_total").increment(1);
+        Ok(Some((format!("{FAILURE_MARK}{cause}\n").into(), Self::CutOff { cause })))
     }
 }
 
@@ -264,27 +339,18 @@ async fn begin(
     let mut scan = Scan {
         asking: Arc::new(asking),
         pending: windows(signal, time).rev().map(|time| Part::of(KeySet::all(), time)).collect(),
-        running: VecDeque::new(),
+        running: Vec::new(),
+        parts_at_once: PARTS_AT_ONCE,
+        budget: scans.budget,
         file: Some(Joiner::new(Vec::new(), columns).map_err(denial)?),
         _place,
     };
     // So that a scan which cannot begin gets its status.
-    let first = scan.next().await?;
-    let rest = stream::unfold(Ok::<_, String>(scan), async |state| match state {
-        Ok(mut scan) => match scan.next().await {
-            Ok(bytes) => Some((Ok(bytes?), Ok(scan))),
-            Err((status, cause)) => {
-                tracing::warn!(%status, cause, "a scan failed midway");
-                metrics::counter!("treering_scans_cut_off_total").increment(1);
-                Some((Ok(format!("{FAILURE_MARK}{cause}\n").into()), Err(cause)))
-            }
-        },
-        Err(cause) => {
-            sleep(TIME_TO_SEND_CAUSE).await;
-            Some((Err(cause.clone()), Err(cause)))
-        }
-    });
-    Ok(reply(Body::from_stream(stream::iter(first.map(Ok)).chain(rest))))
+    let first = scan.next().await?.unwrap_or_default();
+    let (client, pieces) = mpsc::channel(1);
+    let outcome = AbortOnDropHandle::new(tokio::spawn(scan.send(first, client)));
+    let body = stream::try_unfold(Sending::File { pieces, outcome }, Sending::step);
+    Ok(reply(Body::from_stream(body)))
 }
 
 fn read_params(params: &Params, signal: Signal) -> Result<(Columns, TimeRange)> {

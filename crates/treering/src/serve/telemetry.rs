@@ -175,7 +175,7 @@ fn start_at_zero() {
             _ = counter!("treering_denied_requests_total", "right" => right, "status" => status);
         }
     }
-    for api in ["prometheus", "loki", "tempo", "jaeger"] {
+    for api in ["prometheus", "loki", "tempo", "jaeger", "scan"] {
         for status in ["200", "499", "503"] {
             _ = histogram!("treering_query_duration_seconds", "api" => api, "status" => status);
         }

@@ -1,6 +1,6 @@
 //! `/scan`: each record once, as the query APIs show it, or else a file that no reader takes.
 
-use std::{collections::BTreeMap, io::Read, process::Command};
+use std::{collections::BTreeMap, io::Read, process::Command, time::Duration};
 
 use bytes::Bytes;
 use parquet::{
@@ -8,12 +8,16 @@ use parquet::{
     record::Field,
 };
 use rand::{Rng, SeedableRng, rngs::StdRng};
-use reqwest::blocking::RequestBuilder;
+use reqwest::blocking::{RequestBuilder, Response};
+use rustix::process::Signal;
 use serde_json::{Value, json};
 
 use crate::{
     cutovers::cut_over,
-    harness::{Cluster, HTTP, TREERING, counter, eventually, now_millis, promql, write_file},
+    harness::{
+        Cluster, HTTP, TREERING, client, counter, eventually, now_millis, promql, signal, skip,
+        stand_in, write_file,
+    },
     rights::set_store_latency,
     senders::{deliver, loki_push, nanos, otlp_spans, remote_write, series, span},
 };
@@ -213,6 +217,118 @@ fn a_bad_scan_is_told_why_and_an_empty_one_is_a_file() {
     assert_eq!(head.headers().get("content-length"), None);
 }
 
+const DUMPS: usize = 40 * 16;
+
+/// Writes more than the sockets and the parts in flight hold, so that a scan must wait for its reader.
+/// Returns the lines' times.
+fn write_dumps(url: &str) -> [i64; 2] {
+    let end = now_millis();
+    let start = end - 40 * HOUR_MS;
+    let rng = &mut StdRng::seed_from_u64(6);
+    for hour in 0..40 {
+        let streams = (0..16).map(|pod| {
+            let text = (0..6250).map(|_| format!("{:016x}", rng.random::<u64>()));
+            let line = json!([nanos(start + hour * HOUR_MS + pod), String::from_iter(text)]);
+            json!({"stream": {"service_name": format!("dump-{pod}")}, "values": [line]})
+        });
+        assert_eq!(deliver(loki_push(url, streams.collect()).bearer_auth("first")).0, 204);
+    }
+    [start, end]
+}
+
+fn assert_has_each_dump_once(reply: Response) {
+    let (mut rows, _) = rows_of(reply.bytes().unwrap());
+    assert_eq!(rows.len(), DUMPS);
+    rows.dedup();
+    assert_eq!(rows.len(), DUMPS);
+}
+
+#[test]
+fn a_scan_outlasts_a_killed_writer_and_one_whose_sender_is_killed_is_no_file() {
+    let cluster = Cluster::start(3, &[]);
+    set_store_latency(&cluster, "0ms");
+    let times = write_dumps(cluster.url(0));
+    let [through_survivor, mut through_victim] =
+        [0, 1].map(|node| request(cluster.url(node), "logs", times).send().unwrap());
+    assert_eq!([through_survivor.status(), through_victim.status()], [200, 200]);
+    signal(cluster.nodes[1].pid, Signal::KILL);
+    assert_has_each_dump_once(through_survivor);
+    let mut received = Vec::new();
+    assert!(through_victim.read_to_end(&mut received).is_err());
+    assert!(received.starts_with(b"PAR1"));
+    assert!(SerializedFileReader::new(Bytes::from(received)).is_err());
+}
+
+#[test]
+fn scans_whose_clients_pause_give_up_the_memory_of_queries_and_then_go_on() {
+    const QUERY_BYTES: u64 = 100 << 20;
+    let cluster = Cluster::start(1, &[("TREERING_MEMORY", "500MiB")]);
+    set_store_latency(&cluster, "0ms");
+    let url = cluster.url(0);
+    let times = write_dumps(url);
+    let paused = Vec::from_iter((0..8).map(|_| request(url, "logs", times).send().unwrap()));
+    let mut calm_looks = 0;
+    eventually("queries to hold under half of their memory, and to stay so", || {
+        std::thread::sleep(Duration::from_millis(100));
+        let is_calm = counter(url, "treering_query_memory_bytes") <= QUERY_BYTES / 2;
+        calm_looks = if is_calm { calm_looks + 1 } else { 0 };
+        (calm_looks > 20).then_some(())
+    });
+    paused.into_iter().for_each(assert_has_each_dump_once);
+}
+
+#[test]
+fn duckdb_joins_scans_by_their_urls_and_fails_on_one_that_is_cut_off() {
+    let Some(duckdb) = client("duckdb") else { return };
+    let Ok(httpfs) = std::env::var("DUCKDB_HTTPFS") else { return skip("DuckDB's httpfs") };
+    let dir = tempfile::tempdir().unwrap();
+    let credential =
+        "[[credential]]\ntoken = 'key'\ntenants = ['shop']\nrights = ['read', 'write']";
+    let file = write_file(dir.path(), "credentials.toml", credential);
+    let cluster = Cluster::start_in(dir, 2, &[("TREERING_CREDENTIALS", &file)]);
+    let url = cluster.url(0);
+    let start = now_millis() - 2 * HOUR_MS;
+    let minutes = Vec::from_iter((1..=90).map(|minute| (minute, start + minute * 60_000)));
+    let spans = minutes.iter().map(|&(minute, millis)| span("cart", minute as u128, millis));
+    let lines = minutes.iter().map(|&(minute, millis)| {
+        json!([nanos(millis), minute.to_string(), {"trace_id": format!("{:032x}", 2 * minute)}])
+    });
+    let samples = Vec::from_iter(minutes.iter().map(|&(minute, millis)| (millis, minute as f64)));
+    for request in [
+        otlp_spans(url, spans.collect()),
+        loki_push(url, json!([{"stream": {"app": "cart"}, "values": Vec::from_iter(lines)}])),
+        remote_write(url, vec![series(&[("__name__", "load")], &samples)]),
+    ] {
+        assert!(deliver(request.bearer_auth("key").header("X-Scope-OrgID", "shop")).0 < 300);
+    }
+    let sql = |query: String| {
+        let headers = "map {'X-Scope-OrgID': 'shop', 'Authorization': 'Bearer key'}";
+        let text = format!(
+            "set autoinstall_known_extensions = false; load '{httpfs}';
+             create secret (type http, extra_http_headers {headers}); {query}"
+        );
+        Command::new(&duckdb).args(["-list", "-noheader", "-c", &text]).output().unwrap()
+    };
+    let scan =
+        |signal| format!("'{}/scan/{signal}.parquet?start={}'", cluster.url(1), start / 1000);
+    let [logs, traces, metrics] = ["logs", "traces", "metrics"].map(scan);
+    let said = sql(format!(
+        "select count(*), max(line::int), (select sum(value) from {metrics})
+         from {logs} semi join {traces} on trace_id = (metadata->>'trace_id')"
+    ));
+    let stdout = String::from_utf8_lossy(&said.stdout);
+    assert_eq!(stdout, "true\n45|45|4095.0\n", "{}", String::from_utf8_lossy(&said.stderr));
+
+    let whole = request(url, "logs", [start, now_millis()]).bearer_auth("key");
+    let whole = whole.header("X-Scope-OrgID", "shop").send().unwrap().bytes().unwrap();
+    let cut_off = async move || {
+        let pieces = [Ok(whole.slice(..whole.len() / 2)), Err("the node has died")];
+        axum::body::Body::from_stream(futures::stream::iter(pieces))
+    };
+    let (_serving, broken) = stand_in(axum::Router::new().fallback(cut_off));
+    assert!(!sql(format!("from '{broken}/scan/logs.parquet'")).status.success());
+}
+
 #[test]
 fn a_scan_that_loses_its_right_midway_is_cut_off_and_is_no_file() {
     let dir = tempfile::tempdir().unwrap();
@@ -222,18 +338,7 @@ fn a_scan_that_loses_its_right_midway_is_cut_off_and_is_no_file() {
     let file = write_file(dir.path(), "credentials.toml", &credential("first"));
     let cluster = Cluster::start_in(dir, 1, &[("TREERING_CREDENTIALS", &file)]);
     let url = cluster.url(0);
-    let end = now_millis();
-    let start = end - 40 * HOUR_MS;
-    let rng = &mut StdRng::seed_from_u64(6);
-    // More than the sockets and the parts in flight hold, so that the scan must wait for its reader.
-    for hour in 0..40 {
-        let lines = (0..16).map(|at| {
-            let text = (0..6250).map(|_| format!("{:016x}", rng.random::<u64>()));
-            json!([nanos(start + hour * HOUR_MS + at), String::from_iter(text)])
-        });
-        let streams = json!([{"stream": {"app": "dump"}, "values": Vec::from_iter(lines)}]);
-        assert_eq!(deliver(loki_push(url, streams).bearer_auth("first")).0, 204);
-    }
+    let [start, end] = write_dumps(url);
     let mut reply = request(url, "logs", [start, end]).bearer_auth("first").send().unwrap();
     assert_eq!(reply.status(), 200);
     std::fs::write(&file, credential("second")).unwrap();
@@ -248,7 +353,7 @@ fn a_scan_that_loses_its_right_midway_is_cut_off_and_is_no_file() {
 
 #[test]
 fn an_export_keeps_no_reply_that_a_proxy_has_cut_short() {
-    let (_serving, url) = crate::harness::stand_in(axum::Router::new().fallback("PAR1 and a page"));
+    let (_serving, url) = stand_in(axum::Router::new().fallback("PAR1 and a page"));
     let dir = tempfile::tempdir().unwrap();
     let start = (now_millis() / 1000 - 5).to_string();
     let mut export = Command::new(TREERING);
