@@ -1,5 +1,6 @@
 //! The Prometheus query API.
 
+mod cardinality;
 mod claims;
 mod federate;
 mod internal;
@@ -77,6 +78,11 @@ pub fn router(backend: Arc<dyn Backend>) -> Router {
         .route("/api/v1/metadata", get(internal::metadata))
         .route("/api/v1/query_exemplars", get(internal::exemplars).post(internal::exemplars))
         .route("/api/v1/status/tsdb", get(tsdb::status))
+        .route("/api/v1/cardinality/label_names", get(cardinality::names).post(cardinality::names))
+        .route(
+            "/api/v1/cardinality/label_values",
+            get(cardinality::values).post(cardinality::values),
+        )
         .route("/api/v1/status/buildinfo", fixed(build))
         .with_state(backend)
 }

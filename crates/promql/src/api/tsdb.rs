@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 
 use itertools::Itertools;
 use serde_json::{Value, json};
-use treering_core::{METRIC_NAME, TimeRange, Timestamp};
+use treering_core::{METRIC_NAME, Result, TimeRange, Timestamp};
 use treering_eval::http::now;
 
 use super::{
@@ -14,7 +14,7 @@ use super::{
 use crate::scan::{Cardinality, Lookup, Task};
 
 /// A series counts if it has a sample this recently, as in an instant query.
-const ACTIVE_MS: i64 = 300_000;
+pub(super) const ACTIVE_MS: i64 = 300_000;
 const DEFAULT_LIMIT: usize = 10;
 
 pub(super) async fn status(call: Call) -> Result<Reply, Failure> {
@@ -25,14 +25,7 @@ pub(super) async fn status(call: Call) -> Result<Reply, Failure> {
     if lookup.selectors.len() > 1 {
         return Err(invalid("match[]", "give at most one selector").into());
     }
-    let task = Task::Cardinality(lookup);
-    let weigh = |counts: &mut Cardinality| counts.memory_bytes();
-    let mut shards = task.scatter(&*call.backend, &call.query, weigh).await?.into_iter();
-    let mut all = shards.next().unwrap_or_default();
-    for shard in shards {
-        shard.pairs().for_each(|(name, value, series)| _ = all.add(name, value, series));
-        tokio::task::yield_now().await;
-    }
+    let all = count(&call, lookup).await?;
 
     let limit = call.params.number("limit")?.filter(|&limit| limit > 0).unwrap_or(DEFAULT_LIMIT);
     let metrics = || all.pairs().filter(|pair| pair.0 == METRIC_NAME);
@@ -42,7 +35,7 @@ pub(super) async fn status(call: Call) -> Result<Reply, Failure> {
     });
     Ok(Reply::of(&json!({
         "headStats": {
-            "numSeries": metrics().map(|pair| pair.2).sum::<u64>(),
+            "numSeries": all.series(),
             "numLabelPairs": all.pairs().count(),
             "chunkCount": 0,
             "minTime": start,
@@ -55,6 +48,19 @@ pub(super) async fn status(call: Call) -> Result<Reply, Failure> {
         "seriesCountByLabelValuePair":
             top(limit, all.pairs().map(|(name, value, series)| ([name, value], series))),
     })))
+}
+
+/// Adds up the counts of all shards.
+pub(super) async fn count(call: &Call, lookup: Lookup) -> Result<Cardinality> {
+    let task = Task::Cardinality(lookup);
+    let weigh = |counts: &mut Cardinality| counts.memory_bytes();
+    let mut shards = task.scatter(&*call.backend, &call.query, weigh).await?.into_iter();
+    let mut all = shards.next().unwrap_or_default();
+    for shard in shards {
+        shard.pairs().for_each(|(name, value, series)| _ = all.add(name, value, series));
+        tokio::task::yield_now().await;
+    }
+    Ok(all)
 }
 
 /// Each is a name, with a value unless that is empty.

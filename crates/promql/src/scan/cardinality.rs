@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, HashMap};
 
 use futures::TryStreamExt;
 use serde::{Deserialize, Serialize};
-use treering_core::Result;
+use treering_core::{METRIC_NAME, Result};
 use treering_engine::Shard;
 use treering_metrics::{self as metrics, Needs};
 
@@ -32,6 +32,10 @@ impl Cardinality {
         self.0.iter().flat_map(|(name, values)| {
             values.iter().map(move |(value, count)| (name.as_str(), &**value, *count))
         })
+    }
+
+    pub fn series(&self) -> u64 {
+        self.0.get(METRIC_NAME).map_or(0, |names| names.values().sum())
     }
 
     pub fn memory_bytes(&self) -> usize {

@@ -161,6 +161,8 @@ const PROBES: &[&str] = &[
     "/api/v1/metadata?",
     "/api/v1/query_exemplars?query=requests_total",
     "/api/v1/status/tsdb?limit=100",
+    "/api/v1/cardinality/label_names?",
+    "/api/v1/cardinality/label_values?label_names[]=who&selector={who=~\".*-api\"}",
     "/federate?match[]=requests_total",
     "/span-metrics/api/v1/query?query=sum by (service) (increase(traces_spanmetrics_calls_total[2m]))",
     "/span-metrics/api/v1/query_range?query=sum(increase(traces_spanmetrics_calls_total[1m]))&step=60",

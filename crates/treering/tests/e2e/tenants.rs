@@ -112,6 +112,40 @@ fn any_node_tells_each_tenants_use_and_who_was_refused() {
     );
     let narrowed = get_json(url, "/api/v1/status/tsdb", &[("match[]", "rare")]);
     assert_eq!(narrowed["data"]["headStats"]["numSeries"], 100);
+    assert_mimirs_cardinality(url);
+}
+
+/// For 300 series of `common` and 100 of `rare`, each with one job and a pod to itself.
+fn assert_mimirs_cardinality(url: &str) {
+    let path = "/prometheus/api/v1/cardinality";
+    assert_eq!(
+        get_json(url, &format!("{path}/label_names"), &[("limit", "2")]),
+        json!({"label_values_count_total": 403, "label_names_count": 3, "cardinality": [
+            {"label_name": "pod", "label_values_count": 400},
+            {"label_name": "__name__", "label_values_count": 2},
+        ]})
+    );
+    let values = |name, value| {
+        let names = ["job", "absent", "__name__", "job"].map(|name| ("label_names[]", name));
+        get_json(url, &format!("{path}/label_values"), &[&names[..], &[(name, value)]].concat())
+    };
+    let label = |name, values: u64, series: u64, (top, top_series): (&str, u64)| {
+        json!({"label_name": name, "label_values_count": values, "series_count": series,
+               "cardinality": [{"label_value": top, "series_count": top_series}]})
+    };
+    let labels = [label("__name__", 2, 400, ("common", 300)), label("job", 1, 400, ("a", 400))];
+    assert_eq!(values("limit", "1"), json!({"series_count_total": 400, "labels": labels}));
+    let labels = [label("__name__", 1, 100, ("rare", 100)), label("job", 1, 100, ("a", 100))];
+    assert_eq!(values("selector", "rare"), json!({"series_count_total": 400, "labels": labels}));
+    for (request, cause) in [
+        ("label_values", "label_names[]"),
+        ("label_names?limit=501", "at most 500"),
+        ("label_names?count_method=all", "inmemory or active"),
+        ("label_names?selector=sum(up)", "selector"),
+    ] {
+        let (status, reply) = deliver(HTTP.get(format!("{url}{path}/{request}")));
+        assert!(status == 400 && reply.contains(cause), "{request}: {status} {reply}");
+    }
 }
 
 #[test]
