@@ -251,9 +251,10 @@ fn a_scan_outlasts_a_killed_writer_and_one_whose_sender_is_killed_is_no_file() {
     let [through_survivor, mut through_victim] =
         [0, 1].map(|node| request(cluster.url(node), "logs", times).send().unwrap());
     assert_eq!([through_survivor.status(), through_victim.status()], [200, 200]);
+    let mut received = vec![0; 1 << 20];
+    through_victim.read_exact(&mut received).unwrap();
     signal(cluster.nodes[1].pid, Signal::KILL);
     assert_has_each_dump_once(through_survivor);
-    let mut received = Vec::new();
     assert!(through_victim.read_to_end(&mut received).is_err());
     assert!(received.starts_with(b"PAR1"));
     assert!(SerializedFileReader::new(Bytes::from(received)).is_err());
@@ -289,7 +290,7 @@ fn duckdb_joins_scans_by_their_urls_and_fails_on_one_that_is_cut_off() {
     let url = cluster.url(0);
     let start = now_millis() - 2 * HOUR_MS;
     let minutes = Vec::from_iter((1..=90).map(|minute| (minute, start + minute * 60_000)));
-    let spans = minutes.iter().map(|&(minute, millis)| span("cart", minute as u128, millis));
+    let spans = minutes.iter().map(|&(minute, millis)| span("cart", minute as u64, millis));
     let lines = minutes.iter().map(|&(minute, millis)| {
         json!([nanos(millis), minute.to_string(), {"trace_id": format!("{:032x}", 2 * minute)}])
     });
@@ -305,7 +306,7 @@ fn duckdb_joins_scans_by_their_urls_and_fails_on_one_that_is_cut_off() {
         let headers = "map {'X-Scope-OrgID': 'shop', 'Authorization': 'Bearer key'}";
         let text = format!(
             "set autoinstall_known_extensions = false; load '{httpfs}';
-             create secret (type http, extra_http_headers {headers}); {query}"
+             create secret (type http, scope 'http://127.0.0.1', extra_http_headers {headers}); {query}"
         );
         Command::new(&duckdb).args(["-list", "-noheader", "-c", &text]).output().unwrap()
     };
