@@ -448,6 +448,7 @@ impl State {
             false => Name::Whole(self.series.id(slot)),
         };
         out.record.sample(name, time_ms, sample);
+        self.note_unmet(slot, time_ms, sample);
         let tail = self.active.append(&mut self.series, slot, time_ms, sample);
         out.staged.push(Staged { slot, tail });
     }
@@ -594,13 +595,23 @@ impl State {
     /// The unflushed samples, durable or not, that one series has at the times of its late rows.
     fn held(&self, late: &[Late], all: &Generations) -> Vec<(i64, Sample)> {
         let is_late = |ms: i64| late.binary_search_by_key(&ms, |late| late.time_ms).is_ok();
+        self.unflushed_samples(late[0].slot, is_late, all)
+    }
+
+    /// One series' unflushed samples, durable or not, at some times, in their order.
+    pub(super) fn unflushed_samples(
+        &self,
+        slot: u32,
+        is_wanted: impl Fn(i64) -> bool + Copy,
+        all: &Generations,
+    ) -> Vec<(i64, Sample)> {
         let frozen = all.frozen.as_ref().and_then(|frozen| {
-            Some((&frozen.chunks, frozen.chunks.reader().find(self.series.id(late[0].slot))?))
+            Some((&frozen.chunks, frozen.chunks.reader().find(self.series.id(slot))?))
         });
-        let active = (&all.active.chunks, self.series.tail(late[0].slot));
+        let active = (&all.active.chunks, self.series.tail(slot));
         let both = frozen.into_iter().chain([active]);
         let mut held =
-            Vec::from_iter(both.flat_map(|(chunks, tail)| chunks.samples(tail, is_late)));
+            Vec::from_iter(both.flat_map(|(chunks, tail)| chunks.samples(tail, is_wanted)));
         held.sort_unstable_by_key(|(time_ms, _)| *time_ms);
         held
     }

@@ -108,6 +108,9 @@ impl State {
             return false;
         }
         let Some(last) = self.last_sample(rival) else {
+            if self.is_silent_from(rival, time_ms.saturating_sub(LOOKBACK_MS)) {
+                return false;
+            }
             // The rival was only seeded, or its last sample is in a lost file, so its newest time is
             // only a bound. A sender that began after it has succeeded it.
             let has_succeeded =

@@ -168,7 +168,7 @@ impl SampleTable {
             match progress {
                 Progress::Done(outcome) => break (outcome, applied),
                 Progress::Asking(survey) if survey.questions.is_empty() => {
-                    self.read_last_samples(survey.unmet).await?;
+                    self.read_last_samples(*survey).await?;
                 }
                 Progress::Asking(survey) => self.search_pasts(*survey, &mut findings).await?,
                 Progress::Unsure(lookup) => {

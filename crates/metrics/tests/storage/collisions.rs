@@ -15,12 +15,12 @@ const MINUTE: i64 = 60_000;
 const HOUR: i64 = 60 * MINUTE;
 const START: i64 = 100 * HOUR;
 
-fn of_user(user: u32) -> Variant {
+pub fn of_user(user: u32) -> Variant {
     let source = Source::of(&labels(&format!("hits,user={user}")), &labels("hits"));
     Variant { source, ..Variant::NONE }
 }
 
-fn batch_of(samples: &[(Variant, i64, f64)]) -> SampleBatch {
+pub fn batch_of(samples: &[(Variant, i64, f64)]) -> SampleBatch {
     let mut batch = SampleBatch::new(&Tenant::default());
     for &(variant, time_ms, value) in samples {
         batch.variant(labels("hits").iter(), variant);

@@ -19,6 +19,7 @@ mod model;
 mod pairs;
 mod reading;
 mod revisions;
+mod rivals;
 mod seeds;
 mod together;
 mod unchecked;
