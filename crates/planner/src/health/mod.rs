@@ -9,7 +9,11 @@ mod evidence;
 
 use std::{collections::BTreeMap, time::Duration};
 
-use treering_map::{Cordon, Map, MemberId, health::Probe, timers::FRESH_FOR};
+use treering_map::{
+    Cordon, Map, MemberId,
+    health::Probe,
+    timers::{FRESH_FOR, MOST_STRETCH, WRITE_DEADLINE},
+};
 
 /// A member's longest delay counts against its being a control for one to two of these. So the last
 /// to recover from an outage is not compared with the first.
@@ -188,8 +192,11 @@ impl Health {
                 let are_enough = known.len() > 1;
                 median(known).filter(|_| are_enough).map(|median| median * 5 / 4)
             }
-            // If every member's map has lately been stale, none works, and the best is merely lucky.
-            Check::Polls if read.clone().all(|age| age > FRESH_FOR) => read.max(),
+            // If every member's map has lately been stale, the best may merely be lucky. A member is then
+            // late only once it has waited for longer than any write would.
+            Check::Polls if read.clone().all(|age| age > FRESH_FOR) => {
+                read.min().map(|best| WRITE_DEADLINE.mul_f32(MOST_STRETCH).max(best * 2))
+            }
             _ => read.min().filter(|_| readings.len() > 1).map(|best| best * 2),
         };
         usual.unwrap_or_default()

@@ -40,3 +40,22 @@ fn after_a_relapse_it_is_ready_as_soon_as_before_and_waits_longer_for_databases(
     }
     assert_eq!(bench.probe(0, 22), (false, true));
 }
+
+#[test]
+fn on_a_store_that_takes_seconds_only_a_member_that_cannot_read_the_map_is_cordoned() {
+    let mut bench = Bench::with_members(3);
+    let cut_at = bench.now + seconds(30);
+    bench.adjust = Box::new(move |_, beat| {
+        let usual = [3200, 7800, 6000].map(Duration::from_millis)[beat.from.0 as usize];
+        let cut_for = beat.sent_at.saturating_sub(cut_at);
+        beat.map_age = if beat.from == SUSPECT { usual + cut_for } else { usual };
+    });
+    let cordoned = |bench: &Bench| {
+        let members = bench.map().members.iter();
+        Vec::from_iter(members.filter(|(_, member)| member.cordon.is_some()).map(|(&id, _)| id))
+    };
+    bench.run(seconds(30));
+    assert_eq!(cordoned(&bench), []);
+    bench.run(seconds(30));
+    assert_eq!(cordoned(&bench), [SUSPECT]);
+}
