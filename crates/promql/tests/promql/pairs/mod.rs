@@ -188,8 +188,10 @@ async fn number(local: &Local, text: &str, window: &Range<i64>) -> f64 {
 
 /// Half have right clocks, and in the others each is up to 90 s wrong.
 fn worlds(count: u64) -> impl Iterator<Item = (u64, World)> {
-    let count = std::env::var("PAIRS").map_or(count, |text| text.parse().unwrap());
-    (0..count).map(|seed| (seed, World::generate(seed, seed as i64 % 2 * 90_000)))
+    let setting = |name, usual| std::env::var(name).map_or(usual, |text| text.parse().unwrap());
+    let first = setting("FIRST_PAIR", 0);
+    let seeds = first..first + setting("PAIRS", count);
+    seeds.map(|seed| (seed, World::generate(seed, seed as i64 % 2 * 90_000)))
 }
 
 #[tokio::test]
