@@ -5,13 +5,13 @@
 //! databases of that time judge the row first. Each hands its verdicts on to the next, which may have
 //! seen the holder end. A series that was seeded, and has no rival, is never asked about.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use futures::future::try_join_all;
 use tokio::time::Instant;
 use treering_core::{
-    Batch, DatabaseId, Reason, Result, TimeRange, Timestamp, nanos, relabel::SOURCE_HOLD,
+    Batch, DatabaseId, Key, Reason, Result, TimeRange, Timestamp, nanos, relabel::SOURCE_HOLD,
 };
 use treering_engine::Rivalry;
 use treering_map::Map;
@@ -29,6 +29,15 @@ pub(super) fn earlier_epochs(map: &Map, batch: &dyn Batch, part: &Part<'_>) -> V
     epochs.filter(|&index| map.epochs[index].id < part.database.epoch).collect()
 }
 
+/// The positions and keys of the rows that share a key with one whose labels the owner wants. Those are all
+/// rows of its series, and of its rivals.
+fn in_doubt(batch: &dyn Batch, part: &Part<'_>) -> Vec<(u32, Key)> {
+    let keys = part.rows.iter().map(|&row| batch.places()[row as usize].0);
+    let rows = Vec::from_iter((0..).zip(keys));
+    let wanted = BTreeSet::from_iter(part.complete.iter().map(|&at| rows[at as usize].1));
+    rows.into_iter().filter(|(_, key)| wanted.contains(key)).collect()
+}
+
 impl Gateway {
     /// Adds to a part, which has just been given labels, the verdicts of earlier epochs.
     pub(super) async fn add_rivals(
@@ -38,13 +47,17 @@ impl Gateway {
         deadline: Instant,
     ) -> Result<()> {
         let map = self.cx.view.map();
+        let epochs = earlier_epochs(&map, batch, part);
+        if epochs.is_empty() {
+            return Ok(());
+        }
+        let in_doubt = in_doubt(batch, part);
         // Positions in the part.
         let mut taken = Vec::new();
-        for index in earlier_epochs(&map, batch, part) {
+        for index in epochs {
             let epoch = &map.epochs[index];
             let mut by_range = BTreeMap::<_, Vec<_>>::new();
-            for (position, &row) in (0..).zip(&*part.rows) {
-                let (key, _) = batch.places()[row as usize];
+            for &(position, key) in &in_doubt {
                 by_range.entry(epoch.range_of(key) as u32).or_default().push(position);
             }
             let questions = by_range.into_iter().map(|(range, positions)| {
