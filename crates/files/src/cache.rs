@@ -2,6 +2,7 @@
 //! go stale.
 
 mod large;
+mod replaced;
 mod written;
 
 use std::{
@@ -21,6 +22,7 @@ use quick_cache::{Weighter, sync};
 
 use crate::files::{Copies, Fetcher};
 use large::Large;
+use replaced::Replaced;
 use treering_core::{Extent, Result};
 use written::Written;
 
@@ -134,6 +136,7 @@ struct Tiers {
     copies: Copies,
     written: RwLock<Written>,
     large: Mutex<Large>,
+    replaced: Mutex<Replaced>,
     capacity_bytes: AtomicU64,
 }
 
@@ -156,6 +159,7 @@ impl Cache {
             fetcher,
             written,
             large,
+            replaced: Mutex::default(),
             copies: Copies::default(),
             capacity_bytes: capacity_bytes.into(),
         }))
@@ -217,9 +221,18 @@ impl Cache {
         });
     }
 
-    pub(crate) fn forget_written(&self, file: u128) {
+    /// Frees a file's copies now, and soon its blocks and what was decoded from them.
+    pub(crate) fn forget(&self, file: u128, size: u64) {
         self.0.shelf.get().inspect(|shelf| shelf.forget(file));
         self.change_written(|written| written.remove(file));
+        let due = self.0.replaced.lock().add(file, size, self.0.memory.weight());
+        if let Some(files) = due {
+            // Unlike `retain`, this holds no shard's lock for longer than one entry takes.
+            let slots = self.0.memory.iter().map(|(slot, _)| slot);
+            for slot in slots.filter(|slot| files.contains(&slot.object)) {
+                self.0.memory.remove(&slot);
+            }
+        }
     }
 
     /// A file just as this node stored it.

@@ -263,9 +263,9 @@ impl Files {
         error.in_object(self.path(file))
     }
 
-    /// Frees the cached copy of a file that no manifest lists any more.
+    /// Frees what is cached of a file that no manifest lists any more.
     pub fn forget(&self, file: &FileMeta) {
-        self.cache.forget_written(self.identity(file));
+        self.cache.forget(self.identity(file), file.size);
     }
 
     /// Takes each block from memory, the disk or the store. Those from the last two are left in

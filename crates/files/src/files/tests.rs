@@ -218,6 +218,23 @@ async fn blocks_between_those_wanted_are_kept_if_sound_and_while_there_is_room()
     assert!(files.cache.get::<Block>(files.identity(file), extents[1]).is_none());
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_replaced_file_leaves_memory_with_all_that_was_decoded_from_it_and_no_other_does() {
+    let Stored { files, file, extents, blocks, .. } = store("a", None).await;
+    let neighbour = FileMeta { name: "other".into(), ..file.clone() };
+    files.keep_derived(&neighbour, extents[0], 1, Block("kept".into()));
+    let before = files.cache.used_bytes();
+    files.blocks(&file, &extents).await.unwrap();
+    files.keep_derived(&file, extents[0], 1, Block("column".into()));
+    assert!(files.cache.used_bytes() > before);
+
+    files.forget(&file);
+    assert_eq!(files.cache.used_bytes(), before);
+    assert!(files.derived::<Block>(&neighbour, extents[0], 1).is_some());
+    // A query that began before the compaction still reads it.
+    assert_eq!(files.blocks(&file, &extents).await.unwrap(), blocks);
+}
+
 #[derive(Clone, Default)]
 struct FakeShelf(Arc<Mutex<HashMap<u128, Bytes>>>);
 
