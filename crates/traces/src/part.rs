@@ -245,7 +245,12 @@ impl<'a> Lists<'a> {
     }
 
     /// One field of so many rows, which have no headers.
-    pub fn column(&self, field: &Field, mut rows: &'a [u8], count: usize) -> Result<Column> {
+    pub fn column(&self, field: &Field, rows: &'a [u8], count: usize) -> Result<Column> {
+        Ok(Column::of(field, self, self.spans(rows, count)?.into_iter()))
+    }
+
+    /// The numbers and values of so many rows, which have no headers.
+    pub fn spans(&self, mut rows: &'a [u8], count: usize) -> Result<Vec<(Shared, &'a [u8])>> {
         let mut spans = Vec::with_capacity(count);
         for _ in 0..count {
             let ([resource, scope, layout], values) = self.take_row(&mut rows)?;
@@ -253,7 +258,7 @@ impl<'a> Lists<'a> {
                 Shared { resource: resource as u32, scope: scope as u32, layout: layout as u32 };
             spans.push((shared, values));
         }
-        Ok(Column::of(field, self, spans.into_iter()))
+        Ok(spans)
     }
 
     pub fn take(input: &mut &'a [u8]) -> Result<Self> {

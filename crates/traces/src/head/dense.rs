@@ -87,6 +87,13 @@ impl Dense {
         self.lists().column(field, &self.rows, self.frame.len())
     }
 
+    /// Gives one column after another, for one parse of the rows.
+    pub fn columns(&self) -> Result<impl Fn(&Field) -> Column> {
+        let lists = self.lists();
+        let spans = lists.spans(&self.rows, self.frame.len())?;
+        Ok(move |field: &Field| Column::of(field, &lists, spans.iter().copied()))
+    }
+
     /// Adds the spans at `rows`, which rise, to `out`.
     pub fn expand(&self, rows: &[u32], out: &mut Rows) -> Result<()> {
         if rows.is_empty() {

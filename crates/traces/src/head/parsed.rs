@@ -88,10 +88,17 @@ impl Parsed {
         fields: &[Field],
         chunk_bytes: Arc<AtomicUsize>,
     ) -> Result<Self> {
+        let mut columns = Vec::new();
+        if !fields.is_empty() {
+            let column_of = dense.columns()?;
+            for field in fields.iter().take(MAX_KEPT_COLUMNS) {
+                budget::give_way().await;
+                columns.push(column_of(field));
+            }
+        }
         let parsed = Self::with_body(Body::Packed(dense.into()), chunk_bytes);
-        for field in fields {
-            budget::give_way().await;
-            parsed.indexed(field)?;
+        for (field, column) in fields.iter().zip(columns) {
+            parsed.columns.lock().insert(field.clone(), parsed.keep(field, column.into()));
         }
         Ok(parsed)
     }
@@ -177,11 +184,15 @@ impl Parsed {
     fn indexed(&self, field: &Field) -> Result<Option<Arc<Indexed>>> {
         let mut columns = self.columns.lock();
         if !columns.contains_key(field) && columns.len() < MAX_KEPT_COLUMNS {
-            let column = self.new_column(field)?;
-            self.chunk_bytes.fetch_add(column.weight_bytes() + field.key.len(), Relaxed);
-            columns.insert(field.clone(), Arc::new(Indexed { column, postings: OnceLock::new() }));
+            columns.insert(field.clone(), self.keep(field, self.new_column(field)?));
         }
         Ok(columns.get(field).cloned())
+    }
+
+    /// Counts a column's memory as the chunk's.
+    fn keep(&self, field: &Field, column: Arc<Column>) -> Arc<Indexed> {
+        self.chunk_bytes.fetch_add(column.weight_bytes() + field.key.len(), Relaxed);
+        Arc::new(Indexed { column, postings: OnceLock::new() })
     }
 }
 
