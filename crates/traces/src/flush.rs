@@ -1,5 +1,6 @@
 //! Writes a head's records as one file: rows sorted by service, and indexes of traces and values.
 
+mod lent;
 mod order;
 mod shares;
 
@@ -10,6 +11,7 @@ use treering_columns::{Effort, Encoder};
 use treering_core::{FileBuilder, FileMeta, Key, KeyRange, Result, Tenant, budget};
 use treering_files::FileWriter;
 
+pub(crate) use self::lent::LentSpans;
 use self::order::{BlockSize, Order};
 use crate::{
     Field,
@@ -18,14 +20,14 @@ use crate::{
     minutes::SeenMinutes,
     names::{Names, TenantNames},
     record::slots,
-    rows::{Row, Rows},
+    rows::{Catalog, Span},
     segment::{
         directory::{Directory, Outline, Section},
         row_block,
         value_index::ValueIndexWriter,
     },
     service::Services,
-    summary::{Counts, FLUSHED, Summary},
+    summary::{Counts, FLUSHED, Summary, key_hull},
     value::{Type, take_sized},
 };
 
@@ -39,13 +41,13 @@ const ZONE_SPANS: usize = 4 << 10;
 const SPARSITY: usize = 1024;
 
 pub(crate) async fn flush(
-    tenants: BTreeMap<&str, Rows>,
+    tenants: BTreeMap<&str, LentSpans<'_>>,
     sequence: u64,
     out: &FileWriter,
 ) -> Result<Vec<FileMeta>> {
     let most_spans = most_file_spans(out.workspace());
-    if tenants.values().map(|all| all.rows.len()).sum::<usize>() <= most_spans
-        && !shares::is_crowded(tenants.values()).await
+    if tenants.values().map(|all| all.spans.len()).sum::<usize>() <= most_spans
+        && !shares::is_crowded(tenants.values().map(|all| &all.catalog)).await
     {
         let Some((file, meta, entries)) = encode(tenants, sequence).await else {
             return Ok(Vec::new());
@@ -58,9 +60,9 @@ pub(crate) async fn flush(
     let mut written = Vec::new();
     for (tenant, all) in tenants {
         let mut first = 0;
-        while first < all.rows.len() {
+        while first < all.spans.len() {
             let share = shares::share(&all, first, most_spans);
-            first += share.rows.len();
+            first += share.spans.len();
             if let Some((file, meta, _)) = encode([(tenant, share)].into(), sequence).await {
                 written.push(out.put(file, meta).await?);
             }
@@ -71,17 +73,15 @@ pub(crate) async fn flush(
 
 /// A file and its index, unless there are no spans.
 async fn encode(
-    tenants: BTreeMap<&str, Rows>,
+    tenants: BTreeMap<&str, LentSpans<'_>>,
     sequence: u64,
 ) -> Option<(FileBuilder, FileMeta, Vec<Entry>)> {
-    let keys = tenants.values().flat_map(|all| &all.rows).map(|row| row.key);
-    let (first, last) = itertools::Itertools::minmax(keys).into_option()?;
-
-    let spans: usize = tenants.values().map(|all| all.rows.len()).sum();
+    let spans: usize = tenants.values().map(|all| all.spans.len()).sum();
     let mut writer = FlushWriter {
         file: FileBuilder::default(),
         encoder: Encoder::new(Effort::Fast),
         entries: Vec::new(),
+        keys: None,
         block_count: 0,
         merge_bytes: 0,
         minutes: SeenMinutes::default(),
@@ -94,6 +94,7 @@ async fn encode(
         names.add(&section.tenant, Some(&tenant_names));
         directory.sections.push(section);
     }
+    let keys = writer.keys?;
     let FlushWriter { mut file, mut entries, merge_bytes: dictionary_bytes, minutes, .. } = writer;
     entries.sort_unstable();
     entries.dedup();
@@ -101,7 +102,7 @@ async fn encode(
     let (meta, summary) = directory.write(&names, Effort::Fast, &mut file);
     let counts = Counts { minutes: Some(minutes.finish().coarsened()), ..Counts::default() };
     let summary = Summary { last_sequence: sequence, dictionary_bytes, pages, counts, ..summary };
-    let meta = FileMeta { kind: FLUSHED, sequence, keys: KeyRange::new(first, last), ..meta };
+    let meta = FileMeta { kind: FLUSHED, sequence, keys, ..meta };
     Some((file, summary.attach_to(meta), entries))
 }
 
@@ -110,50 +111,54 @@ struct FlushWriter {
     encoder: Encoder,
     /// Each trace beside each of its blocks, which are counted through all sections.
     entries: Vec<Entry>,
+    /// Covers the spans so far, if there are any.
+    keys: Option<KeyRange>,
     block_count: u64,
     merge_bytes: u64,
     minutes: SeenMinutes,
 }
 
 impl FlushWriter {
-    async fn section(&mut self, tenant: Tenant, all: &Rows) -> (Section, TenantNames) {
+    async fn section(&mut self, tenant: Tenant, all: &LentSpans<'_>) -> (Section, TenantNames) {
         let mut services = Services::default();
         services.catch_up(&all.catalog);
-        let Order { rows: ordered, first_late } = Order::of(all, &services).await;
+        let Order { positions: ordered, first_late } = Order::of(all, &services).await;
 
+        let seed = tenant.seed();
         let mut section = Section { tenant, ..Section::default() };
         let mut outline = Outline::default();
-        let mut indexer = Indexer::new(all);
+        let mut indexer = Indexer::new(&all.catalog);
         let mut zone_start = 0;
         let mut zone_spans = 0;
         let mut done = 0;
         let mut size = BlockSize::new(&all.catalog);
         let mut named = BTreeSet::new();
+        let mut spans = Vec::new();
         while done < ordered.len() {
             let is_late = done >= first_late;
             let alike = &ordered[done..if is_late { ordered.len() } else { first_late }];
-            let rows = &alike[..size.of_next_block(&all.catalog, &services, alike)];
-            done += rows.len();
-            all.prefetch(rows);
-            let mut last_key = None::<Key>;
+            all.gather(&alike[..size.of_next_block(all, &services, alike)], &mut spans);
+            done += spans.len();
+            for trace in spans.chunk_by(|a, b| a.header.trace_id == b.header.trace_id) {
+                let key = Key::trace(seed, &trace[0].header.trace_id);
+                let only = KeyRange::new(key, key);
+                self.keys = Some(key_hull(self.keys.unwrap_or(only), only));
+                self.entries.push(Entry::new(key, self.block_count));
+            }
             let mut last_name = None;
-            for row in rows {
-                let span = all.span(row);
-                let resource = row.shared.resource;
+            for span in &spans {
+                let resource = span.shared.resource;
                 outline.add(services.of(resource), &span.header, span.is_error());
                 self.minutes.add(span.header.start.minute());
-                indexer.add(row, span.values);
-                if last_key.replace(row.key) != Some(row.key) {
-                    self.entries.push(Entry::new(row.key, self.block_count));
-                }
+                indexer.add(span);
                 if last_name.replace(services.name_of(resource)) != last_name {
                     named.extend(last_name);
                 }
             }
-            let pieces = row_block::encode((all, &services), rows, &mut self.encoder);
+            let pieces = row_block::encode(&all.catalog, &services, &spans, &mut self.encoder);
             outline.end(pieces.map(|piece| self.file.push(&piece)), is_late, &mut section);
             self.block_count += 1;
-            zone_spans += rows.len();
+            zone_spans += spans.len();
             if zone_spans >= ZONE_SPANS || done == ordered.len() {
                 let end = section.blocks.len() as u32;
                 indexer.index.end_zone(zone_start..end);
@@ -163,7 +168,7 @@ impl FlushWriter {
             budget::give_way().await;
         }
         self.merge_bytes += (all.catalog.memory_bytes() + indexer.index.memory_bytes()) as u64;
-        let values = indexer.index.take_lists(all.rows.len());
+        let values = indexer.index.take_lists(all.spans.len());
         section.values = indexer.index.finish(SPARSITY, &mut self.file).await;
 
         let layouts = (0..all.catalog.layouts.values.len() as u32).map(|id| all.catalog.layout(id));
@@ -182,9 +187,9 @@ impl FlushWriter {
     }
 }
 
-/// Feeds rows to the index of values.
+/// Feeds spans to the index of values.
 struct Indexer<'a> {
-    all: &'a Rows,
+    catalog: &'a Catalog,
     index: ValueIndexWriter,
     /// For each layout, each slot's field and type.
     layouts: Vec<Vec<(Option<u32>, Type)>>,
@@ -193,9 +198,8 @@ struct Indexer<'a> {
 }
 
 impl<'a> Indexer<'a> {
-    fn new(all: &'a Rows) -> Self {
+    fn new(catalog: &'a Catalog) -> Self {
         let mut index = ValueIndexWriter::default();
-        let catalog = &all.catalog;
         let layouts = (0..catalog.layouts.values.len() as u32).map(|id| {
             index.note_layout(catalog.layout(id));
             slots(catalog.layout(id))
@@ -204,19 +208,19 @@ impl<'a> Indexer<'a> {
         });
         let layouts = layouts.collect();
         let zones = vec![u32::MAX; catalog.origins.values.len()];
-        Self { all, index, layouts, zones }
+        Self { catalog, index, layouts, zones }
     }
 
     #[inline]
-    fn add(&mut self, row: &Row, values: &[u8]) {
-        for origin in [row.shared.resource, row.shared.scope] {
+    fn add(&mut self, span: &Span) {
+        for origin in [span.shared.resource, span.shared.scope] {
             let zone = self.index.zone();
             if std::mem::replace(&mut self.zones[origin as usize], zone) != zone {
-                let (layout, values) = self.all.catalog.origin_values(origin);
+                let (layout, values) = self.catalog.origin_values(origin);
                 self.add_values(layout, values);
             }
         }
-        self.add_values(row.shared.layout, values);
+        self.add_values(span.shared.layout, span.values);
     }
 
     fn add_values(&mut self, layout: u32, mut values: &[u8]) {

@@ -9,7 +9,7 @@ mod dense;
 mod parsed;
 mod postings;
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::sync::Arc;
 
 pub(crate) use answer::{Answer, Subject, Wanted, ask};
 use async_trait::async_trait;
@@ -191,11 +191,7 @@ impl Table for Head {
 
     async fn flush(&self, sequence: u64, out: &FileWriter) -> Result<Vec<FileMeta>> {
         let frozen = self.chunks.lock().frozen.clone();
-        let mut tenants = BTreeMap::new();
-        for chunk in &*frozen {
-            chunk.read_into(&mut tenants).await?;
-        }
-        flush(tenants, sequence, out).await
+        flush(Chunk::lend(&frozen).await?, sequence, out).await
     }
 
     fn committed(&self, _: FileList, flushed: bool) {

@@ -8,7 +8,8 @@ use treering_core::{Key, Result, Tenant, TimeRange, Timestamp, varint};
 
 use crate::{
     Column, Field,
-    rows::{Catalog, HEADER_BYTES, Header, Row, Rows, Shared},
+    flush::LentSpans,
+    rows::{Catalog, HEADER_BYTES, Header, Row, Rows, Shared, Span},
     value::take_sized,
     values::Values,
 };
@@ -52,15 +53,16 @@ pub(crate) struct Numbering<'a> {
 }
 
 impl<'a> Numbering<'a> {
-    pub fn of<'r>(catalog: &'a Catalog, rows: impl Iterator<Item = &'r Row>) -> Self {
+    /// Each row comes with its length.
+    pub fn of(catalog: &'a Catalog, rows: impl Iterator<Item = (Shared, usize)>) -> Self {
         let mut layouts = Used::of(&catalog.layouts.values);
         let mut origins = Used::of(&catalog.origins.values);
         let mut row_bytes = 0;
-        for row in rows {
-            origins.number(row.shared.resource);
-            origins.number(row.shared.scope);
-            layouts.number(row.shared.layout);
-            row_bytes += 8 + row.length as usize;
+        for (shared, length) in rows {
+            origins.number(shared.resource);
+            origins.number(shared.scope);
+            layouts.number(shared.layout);
+            row_bytes += 8 + length;
         }
         for &origin in &origins.ids {
             layouts.number(catalog.origin_values(origin).0);
@@ -85,10 +87,10 @@ impl<'a> Numbering<'a> {
     }
 
     #[inline(always)]
-    pub fn put_row(&mut self, row: &Row, bytes: &[u8], out: &mut Vec<u8>) {
-        put_varint(out, self.origins.number(row.shared.resource));
-        put_varint(out, self.origins.number(row.shared.scope));
-        put_varint(out, self.layouts.number(row.shared.layout));
+    pub fn put_row(&mut self, shared: Shared, bytes: &[u8], out: &mut Vec<u8>) {
+        put_varint(out, self.origins.number(shared.resource));
+        put_varint(out, self.origins.number(shared.scope));
+        put_varint(out, self.layouts.number(shared.layout));
         put_bytes(out, bytes);
     }
 }
@@ -98,7 +100,8 @@ pub(crate) fn encode<'a>(
     from: &Rows,
     rows: impl ExactSizeIterator<Item = &'a Row> + Clone,
 ) -> Bytes {
-    let mut numbering = Numbering::of(&from.catalog, rows.clone());
+    let sized = rows.clone().map(|row| (row.shared, row.length as usize));
+    let mut numbering = Numbering::of(&from.catalog, sized);
     let time = TimeRange::around(rows.clone().map(|row| Header::read(from.bytes(row)).start));
     let mut out = Vec::with_capacity(32 + tenant.as_str().len() + numbering.bytes());
     out.push(VERSION);
@@ -106,7 +109,7 @@ pub(crate) fn encode<'a>(
     put_varint(&mut out, rows.len() as u64);
     out.extend([time.start, time.end].map(|end| end.0.to_le_bytes()).as_flattened());
     numbering.put_lists(&mut out);
-    rows.for_each(|row| numbering.put_row(row, from.bytes(row), &mut out));
+    rows.for_each(|row| numbering.put_row(row.shared, from.bytes(row), &mut out));
     out.into()
 }
 
@@ -191,6 +194,18 @@ impl<'a> Part<'a> {
             }
         }
         out.buffers.push(self.whole.clone());
+        Ok(())
+    }
+
+    pub fn lend(&self, out: &mut LentSpans<'a>) -> Result<()> {
+        let mut rest = self.rest;
+        let mut lists = Lists::take(&mut rest)?;
+        for _ in 0..self.spans {
+            let (numbers, span) = lists.take_span(&mut rest)?;
+            let shared = lists.shared(numbers, &mut out.catalog);
+            let values = &span[HEADER_BYTES..];
+            out.spans.push(Span { header: Header::read(span), shared, values });
+        }
         Ok(())
     }
 }

@@ -48,6 +48,15 @@ impl Catalog {
         self.origins.intern(Type::Bytes, &self.scratch)
     }
 
+    /// The ids here for those of another catalog.
+    pub fn import(&mut self, from: &Self, shared: Shared) -> Shared {
+        Shared {
+            resource: self.add_origin(from.origin(shared.resource)),
+            scope: self.add_origin(from.origin(shared.scope)),
+            layout: self.add_layout(from.layout(shared.layout)),
+        }
+    }
+
     /// An origin's layout and values.
     #[inline]
     pub fn origin_values(&self, id: u32) -> (u32, &[u8]) {
@@ -186,19 +195,13 @@ impl Rows {
 
     /// Adds the spans at `rows` to `out`, in a buffer of their own.
     pub fn copy(&self, rows: &[u32], out: &mut Self) {
-        let catalog = &self.catalog;
         let rows = rows.iter().map(|&row| &self.rows[row as usize]);
         let mut buffer = Vec::with_capacity(rows.clone().map(|row| row.length as usize).sum());
         let mut last = None;
         for row in rows {
-            let mut origin = |id| out.catalog.add_origin(catalog.origin(id));
             let shared = match last {
                 Some((original, shared)) if original == row.shared => shared,
-                _ => Shared {
-                    resource: origin(row.shared.resource),
-                    scope: origin(row.shared.scope),
-                    layout: out.catalog.add_layout(catalog.layout(row.shared.layout)),
-                },
+                _ => out.catalog.import(&self.catalog, row.shared),
             };
             let offset = buffer.len();
             buffer.extend_from_slice(self.bytes(row));
@@ -236,15 +239,19 @@ impl Rows {
         self.rows = rows;
     }
 
-    /// Reads a byte of each cache line of `rows`. These loads overlap, unlike those of real work.
     pub fn prefetch(&self, rows: &[Row]) {
-        let mut sum = 0;
-        for bytes in rows.iter().map(|row| self.bytes(row)) {
-            let last = bytes.len() - 1;
-            for line in 0..4 {
-                sum ^= bytes[last.min(line * CACHE_LINE_BYTES)];
-            }
-        }
-        std::hint::black_box(sum);
+        touch_lines(rows.iter().map(|row| self.bytes(row)));
     }
+}
+
+/// Reads a byte of each piece's first cache lines. These loads overlap, unlike those of real work.
+pub(crate) fn touch_lines<'a>(pieces: impl Iterator<Item = &'a [u8]>) {
+    let mut sum = 0;
+    for bytes in pieces {
+        let Some(last) = bytes.len().checked_sub(1) else { continue };
+        for line in 0..4 {
+            sum ^= bytes[last.min(line * CACHE_LINE_BYTES)];
+        }
+    }
+    std::hint::black_box(sum);
 }

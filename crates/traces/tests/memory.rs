@@ -1,4 +1,4 @@
-//! The memory that compaction takes. The heap is counted for the whole process, of which nextest gives
+//! The memory that flushes and compactions take. The heap is counted for the whole process, of which nextest gives
 //! each test its own.
 
 use std::sync::Arc;
@@ -7,9 +7,9 @@ use opentelemetry_proto::tonic::trace::v1::{ResourceSpans, ScopeSpans, Span, Tra
 use peak_alloc::PeakAlloc;
 use prost::Message;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
-use treering_core::{Result, Sink, Tenant, Timestamp, Workspace};
+use treering_core::{Query, Result, Sink, Tenant, Timestamp, Workspace};
 use treering_engine::{Phase, local::Local};
-use treering_traces::{SpanBatch, SpanEngine};
+use treering_traces::{Reader, Search, SpanBatch, SpanEngine};
 
 #[global_allocator]
 static HEAP: PeakAlloc = PeakAlloc;
@@ -20,10 +20,11 @@ const REQUEST_SPANS: u64 = 10_000;
 const REQUESTS: u64 = 45;
 const START: u64 = 1_800_000_000_000_000_000;
 
-fn traces_of_one_span(rng: &mut SmallRng) -> SpanBatch {
+fn traces_of_one_span(name: &str, rng: &mut SmallRng) -> SpanBatch {
     let span = |at| Span {
         trace_id: rng.random::<[u8; 16]>().into(),
         span_id: rng.random::<[u8; 8]>().into(),
+        name: name.into(),
         start_time_unix_nano: START + at,
         end_time_unix_nano: START + at + 1000,
         ..Span::default()
@@ -40,7 +41,7 @@ async fn flushed(workspace: Workspace, requests: u64, requests_per_flush: u64) -
     let local = Local::new(Arc::new(SpanEngine::default())).await.unwrap().within(workspace);
     let mut rng = SmallRng::seed_from_u64(1);
     for request in 1..=requests {
-        local.write(Arc::new(traces_of_one_span(&mut rng))).await.unwrap();
+        local.write(Arc::new(traces_of_one_span("", &mut rng))).await.unwrap();
         if request % requests_per_flush == 0 {
             local.flush().await.unwrap();
         }
@@ -64,6 +65,30 @@ async fn traces_of_one_span_are_compacted_and_expired_within_the_workspace() {
         expect_to_fit("an expiry", local.expire(Timestamp(START as i64 + 1))).await;
         assert_eq!(local.verify().await.unwrap(), REQUESTS * (REQUEST_SPANS - 1));
     }
+}
+
+#[tokio::test]
+async fn a_flush_makes_no_copy_of_spans_that_were_packed_for_readers() {
+    let local = Local::new(Arc::new(SpanEngine::default())).await.unwrap();
+    let mut rng = SmallRng::seed_from_u64(1);
+    let name = "n".repeat(1000);
+    for _ in 0..6 {
+        local.write(Arc::new(traces_of_one_span(&name, &mut rng))).await.unwrap();
+        let reader = Reader::new(local.shard(&Query::default()));
+        for unit in reader.search(Search::default()).await.unwrap() {
+            for unit in unit.split().await.unwrap() {
+                unit.read().await.unwrap();
+            }
+        }
+        local.tidy().await.unwrap();
+    }
+    let table_bytes = local.tables()[0].memory_bytes();
+    let before = HEAP.current_usage();
+    HEAP.reset_peak_usage();
+    local.flush().await.unwrap();
+    let added = HEAP.peak_usage() - before;
+    assert!(added < table_bytes / 2, "a flush of {table_bytes} bytes took {added} more");
+    assert_eq!(local.verify().await.unwrap(), 6 * REQUEST_SPANS);
 }
 
 #[tokio::test]

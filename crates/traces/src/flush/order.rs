@@ -3,9 +3,9 @@
 use itertools::Itertools;
 use treering_core::{Timestamp, budget};
 
-use super::LATE_NANOS;
+use super::{LATE_NANOS, LentSpans};
 use crate::{
-    rows::{Catalog, Row, Rows, Shared},
+    rows::{Catalog, HEADER_BYTES, Shared, Span},
     service::Services,
 };
 
@@ -20,26 +20,26 @@ const MAX_BLOCK_BYTES: usize = 1 << 20;
 const MAX_STRETCHED_BYTES: usize = 32 << 20;
 
 pub(super) struct Order {
-    /// By lateness, by service, and then as they arrived, which keeps a trace's spans together.
-    pub rows: Vec<Row>,
+    /// Of the spans: by lateness, by service, and then as they arrived, which keeps a trace's spans together.
+    pub positions: Vec<u32>,
     pub first_late: usize,
 }
 
 impl Order {
     /// Services are far fewer than spans, so the spans are counted and dealt, and never compared.
-    pub async fn of(all: &Rows, services: &Services) -> Self {
+    pub async fn of(all: &LentSpans<'_>, services: &Services) -> Self {
         let hashes = (0..all.catalog.origins.values.len() as u32).map(|origin| services.of(origin));
         let distinct = hashes.clone().sorted_unstable().dedup().collect_vec();
         let ranks =
             hashes.map(|hash| distinct.partition_point(|&other| other < hash)).collect_vec();
-        let cutoff = late_cutoff(all);
-        let mut piles = Vec::with_capacity(all.rows.len());
+        let cutoff = late_cutoff(&all.spans);
+        let mut piles = Vec::with_capacity(all.spans.len());
         let mut places = vec![0; 2 * distinct.len()];
-        for rows in all.rows.chunks(ROWS_PER_YIELD) {
-            for row in rows {
-                let is_late = all.span(row).header.start < cutoff;
+        for spans in all.spans.chunks(ROWS_PER_YIELD) {
+            for span in spans {
+                let is_late = span.header.start < cutoff;
                 let pile =
-                    usize::from(is_late) * distinct.len() + ranks[row.shared.resource as usize];
+                    usize::from(is_late) * distinct.len() + ranks[span.shared.resource as usize];
                 places[pile] += 1;
                 piles.push(pile as u32);
             }
@@ -50,19 +50,19 @@ impl Order {
             end += std::mem::replace(place, end);
         }
         let first_late = places.get(distinct.len()).copied().unwrap_or(0);
-        let mut rows = all.rows.clone();
-        for (row, pile) in all.rows.iter().zip(piles) {
-            rows[places[pile as usize]] = *row;
+        let mut positions = vec![0; piles.len()];
+        for (position, pile) in (0..).zip(piles) {
+            positions[places[pile as usize]] = position;
             places[pile as usize] += 1;
         }
         budget::give_way().await;
-        Self { rows, first_late }
+        Self { positions, first_late }
     }
 }
 
-fn late_cutoff(all: &Rows) -> Timestamp {
-    let rows = all.rows.iter().step_by(1 + all.rows.len() / TIME_SAMPLES);
-    let mut sample: Vec<_> = rows.map(|row| all.span(row).header.start).collect();
+fn late_cutoff(spans: &[Span]) -> Timestamp {
+    let some = spans.iter().step_by(1 + spans.len() / TIME_SAMPLES);
+    let mut sample: Vec<_> = some.map(|span| span.header.start).collect();
     sample.sort_unstable();
     sample
         .get(sample.len() / LATE_SHARE)
@@ -83,23 +83,30 @@ impl BlockSize {
         Self { block: 0, layouts, origins: vec![0; catalog.origins.values.len()] }
     }
 
-    /// How many of `rows` the next block takes.
-    pub fn of_next_block(&mut self, catalog: &Catalog, services: &Services, rows: &[Row]) -> usize {
+    /// How many of the spans at `positions` the next block takes.
+    pub fn of_next_block(
+        &mut self,
+        all: &LentSpans,
+        services: &Services,
+        positions: &[u32],
+    ) -> usize {
+        let LentSpans { catalog, spans } = all;
         self.block += 1;
         let is_new = |last_block: &mut u32| std::mem::replace(last_block, self.block) != self.block;
-        let service = |at: usize| services.of(rows[at].shared.resource);
+        let service = |at: usize| services.of(spans[positions[at] as usize].shared.resource);
         let mut row_bytes = 0;
         let mut shared_bytes = 0;
         let mut largest_origin = 0;
-        for (at, row) in rows.iter().enumerate() {
+        for (at, &position) in positions.iter().enumerate() {
             let bytes = row_bytes + shared_bytes;
             let has_ended = at >= LEAST_BLOCK_SPANS && service(at) != service(at - 1);
             let is_full = has_ended || at >= MAX_BLOCK_SPANS || bytes >= MAX_BLOCK_BYTES;
             if is_full && (row_bytes >= largest_origin || bytes >= MAX_STRETCHED_BYTES) {
                 return at;
             }
-            let Shared { resource, scope, layout } = row.shared;
-            row_bytes += row.length as usize;
+            let span = &spans[position as usize];
+            let Shared { resource, scope, layout } = span.shared;
+            row_bytes += HEADER_BYTES + span.values.len();
             if is_new(&mut self.layouts[layout as usize]) {
                 shared_bytes += catalog.layout(layout).len();
             }
@@ -110,6 +117,6 @@ impl BlockSize {
                 }
             }
         }
-        rows.len()
+        positions.len()
     }
 }

@@ -4,18 +4,23 @@
 use foldhash::HashSet;
 use treering_core::budget;
 
-use crate::{record::slots, rows::Rows, token::Tokens};
+use super::LentSpans;
+use crate::{
+    record::slots,
+    rows::{Catalog, Span},
+    token::Tokens,
+};
 
 /// A file has about this many, besides those of its first span, which the next file may need again.
 const MAX_FIELDS: usize = 100_000;
 
 /// Whether the tenants' spans have too many for one file.
-pub(super) async fn is_crowded(tenants: impl Iterator<Item = &Rows>) -> bool {
+pub(super) async fn is_crowded(catalogs: impl Iterator<Item = &Catalog>) -> bool {
     let mut count = 0;
-    for all in tenants {
+    for catalog in catalogs {
         let mut fields = Fields::default();
-        for layout in 0..all.catalog.layouts.values.len() as u32 {
-            fields.add(all, layout);
+        for layout in 0..catalog.layouts.values.len() as u32 {
+            fields.add(catalog, layout);
             if count + fields.seen.len() > MAX_FIELDS {
                 return true;
             }
@@ -26,22 +31,29 @@ pub(super) async fn is_crowded(tenants: impl Iterator<Item = &Rows>) -> bool {
     false
 }
 
-/// The rows from `first` on that one file takes.
-pub(super) fn share(all: &Rows, first: usize, most_spans: usize) -> Rows {
+/// The spans from `first` on that one file takes.
+pub(super) fn share<'a>(all: &LentSpans<'a>, first: usize, most_spans: usize) -> LentSpans<'a> {
+    let catalog = &all.catalog;
     let mut fields = Fields::default();
-    let mut rows = Vec::new();
+    let mut share = LentSpans::default();
     let mut most = None;
-    for (position, row) in (0..).zip(&all.rows).skip(first).take(most_spans) {
+    let mut last = None;
+    for span in all.spans[first..].iter().take(most_spans) {
         let [resource, scope] =
-            [row.shared.resource, row.shared.scope].map(|id| all.catalog.origin_values(id).0);
-        [resource, scope, row.shared.layout].into_iter().for_each(|layout| fields.add(all, layout));
+            [span.shared.resource, span.shared.scope].map(|id| catalog.origin_values(id).0);
+        for layout in [resource, scope, span.shared.layout] {
+            fields.add(catalog, layout);
+        }
         if fields.seen.len() > *most.get_or_insert(fields.seen.len() + MAX_FIELDS) {
             break;
         }
-        rows.push(position);
+        let shared = match last {
+            Some((original, shared)) if original == span.shared => shared,
+            _ => share.catalog.import(catalog, span.shared),
+        };
+        share.spans.push(Span { shared, ..*span });
+        last = Some((span.shared, shared));
     }
-    let mut share = Rows::default();
-    all.copy(&rows, &mut share);
     share
 }
 
@@ -52,9 +64,9 @@ struct Fields {
 }
 
 impl Fields {
-    fn add(&mut self, all: &Rows, layout: u32) {
+    fn add(&mut self, catalog: &Catalog, layout: u32) {
         if self.layouts.insert(layout) {
-            for slot in slots(all.catalog.layout(layout)) {
+            for slot in slots(catalog.layout(layout)) {
                 self.seen.insert(Tokens::of(slot.place, slot.key));
             }
         }

@@ -18,7 +18,7 @@ use super::{
     parsed::Parsed,
     postings::posted,
 };
-use crate::{Field, part::Part, rows::Rows, source::Source};
+use crate::{Field, flush::LentSpans, part::Part, rows::Rows, source::Source};
 
 const RECORD_BYTES: usize = 64;
 
@@ -105,8 +105,12 @@ impl Chunk {
         known: &KnownOrigins,
     ) -> Result<Self> {
         let joined = Self::join(chunks);
-        let mut tenants = BTreeMap::new();
-        joined.read_into(&mut tenants).await?;
+        let mut tenants = BTreeMap::<_, Rows>::new();
+        for record in &joined.records {
+            let part = Part::open(record)?;
+            part.read_into(tenants.entry(part.tenant).or_default(), |_, _| true)?;
+            budget::give_way().await;
+        }
         let mut all = Self { spans: joined.spans, time: joined.time, ..Self::default() };
         for (tenant, rows) in tenants {
             let fields = Vec::from_iter(fields.get(tenant).into_iter().flatten().cloned());
@@ -117,19 +121,35 @@ impl Chunk {
         Ok(all)
     }
 
-    /// Adds each tenant's rows.
-    pub async fn read_into<'a>(&'a self, tenants: &mut BTreeMap<&'a str, Rows>) -> Result<()> {
-        for record in &self.records {
-            let part = Part::open(record)?;
-            part.read_into(tenants.entry(part.tenant).or_default(), |_, _| true)?;
+    /// Each tenant's spans in some chunks.
+    pub async fn lend(chunks: &[Arc<Self>]) -> Result<BTreeMap<&str, LentSpans<'_>>> {
+        let mut counts = BTreeMap::<&str, usize>::new();
+        for chunk in chunks {
+            for record in &chunk.records {
+                let part = Part::open(record)?;
+                *counts.entry(part.tenant).or_default() += part.spans;
+            }
+            for (tenant, packed) in &chunk.packed {
+                *counts.entry(tenant).or_default() += packed.frame().len();
+            }
             budget::give_way().await;
         }
-        for (tenant, packed) in &self.packed {
-            let rows = Vec::from_iter(0..packed.frame().len() as u32);
-            packed.expand(&rows, tenants.entry(tenant).or_default())?;
-            budget::give_way().await;
+        let mut tenants = BTreeMap::<_, LentSpans>::new();
+        for (tenant, count) in counts {
+            tenants.entry(tenant).or_default().spans.reserve_exact(count);
         }
-        Ok(())
+        for chunk in chunks {
+            for record in &chunk.records {
+                let part = Part::open(record)?;
+                part.lend(tenants.entry(part.tenant).or_default())?;
+                budget::give_way().await;
+            }
+            for (tenant, packed) in &chunk.packed {
+                packed.lend(tenants.entry(tenant).or_default())?;
+                budget::give_way().await;
+            }
+        }
+        Ok(tenants)
     }
 
     pub fn memory_bytes(&self) -> usize {

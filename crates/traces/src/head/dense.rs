@@ -12,8 +12,9 @@ use treering_core::Result;
 
 use crate::{
     Column, Field, Values,
+    flush::LentSpans,
     part::Lists,
-    rows::{HEADER_BYTES, Rows, Shared},
+    rows::{HEADER_BYTES, Rows, Shared, Span},
     source::Frame,
 };
 
@@ -92,6 +93,19 @@ impl Dense {
         let lists = self.lists();
         let spans = lists.spans(&self.rows, self.frame.len())?;
         Ok(move |field: &Field| Column::of(field, &lists, spans.iter().copied()))
+    }
+
+    pub fn lend<'a>(&'a self, out: &mut LentSpans<'a>) -> Result<()> {
+        let mut lists = self.lists();
+        let mut input = &self.rows[..];
+        for trace in &self.frame.traces {
+            for row in trace.rows.clone() {
+                let (numbers, values) = lists.take_row(&mut input)?;
+                let shared = lists.shared(numbers, &mut out.catalog);
+                out.spans.push(Span { header: self.frame.header(trace, row), shared, values });
+            }
+        }
+        Ok(())
     }
 
     /// Adds the spans at `rows`, which rise, to `out`.

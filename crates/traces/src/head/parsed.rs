@@ -13,6 +13,7 @@ use treering_files::Weigh;
 use super::{dense::Dense, postings::Postings};
 use crate::{
     Column, Field, Filter, Place, Test, Value,
+    flush::LentSpans,
     record::{Slot, slots},
     rows::Rows,
     source::{Frame, RowSource, Source, duration_nanos, narrow},
@@ -101,6 +102,15 @@ impl Parsed {
             parsed.columns.lock().insert(field.clone(), parsed.keep(field, column.into()));
         }
         Ok(parsed)
+    }
+
+    pub fn lend<'a>(&'a self, out: &mut LentSpans<'a>) -> Result<()> {
+        match &self.body {
+            Body::Packed(dense) => dense.lend(out),
+            Body::Rows(_) => {
+                unreachable!("a flush reads the records of a chunk that is not packed")
+            }
+        }
     }
 
     /// The fields whose columns readers have asked for.

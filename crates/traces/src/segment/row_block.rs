@@ -15,7 +15,7 @@ use crate::{
     Column, Field, Place,
     column::NO_VALUE,
     part::{Lists, Numbering},
-    rows::{HEADER_BYTES, Row, Rows},
+    rows::{Catalog, HEADER_BYTES, Rows, Span},
     service::Services,
     source::{Frame, NO_PARENT, Source, Trace},
     value::{Type, put_number_bytes},
@@ -29,18 +29,18 @@ const SPELLED_OUT: u64 = 1;
 const NEAR_ROWS: usize = 12;
 const USUAL_ROW_BYTES: usize = 512;
 
-/// Writes a block's front and values. The rows come service by service.
+/// Writes a block's front and values. The spans come service by service.
 pub(crate) fn encode(
-    (from, services): (&Rows, &Services),
-    rows: &[Row],
+    catalog: &Catalog,
+    services: &Services,
+    spans: &[Span],
     encoder: &mut Encoder,
 ) -> [Vec<u8>; 2] {
-    let spans: Vec<_> = rows.iter().map(|row| from.span(row)).collect();
-    let mut front = Vec::with_capacity(32 * rows.len());
-    put_varint(&mut front, rows.len() as u64);
+    let mut front = Vec::with_capacity(32 * spans.len());
+    put_varint(&mut front, spans.len() as u64);
     spans.iter().for_each(|span| front.extend_from_slice(&span.header.span_id.to_be_bytes()));
-    let name = |row: &Row| services.name_of(row.shared.resource);
-    for run in rows.chunk_by(|a, b| name(a) == name(b)) {
+    let name = |span: &Span| services.name_of(span.shared.resource);
+    for run in spans.chunk_by(|a, b| name(a) == name(b)) {
         put_varint(&mut front, run.len() as u64);
         put_bytes(&mut front, services.text_of(run[0].shared.resource));
     }
@@ -66,16 +66,16 @@ pub(crate) fn encode(
             previous = header.start.0;
         }
     }
-    [front, encode_values(from, rows, encoder)]
+    [front, encode_values(catalog, spans, encoder)]
 }
 
 /// The rows without their ids and times, compressed.
-fn encode_values(from: &Rows, rows: &[Row], encoder: &mut Encoder) -> Vec<u8> {
-    let mut numbering = Numbering::of(&from.catalog, rows.iter());
+fn encode_values(catalog: &Catalog, spans: &[Span], encoder: &mut Encoder) -> Vec<u8> {
+    let sized = spans.iter().map(|span| (span.shared, span.values.len()));
+    let mut numbering = Numbering::of(catalog, sized);
     let mut plain = Vec::with_capacity(numbering.bytes());
     numbering.put_lists(&mut plain);
-    rows.iter()
-        .for_each(|row| numbering.put_row(row, &from.bytes(row)[HEADER_BYTES..], &mut plain));
+    spans.iter().for_each(|span| numbering.put_row(span.shared, span.values, &mut plain));
     let mut values = Vec::new();
     encoder.bytes(&plain, &mut values);
     values
