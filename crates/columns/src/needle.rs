@@ -83,6 +83,11 @@ impl Needle {
         found.is_some_and(|at| !self.scope(&row[..at]).1)
     }
 
+    /// False if none of the rows has it whose `texts` lie end to end.
+    pub fn may_be_in(&self, texts: &[u8]) -> bool {
+        self.finder.find(&self.folded(texts)).is_some()
+    }
+
     /// Whether each row has it. One search passes over all the rows that do not.
     pub(crate) fn search(&self, rows: &Strings) -> Vec<Verdict> {
         let text = self.folded(rows.as_bytes());

@@ -72,7 +72,8 @@ impl Head {
     ) -> Result<Vec<Arc<Source>>> {
         let mut sources = Vec::new();
         for (generation, open) in [(&self.frozen, None), (&self.live, Some(&*self.open))] {
-            sources.extend(generation.sources());
+            let packed = generation.packed.iter().filter(|all| all.may_have(&search.selector));
+            sources.extend(packed.flat_map(|packed| packed.sources.iter().cloned()));
             let chunks: Vec<_> =
                 generation.chunks.iter().map(|chunk| &**chunk).chain(open).collect();
             for batch in batches(&chunks) {

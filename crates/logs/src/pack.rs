@@ -3,7 +3,7 @@
 //! A table packs its parts this way a few megabytes at a time. A reader does the same with its own
 //! streams of the parts that are not packed yet.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use hashbrown::HashMap;
 use treering_core::{Labels, Result, Tenant, budget::give_way};
@@ -15,6 +15,8 @@ use crate::{
     index::IndexBuilder,
     page::{PlainRoom, Taken},
     part::{Body, Section, Service},
+    selector::Selector,
+    signatures::LabelFilter,
     source::{Held, Source},
     stream::{Stream, StreamId},
 };
@@ -44,6 +46,21 @@ pub(crate) struct Packed {
     pub sources: Vec<Arc<Source>>,
     pub memory_bytes: usize,
     pub repeats: u64,
+    /// The first reader that seeks a label makes it.
+    labels: OnceLock<LabelFilter>,
+}
+
+impl Packed {
+    /// False if it has no stream that matches. One pod's lines are in few of a cluster's tables.
+    pub fn may_have(&self, selector: &Selector) -> bool {
+        let of_streams = || {
+            let streams = || self.sources.iter().flat_map(|source| &source.index.streams);
+            let mut filter = LabelFilter::new(streams().count());
+            streams().for_each(|stream| filter.add(stream.labels.iter()));
+            filter
+        };
+        selector.may_match_among(|key| self.labels.get_or_init(of_streams).may_contain(key))
+    }
 }
 
 impl<'a> Gathered<'a> {
@@ -189,6 +206,7 @@ impl<'a> Packer<'a> {
             let blocks: usize = held.iter().map(Held::memory_bytes).sum();
             // Labels are counted where they are made.
             self.packed.memory_bytes += blocks + builder.index.bytes_without_labels();
+            self.packed.memory_bytes += LabelFilter::STREAM_BYTES * builder.index.streams.len();
             self.packed.sources.push(Source::in_memory(builder.index, held));
         }
     }

@@ -3,9 +3,12 @@
 //! Its text stays plain while the node has room for that, since most pages are only read again by their
 //! flush. Past that room, and on its way to another node, the text is compressed.
 
-use std::sync::{
-    Arc, OnceLock,
-    atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
+use std::{
+    ops::Range,
+    sync::{
+        Arc, OnceLock,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
 };
 
 use bytes::Bytes;
@@ -14,7 +17,12 @@ use treering_columns::{Sieve, Strings, cursor::damaged};
 use treering_core::Result;
 use treering_files::Weigh;
 
-use crate::{levels::Levels, rows::Times};
+use crate::{levels::Levels, prefilter::Leaf, rows::Times};
+
+/// Making a page's sieve takes about as long as so many searches of all its text.
+const SEARCHES_WORTH_A_SIEVE: usize = 24;
+/// Likewise, to decompress it.
+const SEARCHES_WORTH_DECOMPRESSING: usize = 3;
 
 /// How many more bytes of text a node's tables may keep uncompressed.
 #[derive(Clone, Debug, Default)]
@@ -49,8 +57,9 @@ pub(crate) struct Page {
     pub times: Arc<Times>,
     pub levels: Arc<Levels>,
     text: PageText,
+    /// What searches for ids have cost without the sieve, in bytes of plain text.
     #[serde(skip)]
-    was_searched: AtomicBool,
+    searched_bytes: AtomicUsize,
     #[serde(skip)]
     sieve: OnceLock<Sieve>,
 }
@@ -110,7 +119,7 @@ impl Page {
             times: Arc::new(times),
             levels: Arc::new(levels),
             text,
-            was_searched: Default::default(),
+            searched_bytes: Default::default(),
             sieve: Default::default(),
         }
     }
@@ -122,13 +131,39 @@ impl Page {
         }
     }
 
-    /// The filters of its ids. The second search makes them, so that a page which nobody searches
-    /// pays nothing.
+    /// The filters of its ids, once searches have cost as much as making them does. Most pages are
+    /// flushed before that.
     pub fn sieve(&self) -> Result<Option<&Sieve>> {
-        if self.sieve.get().is_none() && self.was_searched.swap(true, Relaxed) {
+        if self.sieve.get().is_none()
+            && self.searched_bytes.load(Relaxed) >= SEARCHES_WORTH_A_SIEVE * self.text_bytes()
+        {
             let _ = self.sieve.set(Sieve::of_ids(&*self.texts()?));
         }
         Ok(self.sieve.get())
+    }
+
+    /// What filters would say of each leaf, from the text of some rows. No range is empty.
+    pub fn admits(&self, leaves: &[Leaf], rows: &[Range<usize>]) -> Result<Vec<bool>> {
+        let texts = self.texts()?;
+        let text_of = |rows: &Range<usize>| {
+            &texts.as_bytes()[texts.span(rows.start).start..texts.span(rows.end - 1).end]
+        };
+        let mut cost: usize = rows.iter().map(|rows| text_of(rows).len()).sum();
+        if let PageText::Compressed(_) = self.text {
+            cost += SEARCHES_WORTH_DECOMPRESSING * self.text_bytes();
+        }
+        self.searched_bytes.fetch_add(cost, Relaxed);
+        let admits = |leaf: &Leaf| rows.iter().any(|rows| leaf.admits_text(text_of(rows)));
+        Ok(leaves.iter().map(admits).collect())
+    }
+
+    fn text_bytes(&self) -> usize {
+        match &self.text {
+            PageText::Plain { texts, .. } => texts.as_bytes().len(),
+            PageText::Compressed(Compressed { ends, .. }) => {
+                ends.last().map_or(0, |&end| end as usize)
+            }
+        }
     }
 
     pub fn memory_bytes(&self) -> usize {

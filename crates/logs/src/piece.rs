@@ -1,7 +1,11 @@
 //! The wanted runs of one block.
 
-use std::sync::{Arc, atomic::AtomicU64};
+use std::{
+    ops::Range,
+    sync::{Arc, atomic::AtomicU64},
+};
 
+use itertools::Itertools;
 use treering_core::{Holes, TimeRange};
 
 use crate::{crowd::Crowd, index::RunEntry, source::Source, summing::Summed};
@@ -108,6 +112,15 @@ impl Piece {
 
     pub fn runs(&self) -> impl Iterator<Item = &RunEntry> {
         self.picks.iter().map(|pick| self.run(pick))
+    }
+
+    /// The rows of its runs, with neighbours joined.
+    pub fn rows(&self) -> Vec<Range<usize>> {
+        let join = |rows: Range<usize>, next: Range<usize>| match rows.end == next.start {
+            true => Ok(rows.start..next.end),
+            false => Err((rows, next)),
+        };
+        self.runs().map(RunEntry::rows).coalesce(join).collect()
     }
 
     pub fn time(&self) -> TimeRange {

@@ -80,6 +80,11 @@ impl Leaf {
         self.escapes.is_none_or(|escapes| escapes & block.escapes != 0)
     }
 
+    /// Like a filter's answer, for the entries whose `texts` lie end to end.
+    pub fn admits_text(&self, texts: &[u8]) -> bool {
+        self.probes.iter().all(Option::is_none) || self.needle.may_be_in(texts)
+    }
+
     /// The slot and value that it tests, if the column of levels can answer it.
     pub fn level(&self) -> Option<(usize, &str)> {
         let (name, value) = self.label.as_ref().filter(|(_, value)| !value.is_empty())?;

@@ -133,8 +133,7 @@ impl Search {
     /// Drops the runs that their block's filters rule out.
     async fn sift(&self, pieces: &mut Vec<Piece>) -> Result<()> {
         let leaves = &self.test.leaves;
-        let blocks: Vec<_> = pieces.iter().map(|piece| (&*piece.source, piece.block)).collect();
-        let admitted = Source::admitted(&blocks, leaves).await?;
+        let admitted = Source::admitted(pieces, leaves).await?;
         for (piece, mut admitted) in pieces.iter_mut().zip(admitted) {
             let index = &piece.source.index;
             for (admitted, leaf) in admitted.iter_mut().zip(leaves) {

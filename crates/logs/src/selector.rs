@@ -62,7 +62,12 @@ impl Selector {
     }
 
     pub fn passes_filter(&self, filter: &Filter<'_>) -> bool {
-        self.sought.iter().all(|keys| keys.iter().any(|&key| filter.may_contain(key)))
+        self.may_match_among(|key| filter.may_contain(key))
+    }
+
+    /// Whether a stream may match that has only labels with some [`label_key`]s.
+    pub fn may_match_among(&self, has_label: impl Fn(u64) -> bool) -> bool {
+        self.sought.iter().all(|keys| keys.iter().any(|&key| has_label(key)))
     }
 
     /// The positions of the signatures that a matching stream may have.

@@ -58,11 +58,53 @@ impl Signatures {
     }
 }
 
+/// A Bloom filter of all labels of some streams, in which a label has a few bits of one word.
+pub(crate) struct LabelFilter(Vec<u64>);
+
+impl LabelFilter {
+    /// Most of a stream's labels are its neighbours' too, so that leaves about 20 bits for each.
+    pub const STREAM_BYTES: usize = size_of::<u64>();
+
+    pub fn new(streams: usize) -> Self {
+        Self(vec![0; streams.max(1)])
+    }
+
+    /// A label's word, and its bits there.
+    fn place(&self, label_key: u64) -> (usize, u64) {
+        let bits = (0..4).fold(0, |bits, part| bits | 1 << (label_key >> (6 * part) & 63));
+        ((((label_key >> 32) * self.0.len() as u64) >> 32) as usize, bits)
+    }
+
+    pub fn add(&mut self, labels: LabelsRef<'_>) {
+        for key in labels.map(label_key) {
+            let (word, bits) = self.place(key);
+            self.0[word] |= bits;
+        }
+    }
+
+    pub fn may_contain(&self, label_key: u64) -> bool {
+        let (word, bits) = self.place(label_key);
+        self.0[word] & bits == bits
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use treering_core::Labels;
 
     use super::*;
+
+    #[test]
+    fn a_label_filter_has_every_label_and_few_others() {
+        let mut filter = LabelFilter::new(1000);
+        for pod in 0..1000 {
+            let labels = [("pod", pod), ("uid", pod), ("app", pod % 50)];
+            filter.add(Labels::from_pairs(labels.map(|(name, n)| (name, n.to_string()))).iter());
+        }
+        let has = |pod: &u32| filter.may_contain(label_key(("pod", &pod.to_string())));
+        assert_eq!((0..1000).filter(has).count(), 1000);
+        assert!((1000..11_000).filter(has).count() < 50);
+    }
 
     #[test]
     fn every_stream_with_the_labels_is_found_and_few_others() {

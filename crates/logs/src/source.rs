@@ -14,6 +14,7 @@ use crate::{
     index::{Index, RunEntry},
     levels::Levels,
     page::Page,
+    piece::Piece,
     prefilter::Leaf,
     rows::{Columns, LazyText, Rows, Times},
     summary::Partition,
@@ -206,13 +207,14 @@ impl Source {
         Ok(stored)
     }
 
-    /// For each block, whether its filters admit each leaf. The sources are as in [`Self::stored`].
-    pub async fn admitted(blocks: &[(&Self, usize)], leaves: &[Leaf]) -> Result<Vec<Vec<bool>>> {
+    /// For each piece, whether its block's filters admit each leaf. The sources are as in [`Self::stored`].
+    pub async fn admitted(pieces: &[Piece], leaves: &[Leaf]) -> Result<Vec<Vec<bool>>> {
         let probes = |source: &Self, block: usize| {
             let folds_case = source.index.blocks[block].folds_case;
             leaves.iter().map(move |leaf| leaf.probes[usize::from(folds_case)].as_ref())
         };
-        let wanted = blocks.iter().map(|&(source, block)| {
+        let blocks = pieces.iter().map(|piece| (&*piece.source, piece.block));
+        let wanted = blocks.clone().map(|(source, block)| {
             let mut columns = [false; COLUMNS];
             for probe in probes(source, block).flatten() {
                 let lanes = probe.lanes(source.index.blocks[block].longest_id);
@@ -221,13 +223,17 @@ impl Source {
             (source, block, columns)
         });
         let stored = Self::stored(&wanted.collect::<Vec<_>>()).await?;
-        let mut all = Vec::with_capacity(blocks.len());
-        for (&(source, block), stored) in blocks.iter().zip(&stored) {
+        let mut all = Vec::with_capacity(pieces.len());
+        for (((source, block), stored), piece) in blocks.zip(&stored).zip(pieces) {
             let filters: Option<(u32, [&[u8]; LANES])> = match source.held().get(block) {
                 Some(Held::Page(_)) if !probes(source, block).flatten().any(Probe::has_id) => None,
                 Some(Held::Page(page)) => {
-                    let sieve = page.sieve()?;
-                    sieve.map(|sieve| (sieve.longest_id, sieve.lanes.each_ref().map(Vec::as_slice)))
+                    let Some(sieve) = page.sieve()? else {
+                        all.push(page.admits(leaves, &piece.rows())?);
+                        give_way().await;
+                        continue;
+                    };
+                    Some((sieve.longest_id, sieve.lanes.each_ref().map(Vec::as_slice)))
                 }
                 _ => {
                     let lanes = std::array::from_fn(|lane| &stored[lane][..]);

@@ -34,6 +34,8 @@ const LINK_OFFSET: u32 = 4 * LINK_WORD as u32;
 /// A chain's first line starts with the series' id and the published end.
 const END_WORD: usize = 3;
 const FIRST_OFFSET: u32 = 4 * (END_WORD as u32 + 1);
+/// Chains that began together are of the same few scrapes, and so grow together.
+const LINES_OF_A_MARK: usize = 16;
 /// Enough for some minutes of a typical series.
 const WARMED_LINES: usize = 4;
 /// Places in chains are bytes counted in 32 bits, and one more write must fit.
@@ -70,10 +72,18 @@ impl Tail {
     pub fn is_started(self) -> bool {
         self.end != 0
     }
+
+    #[inline]
+    pub fn first_line(self) -> u32 {
+        self.first_line
+    }
 }
 
 pub struct Chunks {
     segments: boxcar::Vec<Box<[Line; SEGMENT_LINES]>>,
+    /// By segment, for each [`LINES_OF_A_MARK`] lines, the last record that published a chain which
+    /// begins there. Records count from 1.
+    marks: boxcar::Vec<[AtomicU32; SEGMENT_LINES / LINES_OF_A_MARK]>,
     /// The first lines, by id.
     index: Index,
     base_ms: OnceLock<i64>,
@@ -100,10 +110,25 @@ impl Chunks {
         prefetch(self.line(tail.first_line));
     }
 
-    /// Shows a chain up to where it was at `tail`.
+    /// Shows a chain up to where it was at `tail`. Records are published one at a time.
     #[inline]
     pub fn publish(&self, tail: Tail) {
         self.line(tail.first_line)[END_WORD].store(tail.end, Ordering::Release);
+        let record = self.records.load(Ordering::Relaxed) + 1;
+        self.mark(tail.first_line).store(short_count(record), Ordering::Relaxed);
+    }
+
+    #[inline]
+    fn mark(&self, line: u32) -> &AtomicU32 {
+        let marks = &self.marks[line as usize / SEGMENT_LINES];
+        &marks[line as usize % SEGMENT_LINES / LINES_OF_A_MARK]
+    }
+
+    /// False if no whole record after the first so many [`Self::records`] has added to a chain.
+    /// The marks stay in the processor's cache, where the chains do not.
+    #[inline]
+    pub fn may_have_grown(&self, first_line: u32, records: u64) -> bool {
+        self.mark(first_line).load(Ordering::Relaxed) >= short_count(records + 1)
     }
 
     /// Follows the last [`Self::publish`] of each record.
@@ -217,6 +242,11 @@ impl Chunks {
     }
 }
 
+#[inline]
+fn short_count(records: u64) -> u32 {
+    records.min(u32::MAX.into()) as u32
+}
+
 /// Series that came together have neighbouring ordinals, and are read together.
 #[inline]
 fn probe(id: Id) -> Probe {
@@ -273,6 +303,7 @@ impl ChunkWriter {
         let last_ms = Millis::EMPTY.last.into();
         let chunks = Chunks {
             segments: Default::default(),
+            marks: Default::default(),
             index: Default::default(),
             base_ms: Default::default(),
             first_ms,
@@ -302,6 +333,7 @@ impl ChunkWriter {
     fn new_line(&mut self) -> u32 {
         if (self.lines as usize).is_multiple_of(SEGMENT_LINES) {
             assert!(self.lines < u32::MAX / LINE_BYTES - SEGMENT_LINES as u32, "no flush came");
+            self.chunks.marks.push(Default::default());
             self.chunks.segments.push(SEGMENTS.with(Fresh::take));
         }
         self.lines += 1;

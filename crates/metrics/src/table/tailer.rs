@@ -6,11 +6,15 @@ use super::{
     chunks::{Chunks, Tail},
     generation::Generation,
     postings::Postings,
+    prefetch::prefetch,
 };
 use crate::{id::Id, row::Decoder, samples::Millis};
 
 /// How many chains are read together, so that their cache misses overlap.
 const CHAINS_AT_ONCE: usize = 64;
+/// So many marks are looked at between two pauses, at most.
+const TURN_CHAINS: usize = 2048;
+const UNSTARTED: u32 = u32::MAX;
 
 /// Follows some chains of a generation, without keeping that generation's memory from being freed.
 pub struct Tailer {
@@ -21,6 +25,8 @@ pub struct Tailer {
     /// The generation has been read to its end since it was frozen.
     pub is_finished: bool,
     cursors: Vec<Cursor>,
+    /// Where each cursor's chain begins, or [`UNSTARTED`]. Most looks need no more of a cursor.
+    first_lines: Vec<u32>,
     /// So many of the first cursors have read all of `records_read` records, and need no look until there are more.
     cursors_read: usize,
     records_read: u64,
@@ -52,6 +58,7 @@ impl Tailer {
             rows_seen: 0,
             is_finished: false,
             cursors: Vec::new(),
+            first_lines: Vec::new(),
             cursors_read: 0,
             records_read: 0,
         }
@@ -61,6 +68,7 @@ impl Tailer {
     pub fn continued_in(&self, generation: &Generation) -> Self {
         let mut next = Self::new(generation);
         next.cursors.reserve_exact(self.cursors.len());
+        next.first_lines.reserve_exact(self.cursors.len());
         self.cursors.iter().for_each(|cursor| next.add(cursor.id, cursor.series));
         next
     }
@@ -72,6 +80,7 @@ impl Tailer {
 
     /// The series need have no chain yet. It is read from its start.
     pub fn add(&mut self, id: Id, series: u32) {
+        self.first_lines.push(UNSTARTED);
         self.cursors.push(Cursor {
             id,
             series,
@@ -81,7 +90,7 @@ impl Tailer {
     }
 
     pub fn memory_bytes(&self) -> usize {
-        self.cursors.capacity() * size_of::<Cursor>()
+        self.cursors.capacity() * size_of::<Cursor>() + self.first_lines.capacity() * 4
     }
 
     /// Gives `take` the samples within `window` that have been published since the last call. If it is
@@ -99,30 +108,41 @@ impl Tailer {
         let mut codes = Vec::new();
         let mut times = Vec::new();
         let mut values = Vec::new();
-        for cursors in self.cursors[first..].chunks_mut(CHAINS_AT_ONCE) {
-            let started = cursors.iter();
-            let unstarted = cursors.iter();
-            started
-                .filter(|cursor| cursor.read.is_started())
-                .for_each(|cursor| chunks.warm_start(cursor.read));
-            reader
-                .warm(unstarted.filter(|cursor| !cursor.read.is_started()).map(|cursor| cursor.id));
-            grown.extend(cursors.iter_mut().filter_map(|cursor| {
-                reader.grown(cursor.id, cursor.read).map(|published| (cursor, published))
-            }));
-            for (cursor, published) in grown.drain(..) {
-                chunks.copy_after(cursor.read, published, &mut codes);
-                cursor.read = published;
-                let out = (&mut times, &mut values);
-                let has_histograms = cursor.decoder.append(&codes, chunks.base_ms(), window, out);
-                take(Gain {
-                    series: cursor.series,
-                    times: &times,
-                    values: &values,
-                    has_histograms,
-                })?;
-                times.clear();
-                values.clear();
+        let mut marked = Vec::new();
+        for start in (first..self.cursors.len()).step_by(TURN_CHAINS) {
+            let lines = (start..).zip(&self.first_lines[start..]).take(TURN_CHAINS);
+            let is_marked =
+                |line| line == UNSTARTED || chunks.may_have_grown(line, self.records_read);
+            marked.clear();
+            marked.extend(lines.filter(|&(_, &line)| is_marked(line)).map(|(at, _)| at));
+            for some in marked.chunks(CHAINS_AT_ONCE) {
+                some.iter().for_each(|&at| prefetch(&self.cursors[at]));
+                let cursors = some.iter().map(|&at| &self.cursors[at]);
+                let started = cursors.clone().filter(|cursor| cursor.read.is_started());
+                started.for_each(|cursor| chunks.warm_start(cursor.read));
+                let unstarted = cursors.clone().filter(|cursor| !cursor.read.is_started());
+                reader.warm(unstarted.map(|cursor| cursor.id));
+                let published = cursors.map(|cursor| reader.grown(cursor.id, cursor.read));
+                grown
+                    .extend(some.iter().zip(published).filter_map(|(&at, tail)| Some((at, tail?))));
+                for (at, published) in grown.drain(..) {
+                    let cursor = &mut self.cursors[at];
+                    chunks.copy_after(cursor.read, published, &mut codes);
+                    cursor.read = published;
+                    self.first_lines[at] = published.first_line();
+                    let out = (&mut times, &mut values);
+                    let has_histograms =
+                        cursor.decoder.append(&codes, chunks.base_ms(), window, out);
+                    take(Gain {
+                        series: cursor.series,
+                        times: &times,
+                        values: &values,
+                        has_histograms,
+                    })?;
+                    times.clear();
+                    values.clear();
+                }
+                treering_core::budget::give_way().await;
             }
             treering_core::budget::give_way().await;
         }

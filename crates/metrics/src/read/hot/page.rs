@@ -6,7 +6,7 @@
 
 use std::ops::Range;
 
-use crate::{STALE_NAN, is_stale};
+use crate::{STALE_NAN, is_stale, table::prefetch::prefetch};
 
 /// No power of two, or the rows of one series would all fall into one set of the processor's cache.
 pub const PAGE_SERIES: usize = 200;
@@ -116,7 +116,32 @@ impl Edges {
     }
 }
 
+fn prefetch_all<T>(cells: &[T]) {
+    const LINE_BYTES: usize = 64;
+    cells.iter().step_by(LINE_BYTES / size_of::<T>()).for_each(prefetch);
+}
+
 impl Column<'_> {
+    /// Asks memory for the rows in which the page's series probably have the edges of a window, in which this one
+    /// has these `samples`. The rows are too short for the processor to notice that they are read in order.
+    pub fn prefetch_edges(&self, samples: &Range<usize>) {
+        let Page { width, rows, times, values, .. } = self.page;
+        if samples.is_empty() {
+            return;
+        }
+        for inner in [samples.start, samples.end - 1] {
+            for near in 0..3 {
+                let row = (self.ring.oldest_row as usize + inner + rows + near - 1) % rows;
+                let cells = row * width..(row + 1) * width;
+                prefetch_all(&times[cells.clone()]);
+                match values {
+                    Values::Whole(values) => prefetch_all(&values[cells]),
+                    Values::Floats(values) => prefetch_all(&values[cells]),
+                }
+            }
+        }
+    }
+
     /// The edges of a window that has these `samples`.
     #[inline(always)]
     pub fn edges(&self, Range { start, end }: Range<usize>) -> Edges {
@@ -214,6 +239,10 @@ impl Page {
             Values::Floats(values) => size_of_val(&**values),
         };
         self.rings.capacity() * size_of::<Ring>() + size_of_val(&*self.times) + values
+    }
+
+    pub fn prefetch_rings(&self) {
+        prefetch_all(&self.rings);
     }
 
     #[inline(always)]

@@ -108,6 +108,9 @@ impl Rising<'_> {
             let column = self.page.column(series);
             if !column.has(&edges) {
                 let samples = hint.find(column, retained_after, end);
+                if at == 0 {
+                    column.prefetch_edges(&samples);
+                }
                 ends.gaps[frame_count] = samples.len().saturating_sub(1) as i32;
                 edges = column.edges(samples);
                 let [first_time, last_time] = edges.inner_times();
@@ -175,6 +178,7 @@ impl HotReader<'_> {
             return false;
         }
         let page = shared.pages[self.pages_read].read();
+        page.prefetch_rings();
         self.pages_read += 1;
         self.copies.clear();
         self.given = 0;
