@@ -71,12 +71,20 @@ impl Chunk {
             }
         }
         near.retain(|place| place.time.overlaps(time));
+        // By part. Most of a shared table's sections are other tenants'.
+        let mut is_tenants = vec![None; if near.is_empty() { 0 } else { self.parts.len() }];
         for place in near {
+            let part = place.part as usize;
+            if is_tenants[part].is_none() {
+                is_tenants[part] =
+                    Some(Part::parse(&self.parts[part])?.tenant == selector.tenant.as_str());
+            }
+            if is_tenants[part] == Some(false) {
+                continue;
+            }
             let section = self.section(place);
             let body = Body::parse(section.body)?;
-            if selector.matches(&body.labels, pacer).await
-                && Part::parse(&self.parts[place.part as usize])?.tenant == selector.tenant.as_str()
-            {
+            if selector.matches(&body.labels, pacer).await {
                 found.push((section, body));
             }
         }

@@ -48,6 +48,8 @@ pub(crate) struct Derived {
     /// The least and the greatest of those hashes.
     pub service_span: (u32, u32),
     pub time: TimeRange,
+    /// For each block, covers the streams of its runs.
+    pub block_streams: Vec<Range<u32>>,
     /// Tells it from every other index that this process has read.
     pub serial: u64,
     /// For each block, the rivals with which it was last found to share no entry. Requests that
@@ -64,6 +66,7 @@ impl Default for Derived {
             services: Default::default(),
             service_span: Default::default(),
             time,
+            block_streams: Default::default(),
             serial: Default::default(),
             cleared: Default::default(),
             label_bytes: Default::default(),
@@ -155,7 +158,12 @@ impl Index {
         });
         let services: Vec<_> = services.collect();
         let span = services.iter().map(|(service, _)| *service).minmax().into_option();
+        let streams_of = |block| {
+            let streams = self.runs_of(block).iter().map(|run| run.stream).minmax();
+            streams.into_option().map_or(0..0, |(first, last)| first..last + 1)
+        };
         self.derived = Derived {
+            block_streams: (0..self.blocks.len()).map(streams_of).collect(),
             services,
             service_span: span.unwrap_or_default(),
             time: self.runs.iter().map(RunEntry::time).fold(TimeRange::EMPTY, TimeRange::hull),

@@ -95,9 +95,27 @@ impl Piece {
 
     /// A piece for each block that has a run which passes `wanted`.
     pub fn select(source: &Arc<Source>, wanted: impl Fn(&RunEntry) -> bool) -> Vec<Self> {
+        Self::among(source, 0..source.index.blocks.len(), wanted)
+    }
+
+    /// Like [`Self::select`], for the runs of some `wanted` streams that overlap `time`.
+    pub fn of_streams(source: &Arc<Source>, wanted: &[bool], time: TimeRange) -> Vec<Self> {
+        let has_any = |&block: &usize| {
+            let streams = &source.index.derived.block_streams[block];
+            wanted[streams.start as usize..streams.end as usize].contains(&true)
+        };
+        let blocks = (0..source.index.blocks.len()).filter(has_any);
+        Self::among(source, blocks, |run| wanted[run.stream as usize] && run.time().overlaps(time))
+    }
+
+    fn among(
+        source: &Arc<Source>,
+        blocks: impl Iterator<Item = usize>,
+        wanted: impl Fn(&RunEntry) -> bool,
+    ) -> Vec<Self> {
         let index = &source.index;
-        let pieces = index.blocks.iter().enumerate().filter_map(|(block, entry)| {
-            let runs = entry.runs.clone().filter(|&run| wanted(&index.runs[run]));
+        let pieces = blocks.filter_map(|block| {
+            let runs = index.blocks[block].runs.clone().filter(|&run| wanted(&index.runs[run]));
             let picks: Vec<_> =
                 runs.map(|run| Pick { run: run as u32, stream: 0, contested: false }).collect();
             (!picks.is_empty()).then(|| Self::new(source, block, picks))

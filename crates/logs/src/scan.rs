@@ -9,10 +9,7 @@ use treering_core::{
     budget::give_way,
 };
 
-use crate::{
-    Prefilter, Unit, index::RunEntry, piece::Piece, prefilter::Test, selector::Selector,
-    source::Source,
-};
+use crate::{Prefilter, Unit, piece::Piece, prefilter::Test, selector::Selector, source::Source};
 
 /// The keys that a stream selector can match.
 pub fn selector_keys(tenant: &Tenant, matchers: &[Matcher]) -> KeySet {
@@ -117,9 +114,7 @@ impl Search {
                 && self.selector.may_want_services(first, last, KeyRange::ALL)
                 && let Some(wanted) = self.selector.streams_in(&source.index).await
             {
-                let is_wanted =
-                    |run: &RunEntry| wanted[run.stream as usize] && run.time().overlaps(time);
-                let selected = Piece::select(source, is_wanted).into_iter();
+                let selected = Piece::of_streams(source, &wanted, time).into_iter();
                 pieces.extend(selected.filter(|piece| is_admitted(position, piece.block)));
                 give_way().await;
             }

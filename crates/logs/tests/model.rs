@@ -284,6 +284,10 @@ impl World {
         let mut found = Vec::new();
         let mut tallied = 0;
         let takes_tallies = self.rng.random_bool(0.3);
+        // Pages that are searched this often get filters.
+        for _ in 0..if self.sent.len().is_multiple_of(8) { 12 } else { 0 } {
+            scan(&shard, select.clone(), order).await.unwrap();
+        }
         let scan = scan(&shard, select.clone(), order).await.unwrap();
         assert!(scan.units.is_sorted_by(|a, b| match order {
             Order::OldestFirst => a.time().start <= b.time().start,

@@ -34,8 +34,10 @@ const LINK_OFFSET: u32 = 4 * LINK_WORD as u32;
 /// A chain's first line starts with the series' id and the published end.
 const END_WORD: usize = 3;
 const FIRST_OFFSET: u32 = 4 * (END_WORD as u32 + 1);
-/// Chains that began together are of the same few scrapes, and so grow together.
+/// Chains that began together are of the same few scrapes, and so grow together. A power of two.
 const LINES_OF_A_MARK: usize = 16;
+/// Stands for the first line of a chain that has none yet.
+pub const UNSTARTED: u32 = u32::MAX;
 /// Enough for some minutes of a typical series.
 const WARMED_LINES: usize = 4;
 /// Places in chains are bytes counted in 32 bits, and one more write must fit.
@@ -124,11 +126,19 @@ impl Chunks {
         &marks[line as usize % SEGMENT_LINES / LINES_OF_A_MARK]
     }
 
-    /// False if no whole record after the first so many [`Self::records`] has added to a chain.
-    /// The marks stay in the processor's cache, where the chains do not.
-    #[inline]
-    pub fn may_have_grown(&self, first_line: u32, records: u64) -> bool {
-        self.mark(first_line).load(Ordering::Relaxed) >= short_count(records + 1)
+    /// Lists the positions of the chains, given by their first lines, to which a whole record after the first so
+    /// many [`Self::records`] may have added, and of those that are [`UNSTARTED`]. The marks stay in the
+    /// processor's cache, where the chains do not.
+    pub fn list_marked(&self, first_lines: &[u32], records: u64, out: &mut Vec<usize>) {
+        let least = short_count(records + 1);
+        let mut start = 0;
+        let shares_a_mark = |a: &u32, b: &u32| (a ^ b) < LINES_OF_A_MARK as u32;
+        for lines in first_lines.chunk_by(shares_a_mark) {
+            if lines[0] == UNSTARTED || self.mark(lines[0]).load(Ordering::Relaxed) >= least {
+                out.extend(start..start + lines.len());
+            }
+            start += lines.len();
+        }
     }
 
     /// Follows the last [`Self::publish`] of each record.

@@ -3,7 +3,7 @@
 use std::sync::{Arc, Weak};
 
 use super::{
-    chunks::{Chunks, Tail},
+    chunks::{Chunks, Tail, UNSTARTED},
     generation::Generation,
     postings::Postings,
     prefetch::prefetch,
@@ -14,7 +14,6 @@ use crate::{id::Id, row::Decoder, samples::Millis};
 const CHAINS_AT_ONCE: usize = 64;
 /// So many marks are looked at between two pauses, at most.
 const TURN_CHAINS: usize = 2048;
-const UNSTARTED: u32 = u32::MAX;
 
 /// Follows some chains of a generation, without keeping that generation's memory from being freed.
 pub struct Tailer {
@@ -110,11 +109,10 @@ impl Tailer {
         let mut values = Vec::new();
         let mut marked = Vec::new();
         for start in (first..self.cursors.len()).step_by(TURN_CHAINS) {
-            let lines = (start..).zip(&self.first_lines[start..]).take(TURN_CHAINS);
-            let is_marked =
-                |line| line == UNSTARTED || chunks.may_have_grown(line, self.records_read);
+            let lines = &self.first_lines[start..self.first_lines.len().min(start + TURN_CHAINS)];
             marked.clear();
-            marked.extend(lines.filter(|&(_, &line)| is_marked(line)).map(|(at, _)| at));
+            chunks.list_marked(lines, self.records_read, &mut marked);
+            marked.iter_mut().for_each(|at| *at += start);
             for some in marked.chunks(CHAINS_AT_ONCE) {
                 some.iter().for_each(|&at| prefetch(&self.cursors[at]));
                 let cursors = some.iter().map(|&at| &self.cursors[at]);

@@ -1,6 +1,6 @@
 //! How much a series changed: `rate`, `increase`, `delta` and their instant and exact-edged kin.
 
-use std::{ops::Range, sync::Arc};
+use std::{iter::zip, ops::Range, sync::Arc};
 
 use treering_eval::{ABSENT, Grid};
 use treering_metrics::{Ends, Rising};
@@ -155,19 +155,29 @@ impl RisingRates {
             *factor = reach(frame).whole;
         }
         self.rates.resize(ends.series_count.min(ends.first.len()), 0.0);
-        for (at, rate) in self.rates.iter_mut().enumerate() {
-            let frame = usize::from(ends.frames[at]);
-            let gaps = ends.gaps[frame];
-            let first = ends.first[at];
-            let change = ends.change[at];
-            *rate = if gaps == 0 {
-                ABSENT
-            } else if first * f64::from(gaps) < 3.0 * change {
+        let mut start = 0;
+        for (frame, &factor) in self.factors.iter().enumerate() {
+            let end = usize::from(ends.series_ends[frame]);
+            let series = std::mem::replace(&mut start, end)..end;
+            let rates = &mut self.rates[series.clone()];
+            if ends.gaps[frame] == 0 {
+                rates.fill(ABSENT);
+                continue;
+            }
+            let gaps = f64::from(ends.gaps[frame]);
+            let values = zip(&ends.first[series.clone()], &ends.change[series]);
+            let mut has_low = false;
+            for (rate, (first, change)) in zip(&mut *rates, values.clone()) {
+                *rate = change * factor;
                 // A reach is at most 1.1 gaps, so only these can be near zero.
-                change * reach(frame).factor(kind, first, change)
-            } else {
-                change * self.factors[frame]
-            };
+                has_low |= first * gaps < 3.0 * change;
+            }
+            if has_low {
+                let reach = reach(frame);
+                for (rate, (&first, &change)) in zip(rates, values) {
+                    *rate = change * reach.factor(kind, first, change);
+                }
+            }
         }
         (&ends.labels_numbers[..self.rates.len()], &self.rates)
     }

@@ -4,7 +4,7 @@
 //! are scraped as often, so their newest samples lie in the same row or the next, as do the first
 //! samples of a window. With a list for each series, each of those was a cache miss of its own.
 
-use std::ops::Range;
+use std::{iter::zip, ops::Range};
 
 use crate::{STALE_NAN, is_stale, table::prefetch::prefetch};
 
@@ -106,8 +106,8 @@ pub struct Edges {
 }
 
 impl Edges {
-    /// No series has these.
-    pub const NONE: Self = Self { oldest_row: u32::MAX, len: 0, rows: [0; 4], times: [0; 4] };
+    /// Of a window without samples.
+    const NONE: Self = Self { oldest_row: u32::MAX, len: 0, rows: [0; 4], times: [0; 4] };
 
     /// Of the first and the last sample within the window.
     #[inline(always)]
@@ -156,20 +156,42 @@ impl Column<'_> {
         Edges { oldest_row, len, rows, times: [time(0), time(1), time(2), time(3)] }
     }
 
+    /// How many series, from this one on and before `end`, have this one's `edges`. It is at least 1.
     #[inline(always)]
-    pub fn has(&self, edges: &Edges) -> bool {
-        let agrees =
-            |edge: usize| self.page.times[edges.rows[edge] + self.series] == edges.times[edge];
-        self.ring.oldest_row == edges.oldest_row
-            && self.ring.len == edges.len
-            && agrees(0) & agrees(1) & agrees(2) & agrees(3)
+    pub fn count_alike(&self, edges: &Edges, end: usize) -> usize {
+        if edges.len == 0 {
+            return 1;
+        }
+        let rings = &self.page.rings[self.series..end];
+        let row = |edge: usize| &self.page.times[edges.rows[edge] + self.series..][..rings.len()];
+        let rows = [row(0), row(1), row(2), row(3)];
+        let is_alike = |&at: &usize| {
+            let differs = |edge: usize| (rows[edge][at] ^ edges.times[edge]) as u32;
+            let ring_differs =
+                (rings[at].oldest_row ^ edges.oldest_row) | (rings[at].len ^ edges.len);
+            ring_differs | differs(0) | differs(1) | differs(2) | differs(3) == 0
+        };
+        1 + (1..rings.len()).take_while(is_alike).count()
     }
 
-    /// The first and the last value within a window whose edges it [has](Self::has), or else zeros.
+    /// For some series from this one on that have these `edges` and rise, gives the first value within
+    /// the window, and the change from it to the last.
     #[inline(always)]
-    pub fn inner_values(&self, edges: &Edges) -> [f64; 2] {
-        let value = |edge: usize| self.page.values.get(edges.rows[edge] + self.series);
-        if edges.len == 0 { [0.0; 2] } else { [value(1), value(2)] }
+    pub fn inner_values(&self, edges: &Edges, firsts: &mut [f64], changes: &mut [f64]) {
+        #[inline(always)]
+        fn fill<T: Copy + Into<f64>>(rows: [&[T]; 2], firsts: &mut [f64], changes: &mut [f64]) {
+            for ((first, change), (&from, &to)) in zip(zip(firsts, changes), zip(rows[0], rows[1]))
+            {
+                *first = from.into();
+                *change = to.into() - *first;
+            }
+        }
+        let [first, last] = [edges.rows[1] + self.series, edges.rows[2] + self.series];
+        match &self.page.values {
+            _ if edges.len == 0 => {}
+            Values::Whole(values) => fill([&values[first..], &values[last..]], firsts, changes),
+            Values::Floats(values) => fill([&values[first..], &values[last..]], firsts, changes),
+        }
     }
 
     #[inline(always)]
@@ -239,6 +261,18 @@ impl Page {
             Values::Floats(values) => size_of_val(&**values),
         };
         self.rings.capacity() * size_of::<Ring>() + size_of_val(&*self.times) + values
+    }
+
+    /// Gives the labels' number of each series from `first` on.
+    #[inline(always)]
+    pub fn labels_numbers(&self, first: usize, out: &mut [u32]) {
+        zip(out, &self.rings[first..]).for_each(|(out, ring)| *out = ring.labels_number);
+    }
+
+    /// How many series, from the first of these on, [rise](Column::rises_from) from this time on.
+    #[inline(always)]
+    pub fn count_rising(&self, series: Range<usize>, time: Offset) -> usize {
+        series.take_while(|&series| self.column(series).rises_from(time)).count()
     }
 
     pub fn prefetch_rings(&self) {

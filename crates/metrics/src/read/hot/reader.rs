@@ -6,7 +6,7 @@ use treering_core::{LabelsRef, Query};
 
 use super::{
     decoded::Shared,
-    page::{Column, Edges, Offset, PAGE_SERIES, Page},
+    page::{Column, Offset, PAGE_SERIES, Page},
 };
 use crate::{
     read::{Series, part::never_falls},
@@ -27,7 +27,7 @@ pub struct HotPart {
 pub struct Rising<'a> {
     part: &'a HotPart,
     page: &'a Page,
-    series: &'a [usize],
+    series: &'a [Range<usize>],
 }
 
 /// What takes the rising series of each page in place of their reader, if anything does.
@@ -47,8 +47,9 @@ pub struct Ends {
     pub before_ms: [i32; PAGE_SERIES],
     /// By frame: from the last sample to the window's end.
     pub after_ms: [i32; PAGE_SERIES],
+    /// By frame: where its series end, and the next one's begin.
+    pub series_ends: [u8; PAGE_SERIES],
     /// By series, as are the rest.
-    pub frames: [u8; PAGE_SERIES],
     pub first: [f64; PAGE_SERIES],
     pub change: [f64; PAGE_SERIES],
     /// Series of one part that have the same number have the same labels.
@@ -64,7 +65,7 @@ impl Default for Ends {
             gaps: [0; _],
             before_ms: [0; _],
             after_ms: [0; _],
-            frames: [0; _],
+            series_ends: [0; _],
             first: [0.0; _],
             change: [0.0; _],
             labels_numbers: [0; _],
@@ -102,31 +103,37 @@ impl Rising<'_> {
         let end = shared.offset(end_ms);
         let retained_after = start.max(shared.offset(window.first - 1));
         let mut hint = ends.hint;
-        let mut edges = Edges::NONE;
-        let mut frame_count = 0;
-        for (at, &series) in (0..PAGE_SERIES).zip(self.series) {
-            let column = self.page.column(series);
-            if !column.has(&edges) {
+        let mut frame = 0;
+        let mut filled = 0;
+        for mut series in self.series.iter().cloned() {
+            self.page
+                .labels_numbers(series.start, &mut ends.labels_numbers[filled..][..series.len()]);
+            while !series.is_empty() {
+                let column = self.page.column(series.start);
                 let samples = hint.find(column, retained_after, end);
-                if at == 0 {
+                if frame == 0 {
                     column.prefetch_edges(&samples);
                 }
-                ends.gaps[frame_count] = samples.len().saturating_sub(1) as i32;
-                edges = column.edges(samples);
+                ends.gaps[frame] = samples.len().saturating_sub(1) as i32;
+                let edges = column.edges(samples);
                 let [first_time, last_time] = edges.inner_times();
-                ends.before_ms[frame_count] = first_time.wrapping_sub(start);
-                ends.after_ms[frame_count] = end.wrapping_sub(last_time);
-                frame_count += 1;
+                ends.before_ms[frame] = first_time.wrapping_sub(start);
+                ends.after_ms[frame] = end.wrapping_sub(last_time);
+                let alike = filled..filled + column.count_alike(&edges, series.end);
+                column.inner_values(
+                    &edges,
+                    &mut ends.first[alike.clone()],
+                    &mut ends.change[alike.clone()],
+                );
+                ends.series_ends[frame] = alike.end as u8;
+                series.start += alike.len();
+                filled = alike.end;
+                frame += 1;
             }
-            let [first, last] = column.inner_values(&edges);
-            ends.frames[at] = (frame_count - 1) as u8;
-            ends.labels_numbers[at] = column.labels_number();
-            ends.first[at] = first;
-            ends.change[at] = last - first;
         }
         ends.hint = hint;
-        ends.frame_count = frame_count;
-        ends.series_count = self.series.len();
+        ends.frame_count = frame;
+        ends.series_count = filled;
     }
 }
 
@@ -135,7 +142,7 @@ pub struct HotReader<'a> {
     pages_read: usize,
     hint: Hint,
     /// The positions of the rising series in the last page.
-    rising: Vec<usize>,
+    rising: Vec<Range<usize>>,
     /// The series that were copied from the last page, of which so many have been given.
     copies: Vec<Copied>,
     given: usize,
@@ -187,12 +194,13 @@ impl HotReader<'_> {
         self.rising.clear();
         let first = shared.offset(window.first);
         let last = shared.offset(window.last);
-        for series in 0..left.min(PAGE_SERIES) {
+        let mut unread = 0..left.min(PAGE_SERIES);
+        while !unread.is_empty() {
+            let rising =
+                take_rising.as_ref().map_or(0, |_| page.count_rising(unread.clone(), first));
+            self.rising.extend((rising > 0).then_some(unread.start..unread.start + rising));
+            let Some(series) = unread.nth(rising) else { break };
             let column = page.column(series);
-            if take_rising.is_some() && column.rises_from(first) {
-                self.rising.push(series);
-                continue;
-            }
             let samples = self.hint.find(column, first.saturating_sub(1), last);
             if !samples.is_empty() {
                 let start = self.times.len();
@@ -205,7 +213,7 @@ impl HotReader<'_> {
         if let Some(take) = take_rising {
             take(&Rising { part, page: &page, series: &self.rising });
         }
-        let scanned = 2 * self.rising.len() + self.times.len();
+        let scanned = 2 * self.rising.iter().map(Range::len).sum::<usize>() + self.times.len();
         part.query.record(|stats| stats.records_scanned += scanned as u64);
         true
     }

@@ -21,7 +21,7 @@ const CACHE_SHARES: u64 = 16;
 const PASS_EVERY: Duration = Duration::from_secs(15);
 
 pub enum Demand {
-    /// It is asked for in few phases.
+    /// It is asked for in few phases, or its groups have just proved small.
     Low,
     /// It is new, or is asked for in many. A reply must show whether its seconds are worth their memory.
     Unproven,
@@ -37,6 +37,8 @@ struct State {
     phases: Vec<Phase>,
     /// What the sums of one second take, if the last reply had many series in each group.
     second_bytes: Option<u64>,
+    /// When a reply last showed small groups.
+    proved_small: Option<Instant>,
     last_pass: Option<Instant>,
     margin_nanos: i64,
 }
@@ -73,6 +75,7 @@ impl Shape {
             _ if phases < least_phases && !is_first => Demand::Low,
             _ if phases < least_phases => Demand::Unproven,
             Some(bytes) if bytes * seconds <= cache_bytes / CACHE_SHARES => Demand::Standing,
+            None if state.proved_small.is_some_and(|at| now - at < PASS_EVERY) => Demand::Low,
             _ => Demand::Unproven,
         }
     }
@@ -82,7 +85,10 @@ impl Shape {
         // A graph of a time without samples says nothing of the others.
         if let Some(series) = sums.series_in_a_group() {
             let bytes = (sums.group_bytes() / ends.len) as u64;
-            self.0.lock().second_bytes = (series >= LEAST_SERIES_IN_A_GROUP).then_some(bytes);
+            let is_large = series >= LEAST_SERIES_IN_A_GROUP;
+            let mut state = self.0.lock();
+            state.second_bytes = is_large.then_some(bytes);
+            state.proved_small = (!is_large).then(Instant::now);
         }
     }
 
