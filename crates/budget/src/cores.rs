@@ -18,10 +18,10 @@ use std::{
 use rustix::time::{ClockId, clock_gettime};
 
 use crate::{
-    Account, Budget, Class, Credit, Lock, Rank, Refusal, WriteThreads,
+    Account, Budget, Class, Credit, Lock, Rank, Refusal, Wait, WriteThreads,
     deferral::Deferral,
     queue::Queue,
-    room::{Kind, Order, Room},
+    room::{Kind, Room},
     task::Runnable,
 };
 
@@ -169,8 +169,8 @@ impl Budget {
     }
 
     /// Waits until this node has room for a query.
-    pub async fn room(&self, rank: Rank, order: Order) {
-        if let Some(grant) = self.with_room(|room, now| room.ask(&rank, order, now)) {
+    pub async fn room(&self, rank: Rank, wait: Wait) {
+        if let Some(grant) = self.with_room(|room, now| room.ask(&rank, wait, now)) {
             _ = grant.await;
         }
     }

@@ -10,6 +10,7 @@ mod account;
 mod cores;
 mod deferral;
 mod headroom;
+mod line;
 mod link;
 mod lock;
 mod memory;
@@ -29,10 +30,11 @@ pub use self::{
     account::{Account, Rank, Refusal},
     cores::{CpuTime, MachineUse},
     headroom::Headroom,
+    line::{LATE, Wait},
     link::{download, upload},
     lock::Lock,
     memory::HeldReply,
-    room::{Credit, Order, Topic},
+    room::{Credit, Topic},
     task::{Task, give_way, spawn},
     turns::{Turn, Turns, Work},
     writes::WriteThreads,

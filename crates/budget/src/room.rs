@@ -10,7 +10,6 @@
 //! stops early, and leaves room for every other kind. No cost is estimated.
 
 use std::{
-    cmp::Reverse,
     collections::{BTreeMap, VecDeque, btree_map},
     hash::{BuildHasher, BuildHasherDefault, DefaultHasher},
     time::{Duration, Instant},
@@ -19,7 +18,10 @@ use std::{
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 
-use crate::Rank;
+use crate::{
+    Rank,
+    line::{Line, Turn, Wait, Waiter},
+};
 
 /// The queue of each shape may be this long. It must outlast a burst of writes, in which no query runs.
 pub const PACE: Duration = Duration::from_millis(200);
@@ -125,34 +127,6 @@ pub struct Occupant {
     pub is_heavy: bool,
 }
 
-/// The order in which a query asks to be served.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Order {
-    OldestFirst,
-    /// For an overload, in which some are late or refused anyway. The others then need not wait.
-    NewestFirst,
-}
-
-/// By a query's arrival at its querier, so that all workers serve the same queries first.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Place {
-    OldestFirst(Instant),
-    NewestFirst(Reverse<Instant>),
-}
-
-/// Rules go first.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-struct Turn {
-    is_no_rule: bool,
-    place: Place,
-    number: u64,
-}
-
-struct Waiter {
-    kind: Kind,
-    grant: oneshot::Sender<()>,
-}
-
 /// Grants that are due. They wake tasks, and so are sent once no lock is held.
 #[derive(Default)]
 #[must_use]
@@ -179,8 +153,7 @@ pub struct Room {
     /// The queries that have ended within the last [`PACE`], oldest first.
     finished: VecDeque<(Instant, Shape)>,
     /// Each shape's waiters, if it has any. They are apart so that a flood's need not be looked at.
-    lines: BTreeMap<Shape, BTreeMap<Turn, Waiter>>,
-    last_number: u64,
+    lines: BTreeMap<Shape, Line>,
     /// Room that is granted and not yet used, oldest first.
     kept: VecDeque<(Instant, Kind)>,
     /// Whether a query has left since the line was last served.
@@ -202,7 +175,6 @@ impl Room {
             cheap: 0,
             finished: VecDeque::new(),
             lines: BTreeMap::new(),
-            last_number: 0,
             kept: VecDeque::new(),
             has_eased: false,
             grants: Grants::default(),
@@ -285,7 +257,7 @@ impl Room {
             tasks: self.size.saturating_sub(2 * (self.rules_behind + self.others_behind)) as u32,
             crowded: full.chain(self.lines.keys()).fold(0, |bits, shape| bits | shape.bit()),
             has_spare: self.has_spare(),
-            waiting: self.lines.values().map(BTreeMap::len).sum::<usize>() as u32,
+            waiting: self.lines.values().map(Line::len).sum::<usize>() as u32,
         }
     }
 
@@ -295,12 +267,7 @@ impl Room {
     }
 
     /// Grants room at once, or else gives the grant to come. Dropping that leaves the line.
-    pub fn ask(
-        &mut self,
-        rank: &Rank,
-        order: Order,
-        now: Instant,
-    ) -> Option<oneshot::Receiver<()>> {
+    pub fn ask(&mut self, rank: &Rank, wait: Wait, now: Instant) -> Option<oneshot::Receiver<()>> {
         let kind = Kind::of(rank);
         self.serve_line(now);
         if self.fits(kind) {
@@ -309,13 +276,8 @@ impl Room {
         }
         let (grant, awaited) = oneshot::channel();
         let born = now.checked_sub(rank.age).unwrap_or(now);
-        self.last_number += 1;
-        let place = match order {
-            Order::OldestFirst => Place::OldestFirst(born),
-            Order::NewestFirst => Place::NewestFirst(Reverse(born)),
-        };
-        let turn = Turn { is_no_rule: !rank.is_rule, place, number: self.last_number };
-        self.lines.entry(kind.shape).or_default().insert(turn, Waiter { kind, grant });
+        let line = self.lines.entry(kind.shape).or_insert_with(|| Line::new(rank.is_rule));
+        line.join(wait, born, Waiter { text_cell: kind.text_cell, grant });
         Some(awaited)
     }
 
@@ -362,28 +324,24 @@ impl Room {
         if !std::mem::take(&mut self.has_eased) {
             return;
         }
-        while let Some((turn, shape)) = self.next_to_fit()
+        while let Some((turn, shape)) = self.next_to_fit(now)
             && let btree_map::Entry::Occupied(mut line) = self.lines.entry(shape)
-            && let Some(Waiter { kind, grant }) = line.get_mut().remove(&turn)
+            && let Some(Waiter { text_cell, grant }) = line.get_mut().take(turn.ticket)
         {
             if line.get().is_empty() {
                 line.remove();
             }
-            if !grant.is_closed() {
-                self.keep(kind, now);
-            }
+            self.keep(Kind { shape, text_cell }, now);
             self.grants.0.push(grant);
         }
     }
 
-    fn next_to_fit(&self) -> Option<(Turn, Shape)> {
+    fn next_to_fit(&self, now: Instant) -> Option<(Turn, Shape)> {
         let firsts = self.lines.iter().filter_map(|(&shape, line)| {
             let counts = self.shapes.get(&shape).copied().unwrap_or_default();
             let fits = |text| self.fits_beside(shape, counts, text);
             fits(Present::default()).then_some(())?;
-            let (&turn, _) =
-                line.iter().find(|(_, waiter)| fits(self.texts[waiter.kind.text_cell]))?;
-            Some((turn, shape))
+            Some((line.next(|text_cell| fits(self.texts[text_cell]), now)?, shape))
         });
         firsts.min()
     }
@@ -405,8 +363,7 @@ impl Room {
         });
         self.kept = kept;
         self.lines.retain(|_, line| {
-            let gone = line.extract_if(.., |_, waiter| waiter.grant.is_closed());
-            self.grants.0.extend(gone.map(|(_, waiter)| waiter.grant));
+            self.grants.0.extend(line.take_gone().map(|waiter| waiter.grant));
             !line.is_empty()
         });
     }
@@ -491,7 +448,7 @@ mod tests {
         let now = Instant::now();
         let room = &mut Room::new(4);
         fill(room, true, |_| rank(1, 1, 1));
-        while room.ask(&rank(1, 2, 1), Order::OldestFirst, now).is_none() {}
+        while room.ask(&rank(1, 2, 1), Wait::First, now).is_none() {}
         room.review(now + KEPT_WHILE_IDLE);
         assert_eq!(fill(room, false, |_| rank(1, 2, 1)), 10);
     }
@@ -516,8 +473,8 @@ mod tests {
         let aged = |millis| Rank { age: Duration::from_millis(millis), ..rank(1, 1, 1) };
         fill(room, false, |_| aged(0));
         let [mut young, mut old] =
-            [5, 50].map(|millis| room.ask(&aged(millis), Order::OldestFirst, now).unwrap());
-        drop(room.ask(&aged(500), Order::OldestFirst, now));
+            [5, 50].map(|millis| room.ask(&aged(millis), Wait::First, now).unwrap());
+        drop(room.ask(&aged(500), Wait::First, now));
         assert_eq!(room.credit().waiting, 3);
         assert!(!room.credit().covers(Kind::of(&aged(0))));
         assert!(!room.spare(&rank(2, 2, 2), now));

@@ -17,7 +17,7 @@ use metrics::histogram;
 use scopeguard::{ScopeGuard, guard};
 use treering_core::{
     Charge, Confinement, Error, KeyScheme, Overrides, Query, QueryLimits, Result, Tenant,
-    budget::{Budget, Rank, Refusal, Topic},
+    budget::{Budget, Rank, Refusal, Topic, Wait},
 };
 use treering_eval::{Unapplied, http::Params};
 
@@ -101,8 +101,7 @@ impl Frontend {
         let rank = query.rank();
         let rank = Rank { topic: Topic { text: 0, ..rank.topic }, ..rank };
         let is_short = || self.budget.is_short_of_memory();
-        let order = self.patience.first_order(rank.is_rule);
-        let room = self.patience.wait(rank.is_rule, is_short, self.budget.room(rank, order));
+        let room = self.patience.wait(rank, is_short, self.budget.room(rank, Wait::First));
         query.until_deadline(room).await?.ok_or(Refusal::Cores)?;
         self.budget.redeem_room(rank);
         let response = query.until_deadline(query.run(next.run(request))).await??;

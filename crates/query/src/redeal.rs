@@ -5,9 +5,11 @@
 
 use std::time::Duration;
 
-use super::placement::Share;
+use tokio::time::Instant;
 
-const LOOK_EVERY: Duration = Duration::from_millis(100);
+use super::{admission::until_next_look, placement::Share};
+
+const FIRST_LOOK: Duration = Duration::from_millis(100);
 
 /// Waits for `room` for the shares that `deal` gives, and begins again whenever it gives others.
 pub async fn following_owners<T, F: Future<Output = T>>(
@@ -17,13 +19,14 @@ pub async fn following_owners<T, F: Future<Output = T>>(
     let places = |shares: &[Share]| {
         Vec::from_iter(shares.iter().map(|share| (share.worker, share.keys.clone())))
     };
+    let began = Instant::now();
     loop {
         let shares = deal();
         let dealt = places(&shares);
         let has_moved = async {
-            tokio::time::sleep(LOOK_EVERY).await;
+            until_next_look(began, FIRST_LOOK).await;
             while places(&deal()) == dealt {
-                tokio::time::sleep(LOOK_EVERY).await;
+                until_next_look(began, FIRST_LOOK).await;
             }
         };
         tokio::select! {
@@ -38,7 +41,7 @@ pub async fn following_owners<T, F: Future<Output = T>>(
 mod tests {
     use std::cell::Cell;
 
-    use tokio::time::{Instant, sleep};
+    use tokio::time::sleep;
     use treering_core::KeySet;
     use treering_map::MemberId;
 

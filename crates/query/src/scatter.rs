@@ -14,7 +14,7 @@ use futures::{
 };
 use treering_core::{
     Charge, Error, Key, KeySet, Query, Result,
-    budget::{Order, Refusal, room::Kind},
+    budget::{Refusal, Wait, room::Kind},
 };
 use treering_engine::{Backend, Scope};
 use treering_map::MemberId;
@@ -22,6 +22,7 @@ use treering_node::Basis;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{
+    admission::until_next_look,
     placement::{self, Movable, Share, Tried},
     redeal::following_owners,
     reuse::may_reuse_results,
@@ -31,7 +32,7 @@ use super::{
 
 /// A task that so many workers have failed is run by its querier.
 const MAX_WORKERS_TRIED: usize = 2;
-/// A share waits this long for its usual worker, and then as often asks others. It costs more
+/// A share waits this long for its usual worker, and then asks others. It costs more
 /// away from that worker's caches, so a mere burst should not move it.
 const MOVE_AFTER: Duration = Duration::from_millis(200);
 
@@ -140,31 +141,28 @@ impl Job {
     }
 
     async fn take_room(&self, mut shares: Vec<Share>) -> Result<Vec<Share>> {
-        let Worker { node, credits, patience, budget, .. } = &self.here;
+        let Worker { node, credits, budget, .. } = &self.here;
         let workers = &self.query.admission().workers;
         let is_new = |share: &mut Share| !workers.lock().contains(&share.worker.0);
         let new = Vec::from_iter(shares.extract_if(.., is_new));
         credits.note(node.id(), budget.credit());
-        let order = match workers.lock().is_empty() {
-            true => patience.first_order(self.query.rank().is_rule),
-            false => Order::OldestFirst,
-        };
+        let wait = if workers.lock().is_empty() { Wait::First } else { Wait::Later };
         let kind = Kind::of(&self.query.rank());
-        let ask = |share, order| self.ask(share, order);
-        shares.extend(credits.take_room(new, |share| share.worker, kind, order, ask).await?);
+        let ask = |share, wait| self.ask(share, wait);
+        shares.extend(credits.take_room(new, |share| share.worker, kind, wait, ask).await?);
         workers.lock().extend(shares.iter().map(|share| share.worker.0));
         Ok(shares)
     }
 
     /// Waits for room at a share's worker. Gives the share, or those that have replaced it.
-    async fn ask(&self, share: Share, order: Order) -> Result<Vec<Share>> {
+    async fn ask(&self, share: Share, wait: Wait) -> Result<Vec<Share>> {
         let Worker { node, budget, patience, .. } = &self.here;
         let worker = share.worker;
         let rank = self.query.rank();
-        let request = Request::Room(order);
+        let request = Request::Room(wait);
         let granted = async {
             if worker == node.id() {
-                budget.room(rank, order).await;
+                budget.room(rank, wait).await;
                 return Ok(());
             }
             tokio::select! {
@@ -175,7 +173,7 @@ impl Job {
         };
         let granted = tokio::select! {
             biased;
-            waited = patience.wait(rank.is_rule, || budget.is_short_of_memory(), granted) => waited,
+            waited = patience.wait(rank, || budget.is_short_of_memory(), granted) => waited,
             moved = self.until_moved(&share) => return Ok(moved),
         };
         match granted {
@@ -201,8 +199,9 @@ impl Job {
             }
             Err(())
         };
+        let began = tokio::time::Instant::now();
         loop {
-            tokio::time::sleep(MOVE_AFTER).await;
+            until_next_look(began, MOVE_AFTER).await;
             let seed = xxh3_64(&self.task);
             let parts = placement::movable(&self.here.node, &self.scope, share, seed);
             if parts.iter().any(|part| part.stand_ins.is_empty()) {

@@ -6,14 +6,14 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use treering_core::{
     Confinement, Error, KeySet, Query, QueryLimits, Result, Signal, Stats, Tenant,
-    budget::{Credit, Order, room::Kind},
+    budget::{Credit, Wait, room::Kind},
     wire,
 };
 use treering_map::{MemberId, Placement};
 use treering_node::{Basis, Node};
 use treering_rpc::Channel;
 
-use super::worker::Worker;
+use super::{admission::until_next_look, worker::Worker};
 
 /// How often a caller looks whether its worker can still be reached, and is well.
 const MEMBERSHIP_CHECK: Duration = Duration::from_millis(100);
@@ -41,7 +41,7 @@ pub struct Assignment {
 #[derive(Serialize, Deserialize)]
 pub enum Request {
     /// Asks for room, and waits in the worker's line.
-    Room(Order),
+    Room(Wait),
     /// Asks whether the worker could at once stand in for another on these keys, with the signal whose
     /// unflushed records it would need.
     SpareRoom(KeySet, Option<Signal>),
@@ -100,9 +100,13 @@ impl Worker {
         let Self { node, peers, credits, .. } = self;
         let lost = || Error::Unavailable("a query's worker is out of reach".into());
         let address = node.direct_address(worker).ok_or_else(lost)?;
+        let began = tokio::time::Instant::now();
         let is_lost = async {
             loop {
-                tokio::time::sleep(MEMBERSHIP_CHECK).await;
+                match request {
+                    Request::Room(_) => until_next_look(began, MEMBERSHIP_CHECK).await,
+                    _ => tokio::time::sleep(MEMBERSHIP_CHECK).await,
+                }
                 if node.direct_address(worker).is_none() || is_put_aside(node, worker, keys) {
                     return Err(lost());
                 }

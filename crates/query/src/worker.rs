@@ -41,7 +41,10 @@ pub struct Worker {
     pub budget: Budget,
     /// What the other nodes' workers have granted this one's queries.
     pub credits: Arc<Credits>,
+    /// With this node's own queries.
     pub patience: Arc<Patience>,
+    /// With other nodes' queries that wait for room here.
+    pub patience_in_line: Arc<Patience>,
     pub results: Arc<Results>,
     /// Gives the code that runs a signal's tasks.
     pub language: fn(Signal) -> treering_engine::Worker,
@@ -80,13 +83,13 @@ impl Worker {
         let Addressed { addressee, request } = wire::decode(&request)?;
         self.node.check_addressee(Some(addressee))?;
         let has_room = match request {
-            Request::Room(order) => {
+            Request::Room(wait) => {
                 let began = Instant::now();
                 defer!(
                     metrics::histogram!("treering_query_room_wait_seconds").record(began.elapsed())
                 );
-                let room = self.budget.room(rank, self.patience.order_in_line(rank.is_rule, order));
-                self.patience.wait_in_line(rank.is_rule, room).await.is_some()
+                let room = self.budget.room(rank, wait);
+                self.patience_in_line.wait(rank, || false, room).await.is_some()
             }
             Request::SpareRoom(keys, signal) => self.has_spare_room(&keys, signal, rank).await,
             Request::Task(assignment) => {

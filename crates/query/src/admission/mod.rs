@@ -16,7 +16,7 @@ use tokio::time::Instant;
 use treering_core::{
     Result,
     budget::{
-        Credit, Order,
+        Credit, LATE, Wait,
         room::{Kind, PACE},
     },
 };
@@ -36,6 +36,12 @@ const FORGOTTEN_AFTER: Duration = Duration::from_secs(600);
 /// that, or in an overload the tiny tasks of broad queries would starve queries that cost far less in all.
 pub fn least_cost(workers: usize) -> Duration {
     Duration::from_micros(100) * workers as u32
+}
+
+/// Sleeps until a query that has waited `since` then should look again whether it waits in the right place.
+/// That is ever less often, or thousands of waiting queries would take the cores that they wait for.
+pub async fn until_next_look(since: Instant, least: Duration) {
+    tokio::time::sleep((since.elapsed() / 4).clamp(least, 2 * LATE)).await;
 }
 
 /// What each worker has granted this querier.
@@ -81,15 +87,15 @@ impl Credits {
         mut shares: Vec<S>,
         worker_of: impl Fn(&S) -> MemberId,
         kind: Kind,
-        first_order: Order,
-        ask: impl Fn(S, Order) -> F,
+        first_wait: Wait,
+        ask: impl Fn(S, Wait) -> F,
     ) -> Result<Vec<S>> {
         let mut admitted = match self.longest_line(shares.iter().map(&worker_of), kind) {
-            Some(position) => ask(shares.swap_remove(position), first_order).await?,
+            Some(position) => ask(shares.swap_remove(position), first_wait).await?,
             None => Vec::new(),
         };
         let lacking = shares.extract_if(.., |share| !self.has_credit(worker_of(share), kind));
-        let asks = Vec::from_iter(lacking.map(|share| ask(share, Order::OldestFirst)));
+        let asks = Vec::from_iter(lacking.map(|share| ask(share, Wait::Later)));
         admitted.extend(try_join_all(asks).await?.into_iter().flatten());
         // Only now, or the credit of all the others would lapse while one worker is waited for.
         shares.iter().for_each(|share| self.spend(worker_of(share)));
@@ -145,13 +151,8 @@ mod tests {
                     Ok(vec![worker])
                 }
             };
-            let room = credits.take_room(
-                workers.to_vec(),
-                |&worker| worker,
-                kind,
-                Order::OldestFirst,
-                ask,
-            );
+            let room =
+                credits.take_room(workers.to_vec(), |&worker| worker, kind, Wait::Later, ask);
             assert_eq!(room.await.unwrap().len(), workers.len());
             asked.take()
         };

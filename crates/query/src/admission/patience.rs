@@ -1,112 +1,125 @@
-//! How long a node lets queries wait for room, both its own and those in its line. This is where they are refused for want of cores.
+//! How long a node lets queries wait for room. This is where they are refused for want of cores.
+//!
+//! A query that waits delays no newer one, and a surge or a failover ends once other nodes have taken some ranges.
+//! So a refusal helps only if the overload has outlasted that, or if the waiting queries' memory is needed.
+//! Then each backlog is refused as it forms, and none is left when the load falls. A backlog is counted and not timed,
+//! since even below capacity a few queries wait long. `journal/working-off-a-surge.md` has the figures.
 
-use std::time::Duration;
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
 
 use parking_lot::Mutex;
 use scopeguard::defer;
-use tokio::time::{Instant, sleep};
-use treering_core::budget::Order;
+use tokio::{
+    sync::oneshot,
+    time::{Instant, sleep, timeout},
+};
+use treering_core::budget::{LATE, Rank};
 
-/// A burst is worked off. Once queries have been late for this long with hardly a break, it is not one.
-const BURST: Duration = Duration::from_secs(8);
-/// A query that has then waited this long for a worker is refused.
-const PATIENCE: Duration = Duration::from_millis(800);
-/// A worker is slower to refuse, or it would hide an overload from the queriers.
-const PATIENCE_OF_WORKER: Duration = Duration::from_millis(1200);
+/// About what new nodes take to start and to own ranges. An overload that lasts longer *stands*.
+pub const SURGE: Duration = Duration::from_secs(30);
+/// No query waits longer, so that its 503 comes before Grafana's timeout of 30 s.
+const LONGEST_WAIT: Duration = Duration::from_secs(20);
+/// An overload goes on while a query becomes late at least this often. So a backlog that is being worked off is none.
+const LONGEST_LULL: Duration = Duration::from_secs(1);
+/// A refusal also needs this many to have become late within this time. The bursts of a load near the capacity have fewer.
+const RECENT_QUERIES: usize = 6;
+const RECENTLY: Duration = Duration::from_millis(1500);
 /// This many late queries are a backlog. Fewer may only have been unlucky.
 const BACKLOG: usize = 3;
-/// A query is late from half of its patience on, and is then looked at this often.
-const CHECK_EVERY: Duration = Duration::from_millis(100);
 
+/// A node has one for its queries, and one for those in its lines. Queriers see an overload of many workers,
+/// each of which sees only a part. A worker sees one whose queries are too few for any querier to notice.
 #[derive(Default)]
-pub struct Patience {
-    as_querier: Mutex<Lateness>,
-    as_worker: Mutex<Lateness>,
+pub struct Patience(Mutex<LateQueries>);
+
+struct LateQuery {
+    tenant_and_shape: (u64, u32),
+    /// Dropping it refuses the query.
+    _refusal: oneshot::Sender<()>,
 }
 
 #[derive(Default)]
-struct Lateness {
-    queries: usize,
-    /// Grows while any query is late and shrinks twice as fast while none is, up to [`BURST`].
-    standing: Duration,
-    updated_at: Option<Instant>,
+struct LateQueries {
+    /// By their numbers, which rise.
+    waiting: BTreeMap<u64, LateQuery>,
+    last_number: u64,
+    /// When the last [`RECENT_QUERIES`] became late, oldest first.
+    late_times: VecDeque<Instant>,
+    /// Grows during an overload, up to [`SURGE`], and otherwise shrinks twice as fast.
+    overloaded_for: Duration,
 }
 
-impl Lateness {
-    fn up_to_now(&mut self) -> &mut Self {
-        let now = Instant::now();
-        let passed = self.updated_at.replace(now).map_or(Duration::ZERO, |at| now - at);
-        self.standing = match self.queries {
-            0 => self.standing.saturating_sub(2 * passed),
-            _ => BURST.min(self.standing + passed),
-        };
-        self
+impl LateQueries {
+    /// Gives the query's number.
+    fn add(&mut self, query: LateQuery, is_short_of_memory: bool) -> u64 {
+        self.last_number += 1;
+        self.waiting.insert(self.last_number, query);
+        self.note_lateness();
+        if is_short_of_memory || self.does_overload_stand() {
+            self.refuse_backlog();
+        }
+        self.last_number
     }
 
-    fn is_standing(&mut self) -> bool {
-        self.up_to_now().standing == BURST
+    fn note_lateness(&mut self) {
+        let now = Instant::now();
+        let passed = self.late_times.back().map_or(Duration::ZERO, |&at| now - at);
+        let overloaded = passed.min(LONGEST_LULL);
+        let calm = passed - overloaded;
+        self.overloaded_for = SURGE.min(self.overloaded_for + overloaded).saturating_sub(2 * calm);
+        if self.late_times.len() == RECENT_QUERIES {
+            self.late_times.pop_front();
+        }
+        self.late_times.push_back(now);
+    }
+
+    fn does_overload_stand(&self) -> bool {
+        self.overloaded_for == SURGE && self.late_times.iter().all(|at| at.elapsed() < RECENTLY)
+    }
+
+    /// Refuses the shapes that have the most late queries, until the rest are no backlog.
+    fn refuse_backlog(&mut self) {
+        let mut shapes = BTreeMap::<_, Vec<u64>>::new();
+        for (&number, query) in &self.waiting {
+            shapes.entry(query.tenant_and_shape).or_default().push(number);
+        }
+        let mut shapes = Vec::from_iter(shapes.into_values());
+        shapes.sort_by_key(|numbers| Reverse(numbers.len()));
+        for numbers in shapes {
+            if self.waiting.len() >= BACKLOG {
+                numbers.iter().for_each(|number| drop(self.waiting.remove(number)));
+            }
+        }
     }
 }
 
 impl Patience {
-    /// The order for a query's first wait. Any later one is oldest first, since the query already has room elsewhere.
-    /// Behind a backlog every query would be late, and not only those that are too many.
-    pub fn first_order(&self, is_rule: bool) -> Order {
-        let mut lateness = self.as_querier.lock();
-        let has_backlog = lateness.queries >= BACKLOG || lateness.is_standing();
-        if has_backlog && !is_rule { Order::NewestFirst } else { Order::OldestFirst }
-    }
-
-    /// The order in this node's line for another node's query, which has `asked` for one.
-    pub fn order_in_line(&self, is_rule: bool, asked: Order) -> Order {
-        let is_standing = !is_rule && self.as_worker.lock().is_standing();
-        if is_standing { Order::NewestFirst } else { asked }
-    }
-
-    /// Gives `None` if `room` takes too long. A rule waits as in a burst. Waiting queries hold memory,
-    /// so no burst is worked off while that is short.
+    /// Gives `None` if the query is refused before it has `room`. A rule is part of no backlog.
     pub async fn wait<T>(
         &self,
-        is_rule: bool,
+        rank: Rank,
         is_short_of_memory: impl Fn() -> bool,
         room: impl Future<Output = T>,
     ) -> Option<T> {
-        let is_over =
-            |lateness: &mut Lateness| is_short_of_memory() || !is_rule && lateness.is_standing();
-        wait(&self.as_querier, PATIENCE, is_over, room).await
-    }
-
-    /// Like [`Self::wait`], for another node's query in this node's line. Queries that are too few for any
-    /// one querier to see a standing overload can still overload one worker.
-    pub async fn wait_in_line<T>(&self, is_rule: bool, room: impl Future<Output = T>) -> Option<T> {
-        let is_over = |lateness: &mut Lateness| {
-            !is_rule && lateness.queries >= BACKLOG && lateness.is_standing()
+        let refused = async {
+            sleep(LATE).await;
+            let (refusal, refused) = oneshot::channel();
+            let is_short = is_short_of_memory();
+            let query =
+                LateQuery { tenant_and_shape: (rank.tenant, rank.topic.shape), _refusal: refusal };
+            let number = self.0.lock().add(query, is_short);
+            defer!(self.0.lock().waiting.remove(&number););
+            _ = refused.await;
         };
-        wait(&self.as_worker, PATIENCE_OF_WORKER, is_over, room).await
-    }
-}
-
-/// Gives up after [`BURST`], or once `patience` is spent and the wait `is_over`.
-async fn wait<T>(
-    lateness: &Mutex<Lateness>,
-    patience: Duration,
-    is_over: impl Fn(&mut Lateness) -> bool,
-    room: impl Future<Output = T>,
-) -> Option<T> {
-    let spent = async {
-        let began = Instant::now();
-        sleep(patience / 2).await;
-        lateness.lock().up_to_now().queries += 1;
-        defer!(lateness.lock().up_to_now().queries -= 1);
-        sleep(patience / 2).await;
-        while began.elapsed() < BURST && !is_over(&mut lateness.lock()) {
-            sleep(CHECK_EVERY).await;
+        tokio::select! {
+            biased;
+            room = timeout(LONGEST_WAIT, room) => room.ok(),
+            () = refused, if !rank.is_rule => None,
         }
-    };
-    tokio::select! {
-        biased;
-        room = room => Some(room),
-        () = spent => None,
     }
 }
 
@@ -114,22 +127,61 @@ async fn wait<T>(
 mod tests {
     use std::future::pending;
 
+    use futures::future::{join, join_all};
+    use treering_core::budget::Topic;
+
     use super::*;
 
-    #[tokio::test(start_paused = true)]
-    async fn a_burst_waits_and_a_standing_overload_is_refused_soon_until_it_is_over() {
-        let patience = Patience::default();
-        let waited = async |is_rule, is_short_of_memory| {
-            let began = Instant::now();
-            patience.wait(is_rule, || is_short_of_memory, pending::<()>()).await;
+    /// How long each of some queries waits. They come together, and get no room.
+    async fn waits(patience: &Patience, ranks: &[Rank], is_short_of_memory: bool) -> Vec<Duration> {
+        let began = Instant::now();
+        let wait = async |&rank: &Rank| {
+            patience.wait(rank, || is_short_of_memory, pending::<()>()).await;
             began.elapsed()
         };
-        assert_eq!(waited(false, true).await, PATIENCE);
-        assert_eq!(waited(false, false).await, BURST);
-        assert_eq!(waited(true, false).await, BURST);
-        // No query is late in the first half of this one's patience, and it must make up for that twice.
-        assert_eq!(waited(false, false).await, PATIENCE * 3 / 2);
-        sleep(BURST).await;
-        assert_eq!(waited(false, false).await, BURST);
+        join_all(ranks.iter().map(wait)).await
+    }
+
+    /// Has one backlog after another form for so long. Each gets room, unless it is refused.
+    async fn overload(patience: &Patience, lasting: Duration) {
+        let began = Instant::now();
+        while began.elapsed() < lasting {
+            let wait = |rank| patience.wait(rank, || false, sleep(LATE + LATE / 10));
+            join_all(backlog().into_iter().map(wait)).await;
+        }
+    }
+
+    fn backlog() -> Vec<Rank> {
+        vec![Rank::default(); BACKLOG]
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_backlog_is_refused_only_while_an_overload_stands() {
+        let patience = Patience::default();
+        overload(&patience, SURGE - 2 * LATE).await;
+        assert_eq!(waits(&patience, &backlog(), false).await, [LONGEST_WAIT; BACKLOG]);
+        overload(&patience, SURGE + 4 * LATE).await;
+        assert_eq!(waits(&patience, &backlog(), false).await, [LATE; BACKLOG]);
+        sleep(4 * LATE).await;
+        assert_eq!(waits(&patience, &backlog(), false).await, [LONGEST_WAIT; BACKLOG]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn rules_and_a_few_unlucky_queries_wait_even_then() {
+        let rule = Rank { is_rule: true, ..Rank::default() };
+        let other_shape = Rank { topic: Topic { shape: 7, text: 0 }, ..Rank::default() };
+        let patience = Patience::default();
+        overload(&patience, SURGE + 4 * LATE).await;
+        let spared = [vec![rule; 100], vec![other_shape]].concat();
+        let flood = vec![Rank::default(); BACKLOG - 1];
+        let waited = join(waits(&patience, &spared, false), waits(&patience, &flood, false)).await;
+        assert_eq!(waited, (vec![LONGEST_WAIT; 101], vec![LATE; BACKLOG - 1]));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn while_memory_is_short_no_backlog_forms_however_unlike_its_queries_are() {
+        let ranks = Vec::from_iter((0..100).map(|tenant| Rank { tenant, ..Rank::default() }));
+        let waited = waits(&Patience::default(), &ranks, true).await;
+        assert_eq!(waited.iter().filter(|&&waited| waited > LATE).count(), BACKLOG - 1);
     }
 }

@@ -1,6 +1,12 @@
 //! The real [`Room`], [`Credits`] and [`Patience`] on many simulated nodes, whose tasks only use up time.
 
-use std::{cell::RefCell, collections::BTreeSet, rc::Rc, time::Duration};
+use std::{
+    cell::RefCell,
+    collections::BTreeSet,
+    ops::{Range, RangeInclusive},
+    rc::Rc,
+    time::Duration,
+};
 
 use futures::future::join_all;
 use rand::{Rng, SeedableRng, rngs::StdRng};
@@ -26,6 +32,14 @@ const CORES: f64 = 3.0;
 const ASK_MILLIS: f64 = 0.05;
 const MAP_READ: Duration = Duration::from_millis(120);
 const CLIENT_TIMEOUT: Duration = Duration::from_secs(10);
+/// The second at which the load of an [`overload`] falls, and those in which it has stood until then.
+const FALL: u64 = 1 + patience::SURGE.as_secs() + 8;
+const PEAK: Range<u64> = FALL - 5..FALL;
+
+/// `ADMISSION_SEEDS` sets how many.
+fn seeds() -> RangeInclusive<u64> {
+    1..=std::env::var("ADMISSION_SEEDS").map_or(2, |count| count.parse().unwrap())
+}
 
 /// One kind of query in a mix.
 #[derive(Clone, Copy)]
@@ -38,10 +52,19 @@ struct Shape {
     rounds: usize,
     is_rule: bool,
     tenant: u64,
+    /// How often its client asks before it gives up.
+    attempts: usize,
 }
 
-const PANEL: Shape =
-    Shape { share: 1.0, workers: Some(4), millis: 4.0, rounds: 1, is_rule: false, tenant: 0 };
+const PANEL: Shape = Shape {
+    share: 1.0,
+    workers: Some(4),
+    millis: 4.0,
+    rounds: 1,
+    is_rule: false,
+    tenant: 0,
+    attempts: 1,
+};
 const RULE: Shape = Shape { is_rule: true, ..PANEL };
 const SEARCH: Shape = Shape { workers: None, millis: 1.5, rounds: 2, ..PANEL };
 const PARSER: Shape = Shape { millis: 100.0, ..PANEL };
@@ -121,10 +144,17 @@ struct Outcome {
     asks: usize,
 }
 
+impl Outcome {
+    fn has_missed(&self) -> bool {
+        self.ending != Ending::Answered || self.took > Duration::from_secs(1)
+    }
+}
+
 struct Cluster {
     nodes: Vec<RefCell<Node>>,
     credits: Vec<Credits>,
     patience: Vec<Patience>,
+    patience_in_line: Vec<Patience>,
     random: RefCell<StdRng>,
     began: Instant,
     outcomes: RefCell<Vec<Outcome>>,
@@ -136,17 +166,16 @@ impl Cluster {
         querier: usize,
         worker: usize,
         rank: Rank,
-        order: Order,
+        wait: Wait,
     ) -> Result<Vec<usize>> {
         sleep(TICK).await;
         let node = &self.nodes[worker];
         node.borrow_mut().owed_millis += ASK_MILLIS;
-        let order = self.patience[worker].order_in_line(rank.is_rule, order);
-        let grant = node.borrow_mut().room.ask(&rank, order, Instant::now().into_std());
+        let grant = node.borrow_mut().room.ask(&rank, wait, Instant::now().into_std());
         if let Some(grant) = grant {
-            let in_line = self.patience[worker].wait_in_line(rank.is_rule, grant);
-            let wait = self.patience[querier].wait(rank.is_rule, || false, in_line);
-            wait.await.flatten().ok_or(Error::Overloaded(String::new()))?.unwrap();
+            let in_line = self.patience_in_line[worker].wait(rank, || false, grant);
+            let waited = self.patience[querier].wait(rank, || false, in_line);
+            waited.await.flatten().ok_or(Error::Overloaded(String::new()))?.unwrap();
         }
         self.credits[querier].note(MemberId(worker as u64), node.borrow().room.credit());
         Ok(vec![worker])
@@ -182,6 +211,17 @@ impl Cluster {
     }
 
     async fn query(self: Rc<Self>, number: usize, shape: Shape) {
+        let began = Instant::now();
+        let mut outcome = self.attempt(number, shape).await;
+        for _ in 1..shape.attempts {
+            if outcome.ending != Ending::Answered {
+                outcome = self.attempt(number, shape).await;
+            }
+        }
+        self.outcomes.borrow_mut().push(Outcome { took: began.elapsed(), ..outcome });
+    }
+
+    async fn attempt(&self, number: usize, shape: Shape) -> Outcome {
         let born = Instant::now();
         let count = self.nodes.len();
         let [querier, first, text] =
@@ -195,14 +235,14 @@ impl Cluster {
         let asks = std::cell::Cell::new(0);
         let mut tasks = 0;
         let work = async {
-            let ask = |worker, order| {
+            let ask = |worker, wait| {
                 asks.set(asks.get() + 1);
-                self.ask(querier, worker, Rank { age: born.elapsed(), ..rank }, order)
+                self.ask(querier, worker, Rank { age: born.elapsed(), ..rank }, wait)
             };
             let id = |&worker: &usize| MemberId(worker as u64);
-            let order = self.patience[querier].first_order(is_rule);
-            let workers =
-                self.credits[querier].take_room(workers, id, Kind::of(&rank), order, ask).await?;
+            let room =
+                self.credits[querier].take_room(workers, id, Kind::of(&rank), Wait::First, ask);
+            let workers = room.await?;
             for _ in 0..shape.rounds {
                 tasks += workers.len();
                 let run = |&worker| self.run_task(querier, worker, rank, workers.len(), millis);
@@ -216,7 +256,7 @@ impl Cluster {
             Ok(Err(_)) => Ending::Refused,
             Err(_) => Ending::TimedOut,
         };
-        self.outcomes.borrow_mut().push(Outcome {
+        Outcome {
             shape: number,
             ended_at: self.began.elapsed(),
             took: born.elapsed(),
@@ -224,7 +264,7 @@ impl Cluster {
             millis: millis * tasks as f64,
             tasks,
             asks: asks.get(),
-        });
+        }
     }
 }
 
@@ -238,7 +278,13 @@ fn capacity(nodes: usize, speed: f64, mix: &[Shape]) -> f64 {
 }
 
 /// Offers each phase's load, as a multiple of the capacity, for its seconds. The first node has its own speed.
-fn simulate(nodes: usize, speed: f64, mix: &[Shape], phases: &[(f64, u64)]) -> Vec<Outcome> {
+fn simulate(
+    seed: u64,
+    nodes: usize,
+    speed: f64,
+    mix: &[Shape],
+    phases: &[(f64, u64)],
+) -> Vec<Outcome> {
     let mut runtime = tokio::runtime::Builder::new_current_thread();
     let runtime = runtime.enable_time().start_paused(true).build().unwrap();
     LocalSet::new().block_on(&runtime, async {
@@ -249,10 +295,11 @@ fn simulate(nodes: usize, speed: f64, mix: &[Shape], phases: &[(f64, u64)]) -> V
         let cluster = Rc::new(Cluster {
             nodes: (0..nodes).map(node).collect(),
             credits: (0..nodes).map(|_| Credits::default()).collect(),
-            patience: (0..nodes).map(|_| Patience::default()).collect(),
-            random: StdRng::seed_from_u64(1).into(),
+            random: StdRng::seed_from_u64(seed).into(),
             began: Instant::now(),
             outcomes: RefCell::default(),
+            patience: (0..nodes).map(|_| Patience::default()).collect(),
+            patience_in_line: (0..nodes).map(|_| Patience::default()).collect(),
         });
         let loads =
             phases.iter().flat_map(|&(load, seconds)| (0..seconds * 1000).map(move |_| load));
@@ -278,7 +325,7 @@ fn simulate(nodes: usize, speed: f64, mix: &[Shape], phases: &[(f64, u64)]) -> V
 struct Figures<'a>(Vec<&'a Outcome>);
 
 impl<'a> Figures<'a> {
-    fn of(all: &'a [Outcome], seconds: std::ops::Range<u64>) -> Self {
+    fn of(all: &'a [Outcome], seconds: Range<u64>) -> Self {
         Self(all.iter().filter(|outcome| seconds.contains(&outcome.ended_at.as_secs())).collect())
     }
 
@@ -313,17 +360,18 @@ impl<'a> Figures<'a> {
     }
 }
 
-/// Twice the capacity for 16 s, and then 0.8 of it. Gives the outcomes.
-fn overload(nodes: usize, speed: f64, mix: &[Shape]) -> Vec<Outcome> {
-    let outcomes = simulate(nodes, speed, mix, &[(0.3, 1), (2.0, 16), (0.8, 6)]);
-    let peak = Figures::of(&outcomes, 12..17);
+/// Twice the capacity until that has stood for 8 s, and then 0.8 of it. Gives the outcomes.
+fn overload(seed: u64, nodes: usize, speed: f64, mix: &[Shape]) -> Vec<Outcome> {
+    let outcomes =
+        simulate(seed, nodes, speed, mix, &[(0.3, 1), (2.0, FALL - 1), (0.8, 6), (0.0, 10)]);
+    let peak = Figures::of(&outcomes, PEAK);
     let rate = peak.count(Ending::Answered) / 5.0 / capacity(nodes, speed, mix);
     let used = peak.millis(true) / (5000.0 * CORES * speed * nodes as f64);
     let wasted = peak.millis(false) / peak.millis(true);
     let shares = Vec::from_iter((0..mix.len()).map(|shape| peak.shape(shape).answered_share()));
-    let after = Figures::of(&outcomes, 19..23);
+    let after = Figures::of(&outcomes, FALL + 2..u64::MAX);
     println!(
-        "{nodes} nodes, one at {speed}: rate {rate:.2}, work {used:.2}, wasted {wasted:.3}, answered {shares:.2?}, \
+        "seed {seed}, {nodes} nodes, one at {speed}: rate {rate:.2}, work {used:.2}, wasted {wasted:.3}, answered {shares:.2?}, \
          p99 {:?}, asks a task {:.2}; then {:.4} answered",
         peak.p99(),
         peak.asks_per_task(),
@@ -336,65 +384,98 @@ fn overload(nodes: usize, speed: f64, mix: &[Shape]) -> Vec<Outcome> {
 
 #[test]
 fn offered_twice_its_capacity_a_cluster_keeps_its_rate_and_then_recovers_at_once() {
-    for (nodes, speed) in [(16, 0.3), (16, 1.0), (48, 0.3), (48, 1.0)] {
-        let outcomes = overload(nodes, speed, &INCIDENT);
-        let peak = Figures::of(&outcomes, 12..17);
-        assert_eq!(peak.shape(0).answered_share(), 1.0, "a rule was refused");
-        assert!(peak.shape(2).answered_share() > 0.25, "broad queries starve");
+    for seed in seeds() {
+        for (nodes, speed) in [(16, 0.3), (16, 1.0), (48, 0.3), (48, 1.0)] {
+            let outcomes = overload(seed, nodes, speed, &INCIDENT);
+            let peak = Figures::of(&outcomes, PEAK);
+            assert_eq!(peak.shape(0).answered_share(), 1.0, "a rule was refused");
+            assert!(peak.shape(2).answered_share() > 0.25, "broad queries starve");
+        }
     }
 }
 
 #[test]
 fn so_does_one_that_gets_only_broad_queries_or_only_dear_ones() {
-    for (nodes, speed, shape) in
-        [(48, 0.3, SEARCH), (16, 1.0, SEARCH), (16, 1.0, PARSER), (48, 0.3, PARSER)]
-    {
-        overload(nodes, speed, &[shape]);
+    for seed in seeds() {
+        for (nodes, speed, shape) in
+            [(48, 0.3, SEARCH), (16, 1.0, SEARCH), (16, 1.0, PARSER), (48, 0.3, PARSER)]
+        {
+            overload(seed, nodes, speed, &[shape]);
+        }
     }
 }
 
 #[test]
 fn a_flood_refuses_no_query_of_another_shape_or_tenant() {
-    let other_tenant = Shape { share: 0.02, tenant: 1, ..PARSER };
-    let outcomes = overload(16, 1.0, &[PARSER, Shape { share: 0.2, ..PANEL }, other_tenant]);
-    let all = Figures::of(&outcomes, 0..23);
-    assert_eq!([1, 2].map(|shape| all.shape(shape).answered_share()), [1.0; 2]);
-    assert!(all.shape(1).p99() < Duration::from_millis(250), "{:?}", all.shape(1).p99());
+    for seed in seeds() {
+        let other_tenant = Shape { share: 0.02, tenant: 1, ..PARSER };
+        let outcomes =
+            overload(seed, 16, 1.0, &[PARSER, Shape { share: 0.2, ..PANEL }, other_tenant]);
+        let all = Figures::of(&outcomes, 0..u64::MAX);
+        assert_eq!([1, 2].map(|shape| all.shape(shape).answered_share()), [1.0; 2]);
+        assert!(all.shape(1).p99() < Duration::from_millis(250), "{:?}", all.shape(1).p99());
+    }
 }
 
 #[test]
 fn queries_that_wait_for_a_very_slow_worker_keep_no_others_from_idle_ones() {
-    let broad = Shape { share: 0.025, ..SEARCH };
-    let mix = [Shape { share: 0.85, ..PANEL }, broad, broad, broad, broad, broad, broad];
-    // The other nodes are then 40% busy.
-    let outcomes = simulate(48, 0.05, &mix, &[(8.0, 14)]);
-    let panels = Figures::of(&outcomes, 10..14).shape(0);
-    println!(
-        "{:.3} of panels answered, with {:.2} asks a task",
-        panels.answered_share(),
-        panels.asks_per_task()
-    );
-    // A twelfth of them need the slow worker.
-    assert!(panels.answered_share() > 0.91);
+    for seed in seeds() {
+        let broad = Shape { share: 0.025, ..SEARCH };
+        let mix = [Shape { share: 0.85, ..PANEL }, broad, broad, broad, broad, broad, broad];
+        // The other nodes are then 40% busy.
+        let outcomes = simulate(seed, 48, 0.05, &mix, &[(8.0, 14)]);
+        let panels = Figures::of(&outcomes, 10..14).shape(0);
+        println!(
+            "{:.3} of panels answered, with {:.2} asks a task",
+            panels.answered_share(),
+            panels.asks_per_task()
+        );
+        // A twelfth of them need the slow worker.
+        assert!(panels.answered_share() > 0.91);
+    }
 }
 
 #[test]
 fn calm_queries_hardly_ever_ask_and_a_burst_is_worked_off() {
-    let outcomes = simulate(48, 1.0, &INCIDENT, &[(0.3, 5), (2.0, 2), (0.5, 8)]);
-    let asks = Figures::of(&outcomes, 1..5).asks_per_task();
-    println!("{asks:.4} asks a task");
-    assert!(asks < 0.02);
-    assert_eq!(Figures::of(&outcomes, 0..15).answered_share(), 1.0);
+    for seed in seeds() {
+        let outcomes = simulate(seed, 48, 1.0, &INCIDENT, &[(0.3, 5), (2.0, 2), (0.5, 8)]);
+        let asks = Figures::of(&outcomes, 1..5).asks_per_task();
+        println!("{asks:.4} asks a task");
+        assert!(asks < 0.02);
+        assert_eq!(Figures::of(&outcomes, 0..15).answered_share(), 1.0);
+    }
 }
 
 #[test]
-fn in_a_surge_little_more_than_the_excess_is_late_or_refused() {
-    let outcomes = simulate(12, 1.0, &[PANEL], &[(0.3, 1), (1.3, 12), (0.3, 9)]);
-    let has_missed = |outcome: &&Outcome| {
-        outcome.ending != Ending::Answered || outcome.took > Duration::from_secs(1)
-    };
-    let excess = 0.3 * 12.0 * capacity(12, 1.0, &[PANEL]);
-    let missed = outcomes.iter().filter(has_missed).count() as f64 / excess;
-    println!("12 nodes, a surge: {missed:.2} times the excess missed");
-    assert!(missed < 1.3);
+fn in_a_surge_little_more_than_the_excess_is_late_and_nothing_is_refused() {
+    for seed in seeds() {
+        let outcomes = simulate(seed, 12, 1.0, &[PANEL], &[(0.3, 1), (1.3, 12), (0.3, 9)]);
+        assert_eq!(Figures::of(&outcomes, 0..u64::MAX).count(Ending::Refused), 0.0);
+        let excess = 0.3 * 12.0 * capacity(12, 1.0, &[PANEL]);
+        let missed = outcomes.iter().filter(|outcome| outcome.has_missed()).count() as f64 / excess;
+        println!("12 nodes, a surge: {missed:.2} times the excess missed");
+        assert!(missed < 1.3);
+    }
+}
+
+/// As when new nodes take 20 s to own ranges.
+#[test]
+fn a_client_that_retries_once_loses_no_query_to_a_surge_that_can_be_worked_off_in_time() {
+    for seed in seeds() {
+        let mix = [Shape { attempts: 2, ..PANEL }];
+        let outcomes = simulate(seed, 12, 1.0, &mix, &[(0.3, 1), (1.3, 12), (0.3, 12)]);
+        assert_eq!(Figures::of(&outcomes, 0..u64::MAX).answered_share(), 1.0);
+    }
+}
+
+#[test]
+fn a_backlog_delays_no_query_that_comes_after_the_load_has_fallen() {
+    for seed in seeds() {
+        let outcomes =
+            simulate(seed, 12, 1.0, &[PANEL], &[(0.3, 1), (2.0, 16), (0.8, 6), (0.0, 10)]);
+        let is_later = |outcome: &&Outcome| (outcome.ended_at - outcome.took).as_secs() >= 19;
+        let later = Vec::from_iter(outcomes.iter().filter(is_later));
+        let missed = later.iter().filter(|outcome| outcome.has_missed()).count();
+        assert!(missed * 1000 < later.len(), "{missed} of {}", later.len());
+    }
 }
