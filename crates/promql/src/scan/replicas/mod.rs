@@ -154,18 +154,25 @@ pub fn merged(
         .copied()
         .filter(|pick| start < pick.1 && pick.1 <= end)
         .filter(|pick| extent.lookback == 0 || shows(pick.1));
+    let mut last_return = None;
     let returns = pair.timelines().after_markers(start, end).filter_map(|time| {
         let shown = pair.timelines().instant(time - LOOKAHEAD_MS, time)?;
         let at = picks.partition_point(|pick| pick.1 < time);
-        let shown = picks[..at].last().copied().filter(|pick| pick.1 > shown.1).unwrap_or(shown);
+        let before = picks[..at].last().copied();
+        let shown = before.filter(|pick| pick.1 > shown.1).unwrap_or(shown);
         // By a wrong clock, it could be out of order with the samples around it.
+        let returned = last_return.filter(|&(time, _)| before.is_none_or(|pick| pick.1 < time));
         let steps = [
-            picks[..at].last().map(|&pick| (shown, pick)),
+            before.map(|pick| (shown, pick)),
+            returned.map(|(_, pick)| (shown, pick)),
             picks.get(at).map(|&pick| (pick, shown)),
         ];
         let falls = |(late, early)| merge::may_step_back(&pair.samples, late, early, is_counter);
-        (extent.lookback > 0 && !shows(time - 1) && !steps.into_iter().flatten().any(falls))
-            .then_some((time, shown))
+        if extent.lookback == 0 || shows(time - 1) || steps.into_iter().flatten().any(falls) {
+            return None;
+        }
+        last_return = Some((time, shown));
+        last_return
     });
     let values = values.map(|pick| (pick.1, pick)).merge_by(returns, |a, b| a.0 <= b.0);
     let values = values.map(|(time, pick)| (time, pair.readings(i64::MIN, end).value(pick)));

@@ -7,9 +7,10 @@ use super::{
 };
 
 /// Each has once shown a restart twice. Some still must, since their readings fit right clocks.
-const HARD_SEEDS: [u64; 27] = [
+const HARD_SEEDS: [u64; 29] = [
     142, 565, 566, 623, 722, 851, 868, 6591, 7241, 7603, 9609, 10199, 10977, 11263, 11863, 12639,
-    15759, 16963, 18655, 18791, 18933, 18939, 22361, 24449, 24601, 25309, 28967,
+    15759, 16963, 18655, 18791, 18933, 18939, 22361, 24449, 24601, 25309, 28967, 1_002_905,
+    1_007_831,
 ];
 /// The most that two clocks differ.
 const SKEW_MS: i64 = 200_000;
