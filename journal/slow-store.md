@@ -41,3 +41,6 @@ Eight real processes at a light load, one run each, from 15 to 45 s after the st
 
 After an unrelated change of timing, the simulation refused 39 of 600. Four healthy members had been cordoned, since their maps were 7.8 s old and the luckiest member's had been at most 3.2. A map's age spans two reads of 1 to 5 s, so that is chance.
 A member is now compared with the best only if that one's map has stayed fresh. The test then passed unchanged. Whether this was also the sixth on real processes was not tried.
+
+**That first mend went too far,** as a second reading found. It made the worst member's age the limit, which nobody can pass, so this check could not cordon a member that had lost the store while the others' reads took over 2.5 s.
+The limit is now the longest that any write waits, 22.5 s, or twice the best age. `on_a_store_that_takes_seconds_only_a_member_that_cannot_read_the_map_is_cordoned` failed before, and the simulation passes unchanged.
