@@ -38,8 +38,7 @@ Reading one replica for the whole window was rejected on paper. Where a replica 
 ## What is left
 
 - In the one window that still counts too much, the skew matches the rhythm of the restarts, so that the samples fit right clocks too. No rule can tell those apart.
-- A subquery has an extra reset in 6 of 12,100 crash loops, all under wrong clocks, after [the third attempt](#one-fixed-series). `known_issue_a_subquery_counts_each_restart_once_…` has seed 7603, and is expected to fail.
-- A remote read that names no counter's function cannot say that a series is a counter. One that falls twice within minutes passes for a gauge, whose samples all show in the order of their dates.
+- So it is for a subquery and a remote read, after [the fourth attempt](#only-where-right-clocks-fit).
 
 ## Subqueries again
 
@@ -79,7 +78,33 @@ In 7603 and 10199 a replica returns for two scrapes, and no replica falls twice 
 Applying the bound to the fixed series near a single restart mended those two, but not the other four, and 4 of the next 8,000 fresh seeds were wrong (12639, 18791, 18933 and 18939). That is no clear gain, so it was undone.
 Those eight were not traced. Six of them scrape every 30 s.
 
+## Only where right clocks fit
+
+The third attempt had traced few of its wrong seeds. The fourth sorted them by one question: do right clocks explain the readings where the answer went back? They do if each fall that the dates show ends as low as a restart's, and no replica that was watching denies it.
+Those cases are left, and the others had these causes.
+
+| Cause | Mend |
+| --- | --- |
+| The skew's bound needed two restarts | For the fixed series one will do. A window keeps the old rule |
+| Wrong dates were noticed only if a replica denied a fall. Both may see a true restart next | A fall that ends too high for a restart contradicts the dates too |
+| A subquery showed hidden readings once the last good one had left the lookback | The readings that it hides keep it within the lookback |
+| A remote read with no function took a crash loop for a gauge | A counter's name will do, if the dates are wrong and every fall can be a restart |
+| A remote read gives a sample where an ended series returns. Two such in a row were not compared with each other | Each is compared with the last |
+
+The first four were measured only together. Before them, seed 7603 failed, and so did over 60 of the first 220 seeds in a read by name.
+
+| Fresh seeds | Code | An extra reset where right clocks do not fit | Where they do: subquery, read by function, read by name |
+| --- | --- | --- | --- |
+| 12,000 | The first four mends | 2, both in a read by name | 3, 3, 10 |
+| 16,000 others | All five | 0 | 1, 2, 8 |
+
+Seeds that scrape less often than once a minute are skipped. The sorting is a test of the readings near the step back, and builds no second history for each seed.
+`two_histories_of_a_crash_loop_store_the_same_samples` builds one such pair: the same samples, from three restarts under a skew of 105 s and from four under right clocks.
+What the mends hide of a crash loop's growth was not measured again. The tests that bound it pass unchanged.
+
 ## Tests
+
+`a_restart_counts_twice_only_where_the_readings_fit_right_clocks` is that search, with every seed that was once wrong. `PAIRS` and `FIRST_PAIR` choose others.
 
 `no_growth_counts_twice_however_the_clocks_differ` has lost its filter on restarts, and `no_growth_counts_twice_in_a_crash_loop_that_is_quicker_than_the_skew` was expected to fail. Both failed before.
 `a_crash_loop_counts_no_growth_twice_and_loses_little` has the second kind of world, whose seed 279 counted too much before, and bounds what is lost. `a_subquery_of_a_crash_loop_counts_each_restart_once_under_wrong_clocks` asks those with a skew, and scrapes of up to a minute.

@@ -24,4 +24,6 @@ The first would do for this case. On a bucket that `treering init --history` had
 **Fix.** The first option, for a node that other machines can reach: alone, it founds a cluster with the ranges of three writers. If no peer comes, an epoch of one range follows after five minutes.
 A node on loopback is nearly always alone for good, and keeps its one range. Start several of those with `treering dev`, or after `treering init --history`.
 
+So the outside script, whose nodes are on loopback, still shows it: 251 requests got 400 in one run.
+
 **Tests.** `sim::balance::writers_that_start_just_after_the_first_take_work_within_20_s` and `a_founder_whose_peers_never_come_ends_with_one_range`.
