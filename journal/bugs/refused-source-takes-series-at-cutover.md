@@ -46,6 +46,7 @@ The cases above were chosen by hand. `cutovers_and_takeovers_change_no_verdict` 
 | A sample that comes after the opening, but is dated before its bound, counts as the last. It had made the bound pass for a sample, and hidden a stale marker | 0 of 20,000 fresh ones, in which other senders are also up to 90 s ahead |
 
 The comparison sends samples in the order of their times, and seeds all of an epoch's series or none.
+On three real nodes, 60 series had three live sources each, through three cutovers, three kills of one node and three of all. None of them changed its source in 7,250 stored samples, in one run.
 
 ## Costs
 
