@@ -407,12 +407,11 @@ impl Postings {
         let labels = (0..symbols.label_count() as u32).map(|label| symbols.packed(label));
         let hashes = Vec::from_iter(labels.clone().map(hash_of));
         hashes.iter().for_each(|&hash| entries.warm(probe(hash)));
-        let guess = |&hash: &u32| {
-            let number = Self::candidates(&entries, hash).next()?;
-            prefetch(self.pair(number));
-            Some((number, self.pair(number)))
-        };
-        let mut pairs = Vec::from_iter(hashes.iter().map(guess));
+        let guess = |&hash: &u32| Self::candidates(&entries, hash).next();
+        let guesses = Vec::from_iter(hashes.iter().map(guess));
+        // Even a pair's address takes a read of its cache line. Such reads overlap only in a loop this short.
+        let with_pair = |guess: Option<u32>| guess.map(|number| (number, self.pair(number)));
+        let mut pairs = Vec::from_iter(guesses.into_iter().map(with_pair));
         for (_, pair) in pairs.iter().flatten() {
             pair.packed.as_bytes().first().into_iter().for_each(prefetch);
         }
