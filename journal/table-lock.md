@@ -75,6 +75,8 @@ One run of 0b9bef3a had the first two changes, the key by job and priority for w
 | Sending labels on the first trip | A gateway would have to know which targets are new, and a joiner takes all for new at the worst time |
 | No zstd for labels | It costs about 0.7 µs a series on each hop, and saves about half of 70 bytes. On machines whose network runs on their cores, that is about even |
 
+The reserve, and labels without zstd, were [built later](fresh-pages.md).
+
 ## Wrong guesses
 
 - **That without yields a node would take more.** They only moved the waiting, where cores were the limit.
