@@ -18,6 +18,8 @@ pub struct Slack {
     /// The most that was allocated in each part of the window, and the number of the latest part.
     peaks: [u64; PARTS],
     part: usize,
+    /// The highest of the window's peaks since pages last went back.
+    highest_peak_bytes: u64,
     /// The least that resident memory has been above what is allocated, since pages last went
     /// back: code, stacks, maps and partly used pages, which giving back cannot free.
     overhead_bytes: i64,
@@ -26,8 +28,15 @@ pub struct Slack {
 
 impl Slack {
     pub fn new(limit_bytes: u64, reserve_bytes: u64) -> Self {
-        let (peaks, part, gave_back_at) = Default::default();
-        Self { limit_bytes, reserve_bytes, peaks, part, overhead_bytes: i64::MAX, gave_back_at }
+        Self {
+            limit_bytes,
+            reserve_bytes,
+            peaks: [0; PARTS],
+            part: 0,
+            highest_peak_bytes: 0,
+            overhead_bytes: i64::MAX,
+            gave_back_at: Duration::ZERO,
+        }
     }
 
     /// About what would be resident with `live` bytes allocated and no free pages.
@@ -52,17 +61,22 @@ impl Slack {
         self.overhead_bytes = self.overhead_bytes.min(over);
 
         let peak = self.peaks.into_iter().fold(0, u64::max);
+        self.highest_peak_bytes = self.highest_peak_bytes.max(peak);
         let gap = now - self.gave_back_at;
         let is_due = if is_short {
             let free = resident.saturating_sub(self.needed(live));
             gap > LONGEST_GAP || gap > SHORTEST_GAP && free > self.limit_bytes / 32
         } else {
-            let unneeded = resident.saturating_sub(self.needed(peak) + self.reserve_bytes);
+            let surplus = resident.saturating_sub(self.needed(peak) + self.reserve_bytes);
+            // Blocks of mixed sizes never fit together exactly, so even a steady load has a surplus.
+            // It would touch those pages again at once: `journal/pages-of-a-steady-load.md`.
+            let unneeded = surplus.min(self.highest_peak_bytes - peak);
             gap > WINDOW / 4
                 && unneeded > LEAST_WORTHWHILE_BYTES.max((peak + self.reserve_bytes) / 4)
         };
         if is_due {
             self.overhead_bytes = over;
+            self.highest_peak_bytes = peak;
             self.gave_back_at = now;
         }
         is_due
@@ -100,6 +114,21 @@ mod tests {
     #[test]
     fn a_table_that_fills_and_empties_keeps_its_pages() {
         assert_eq!(give_backs(16_000, |second| 200 + second % 120 * 4), [0; 0]);
+    }
+
+    #[test]
+    fn a_load_whose_blocks_fit_badly_keeps_its_pages_until_it_falls() {
+        let mut slack = Slack::new(16_000 << 20, 0);
+        let mut touched = 0;
+        let gives_back = |&second: &u64| {
+            let live = if second < 600 { 1000 + second % 60 * 10 } else { 200 } << 20;
+            // What is free at one moment may be too small, or another thread's, at the next.
+            touched = (touched + (50 << 20)).clamp(live, touched.max(live * 3 / 2));
+            let is_due = slack.should_give_back(Duration::from_secs(second), touched, live, false);
+            touched = if is_due { live } else { touched };
+            is_due
+        };
+        assert_eq!(Vec::from_iter((0..1000).filter(gives_back)), [720]);
     }
 
     #[test]
