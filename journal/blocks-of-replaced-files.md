@@ -14,7 +14,7 @@ A query that began before the compaction reads its blocks again, from the disk o
 
 ## What it gained
 
-Two nodes, all three signals, flushes every 5 s and 22 compactions: `treering bench --scale 0.025 --dashboards 25 --duration 110s`. Builds without link-time optimisation ran at once on the same three cores.
+Two nodes, all three signals, flushes every 5 s and 22 compactions: `FLUSH=5s SETTLE=2s experiments/two-nodes/load.sh BINARY PORT 110 --scale 0.025 --dashboards 25`. Builds without link-time optimisation ran at once on the same three cores.
 
 | Both nodes | Before | After |
 | --- | --- | --- |
