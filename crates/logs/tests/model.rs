@@ -353,3 +353,43 @@ async fn every_read_agrees_with_a_set_of_identities() {
         assert_eq!(world.local.verify().await.unwrap(), distinct as u64);
     }
 }
+
+/// Searches by pod come first, since those of all streams soon give every page a sieve.
+#[tokio::test]
+async fn an_unflushed_id_is_found_wherever_it_lies_in_its_page() {
+    for (seed, plain_bytes) in [(0, 0), (1, usize::MAX / 2)] {
+        let engine = LogEngine::default().with_plain_bytes(plain_bytes);
+        let local = Local::new(Arc::new(engine)).await.unwrap();
+        let rng = StdRng::seed_from_u64(seed);
+        let mut world = World { rng, local, model: BTreeMap::new(), sent: Vec::new(), ticks: 200 };
+        let mut ids = Vec::new();
+        // The first two requests are each long enough for the table to pack.
+        for count in [1200, 1200, 100] {
+            let mut lines = Vec::new();
+            for _ in 0..count {
+                let pod = world.rng.random_range(0..800);
+                let id = format!("{:032x}", world.rng.random::<u128>());
+                let mut line = world.line(&format!("s{}", pod % 200));
+                line.stream = line.stream.with("pod", &pod.to_string());
+                line.line = format!("{id}{}", " padding".repeat(900));
+                ids.push((id, pod));
+                lines.push(line);
+            }
+            world.send(Tenant::default(), lines).await;
+            world.local.tidy().await.unwrap();
+        }
+        ids.shuffle(&mut world.rng);
+        let shard = world.local.shard(&Query::default());
+        for (number, (id, pod)) in ids.into_iter().take(400).enumerate() {
+            let by_pod = (number < 300).then(|| Matcher::equal("pod", pod.to_string()));
+            let all = Select::all(Vec::from_iter(by_pod), TimeRange::ALL);
+            let select = Select { prefilter: Prefilter::Contains(id), ..all };
+            let mut found = 0;
+            for unit in scan(&shard, select.clone(), Order::OldestFirst).await.unwrap().units {
+                let blocks = unit.read().await.unwrap();
+                found += blocks.map(|block| block.unwrap().times().len()).sum::<usize>();
+            }
+            assert_eq!(found, 1, "seed {seed}: {select:?}");
+        }
+    }
+}
