@@ -10,12 +10,14 @@ mod columns;
 mod joiner;
 mod page;
 mod task;
+mod texts;
 
 pub use census::{Census, Lump};
 pub use columns::{Columns, json_number};
 pub use joiner::{Joiner, MAX_ROW_GROUPS};
-pub use page::{Column, Page, Text};
+pub use page::{Column, Page};
 pub use task::{PAGE_COST, Part, Reply, Task, page_bytes};
+pub use texts::Text;
 
 /// What a scan that fails midway sends last, before its cause and in place of the file's footer.
 pub const FAILURE_MARK: &str = "\nthe scan failed: ";

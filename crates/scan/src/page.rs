@@ -1,28 +1,40 @@
 //! Some records as columns, and then as a Parquet file of one row group.
 
-use std::{ops::Range, sync::Arc};
+use std::sync::Arc;
 
 use bytes::Bytes;
 use parquet::{
     basic::Compression,
-    column::writer::{ColumnWriter, get_column_writer},
-    data_type::ByteArray,
+    column::writer::{ColumnCloseResult, ColumnWriter, get_column_writer},
     file::{
         properties::{EnabledStatistics, WriterProperties},
         writer::{SerializedFileWriter, SerializedPageWriter, TrackedWrite},
     },
-    schema::types::SchemaDescriptor,
+    schema::types::{ColumnDescPtr, SchemaDescriptor},
 };
 use treering_core::{Charge, Query, Result, budget::give_way};
 
-use crate::{Columns, columns::Kind, unwritable};
+use crate::{
+    Columns,
+    columns::Kind,
+    texts::{Text, Texts},
+    unwritable,
+};
 
 /// How many rows of a column are encoded in one turn on a core.
-const BATCH_ROWS: usize = 2048;
+pub(crate) const BATCH_ROWS: usize = 2048;
 
-/// A value of one column, which further rows can [repeat](Column::repeat) without a copy.
-#[derive(Clone, Default)]
-pub struct Text(Range<usize>);
+/// Cuts the encoding of a page into turns on a core.
+pub(crate) struct Turns<'a>(&'a mut Charge);
+
+impl Turns<'_> {
+    /// Lets other work run. Fails once the query is cancelled.
+    pub async fn end(&mut self) -> Result<()> {
+        self.0.add(0)?;
+        give_way().await;
+        Ok(())
+    }
+}
 
 /// Each row gets one value, of the column's type. A column that is not wanted ignores them.
 #[derive(Default)]
@@ -32,8 +44,7 @@ pub struct Column {
     levels: Vec<i16>,
     integers: Vec<i64>,
     floats: Vec<f64>,
-    texts: Vec<Text>,
-    characters: String,
+    texts: Texts,
 }
 
 impl Column {
@@ -79,55 +90,49 @@ impl Column {
     /// Keeps what `append` appends, for rows to repeat.
     #[inline]
     pub fn keep(&mut self, append: impl FnOnce(&mut String)) -> Text {
-        let start = self.characters.len();
-        if self.is_wanted {
-            append(&mut self.characters);
-        }
-        Text(start..self.characters.len())
+        if self.is_wanted { self.texts.keep(append) } else { Text::default() }
     }
 
     #[inline]
     pub fn repeat(&mut self, text: &Text) {
         if self.is_wanted {
             self.levels.push(1);
-            self.texts.push(text.clone());
+            self.texts.rows.push(*text);
         }
     }
 
     fn memory_bytes(&self) -> usize {
         let numbers = size_of_val(&*self.integers) + size_of_val(&*self.floats);
-        size_of_val(&*self.levels) + numbers + size_of_val(&*self.texts) + self.characters.len()
+        size_of_val(&*self.levels) + numbers + self.texts.memory_bytes()
     }
 
-    async fn encode(self, writer: &mut ColumnWriter<'_>, charge: &mut Charge) -> Result<()> {
-        let characters = Bytes::from(self.characters);
-        let mut texts = Vec::new();
+    async fn encode_numbers(
+        &self,
+        described: ColumnDescPtr,
+        properties: Arc<WriterProperties>,
+        turns: &mut Turns<'_>,
+    ) -> Result<(Bytes, ColumnCloseResult)> {
+        let mut out = TrackedWrite::new(Vec::new());
+        let pages = Box::new(SerializedPageWriter::new(&mut out));
+        let mut writer = get_column_writer(described, properties, pages);
         let mut done = 0;
         for levels in self.levels.chunks(BATCH_ROWS) {
             let values = done..done + levels.iter().filter(|&&level| level == 1).count();
             done = values.end;
-            let levels = Some(levels);
-            let written = match writer {
+            let written = match &mut writer {
                 ColumnWriter::Int64ColumnWriter(writer) => {
-                    writer.write_batch(&self.integers[values], levels, None)
+                    writer.write_batch(&self.integers[values], Some(levels), None)
                 }
                 ColumnWriter::DoubleColumnWriter(writer) => {
-                    writer.write_batch(&self.floats[values], levels, None)
+                    writer.write_batch(&self.floats[values], Some(levels), None)
                 }
-                ColumnWriter::ByteArrayColumnWriter(writer) => {
-                    let shared = |text: &Text| ByteArray::from(characters.slice(text.0.clone()));
-                    texts.clear();
-                    texts.extend(self.texts[values].iter().map(shared));
-                    writer.write_batch(&texts, levels, None)
-                }
-                _ => unreachable!("no column has that type"),
+                _ => unreachable!("no column of numbers has that type"),
             };
             written.map_err(unwritable)?;
-            // Fails once the query is cancelled.
-            charge.add(0)?;
-            give_way().await;
+            turns.end().await?;
         }
-        Ok(())
+        let closed = writer.close().map_err(unwritable)?;
+        Ok((out.into_inner().map_err(unwritable)?.into(), closed))
     }
 }
 
@@ -164,16 +169,17 @@ impl Page {
         let schema = self.wanted.schema();
         let described = SchemaDescriptor::new(schema.clone());
         let mut chunks = Vec::new();
-        if self.memory_bytes() > 0 {
+        if self.columns.iter().any(|column| !column.levels.is_empty()) {
             // Each column is encoded apart, since the file's own writers cannot be held while giving way.
             let columns = self.columns.into_iter().filter(Column::is_wanted);
-            for (column, described) in columns.zip(described.columns()) {
-                let mut out = TrackedWrite::new(Vec::new());
-                let pages = Box::new(SerializedPageWriter::new(&mut out));
-                let mut writer = get_column_writer(described.clone(), properties.clone(), pages);
-                column.encode(&mut writer, &mut self.charge).await?;
-                let closed = writer.close().map_err(unwritable)?;
-                chunks.push((Bytes::from(out.into_inner().map_err(unwritable)?), closed));
+            let turns = &mut Turns(&mut self.charge);
+            let fields = Vec::from_iter(self.wanted.fields().zip(described.columns().to_vec()));
+            for (column, (field, described)) in columns.zip(fields) {
+                chunks.push(if matches!(field.kind, Kind::Text | Kind::Json) {
+                    column.texts.encode(&column.levels, described, field.repeats, turns).await?
+                } else {
+                    column.encode_numbers(described, properties.clone(), turns).await?
+                });
             }
         }
         let mut file =
@@ -203,6 +209,5 @@ pub(crate) fn properties(columns: Columns) -> WriterProperties {
                 builder.set_column_statistics_enabled(field.name.into(), EnabledStatistics::Chunk);
         }
     }
-    // Past this, the library would spell out a series' labels for each of its samples.
-    builder.set_dictionary_page_size_limit(usize::MAX).build()
+    builder.build()
 }
