@@ -100,7 +100,7 @@ impl Roster {
     }
 
     /// The members that are due this probe, and others to compare them with.
-    pub fn due_for(&self, probe: Probe, map: &Map, now: Duration) -> Vec<(MemberId, String)> {
+    pub fn due_for(&mut self, probe: Probe, map: &Map, now: Duration) -> Vec<(MemberId, String)> {
         let health = &self.health;
         let check = Check::Probe(probe);
         let usual_put = doubtful_from(LATENCY.rule().harmless.max(health.usual(LATENCY, &[], now)));
@@ -148,11 +148,15 @@ impl Roster {
         }
         // A control that has passed is kept, or some fresh one would always be lucky.
         others.sort_by_key(|&id| longest(id).is_zero());
+        let suspects = due.len();
         // Large PUTs often raise a suspicion of latency, which the member's own probe then clears.
         if probe != Probe::Latency
             || due.iter().any(|&id| is_undecided(id) || health.is_outlier(id))
         {
             due.extend(others.into_iter().take(CONTROLS));
+        }
+        for (position, &id) in due.iter().enumerate() {
+            self.health.records.entry((id, check)).or_default().is_control = position >= suspects;
         }
         let addressed = |id: &MemberId| (*id, self.peers[id].last.member.address.clone());
         due.iter().map(addressed).collect()

@@ -84,7 +84,10 @@ struct Record {
     /// The longest delays of this period of [`MEMORY`] and of the one before, and when they were noted.
     longest: [Duration; 2],
     noted_at: Duration,
+    /// When it was last measured for its own sake. Serving as a control must not put a member's next probe off.
     read_at: Duration,
+    /// Its present probe is only for comparison with a suspect's.
+    is_control: bool,
     /// The last probe failed, or was not answered in time.
     has_failed: bool,
 }
@@ -212,7 +215,9 @@ impl Health {
         for &Reading { member, delay, span } in readings {
             let record = self.records.entry((member, check)).or_default();
             tracing::trace!(?check, %member, ?delay, ?limit, late_for = ?record.late_for);
-            record.read_at = now;
+            if !record.is_control {
+                record.read_at = now;
+            }
             record.has_failed = matches!(check, Check::Probe(probe) if delay >= probe.timeout());
             if record.has_failed && rule.cordon != Cordon::Slow {
                 self.outliers.entry(member).and_modify(|outlier| outlier.failed_at = now);
