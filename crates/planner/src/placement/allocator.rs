@@ -97,6 +97,7 @@ pub(super) fn allocate(
     let mut homeless = Vec::from_iter((0..databases.len()).filter(|&range| !deal.start(range)));
     homeless.sort_by(|&a, &b| databases[b].cost.most.total_cmp(&databases[a].cost.most));
     homeless.into_iter().for_each(|range| deal.find_owner(range));
+    deal.send_home();
     deal.even_levels();
     while let Some(better) = deal.with_exchange() {
         deal = better;
@@ -214,18 +215,54 @@ impl Deal<'_> {
         }
     }
 
+    /// A database that should leave its owner goes home if that gains, before any other taker is tried.
+    /// A home takes no more than it could keep.
+    fn send_home(&mut self) {
+        let most = self.mean_level() * (1.0 + GAIN);
+        for range in self.movable.clone() {
+            let database = &self.databases[range];
+            let home = database.home.filter(|home| !database.failures.contains_key(home));
+            let share = |id: Option<MemberId>| self.shares.get(&id?);
+            if let (Some(home), Some(taker), Some(giver)) =
+                (home, share(home), share(self.owners[range]))
+                && taker.level_with(database.cost.most)
+                    < most.min(giver.cost.least / giver.node.most_cores * (1.0 - MARGIN))
+            {
+                self.movable.remove(&range);
+                self.give(range, home);
+            }
+        }
+    }
+
     fn even_levels(&mut self) {
         let mean = self.mean_level();
         let mut takers = BTreeSet::from_iter(self.shares.keys().copied());
         while let Some(&taker) = takers.iter().min_by_key(|id| self.shares[id].rank()) {
             match self.best_move(taker, mean) {
                 Some(range) => {
+                    let taker = self.best_taker(range, taker);
                     self.movable.remove(&range);
                     self.give(range, taker);
                 }
                 None => _ = takers.remove(&taker),
             }
         }
+    }
+
+    /// The `lowest` node may be so only because it is weak and empty, and another may end up lower.
+    fn best_taker(&self, range: usize, lowest: MemberId) -> MemberId {
+        let database = &self.databases[range];
+        let after = |share: &Share| share.level_with(database.cost.most);
+        let goal = after(&self.shares[&lowest]) * (1.0 - MARGIN);
+        let better = self.shares.iter().filter(|(id, share)| {
+            share.node.has_room
+                && !database.failures.contains_key(id)
+                && !share.ranges.contains(&range)
+                && share.node.cores > self.shares[&lowest].node.cores
+                && after(share) < goal
+        });
+        let best = better.min_by_key(|(_, share)| share.rank_with(database.cost.most));
+        best.map_or(lowest, |(&id, _)| id)
     }
 
     /// Two hot databases can share a node while every other is too high to take one. So this gives one
@@ -346,6 +383,12 @@ mod tests {
     fn a_pair_is_not_passed_on_for_a_small_gain_nor_to_an_empty_node_that_is_weak() {
         assert_eq!(allocate(&nodes([4.0; 2]), &[on(0, 1.3), on(0, 1.0), on(1, 1.0)], GAIN), []);
         assert_eq!(allocate(&nodes([4.0, 1.1]), &vec![on(0, 1.0); 4], GAIN), []);
+    }
+
+    #[test]
+    fn a_failing_nodes_database_goes_where_it_weighs_least() {
+        let databases = [on(0, 1.7), on(2, 1.2)];
+        assert_eq!(allocate(&nodes([0.7, 1.6, 4.0]), &databases, GAIN), [(0, MemberId(2))]);
     }
 
     #[test]

@@ -21,9 +21,10 @@ use crate::Roster;
 const IDLE_SHARE: u64 = 1000;
 /// The cores that a writer's usual load takes at its owner and its standby.
 const USUAL_CORES: f64 = 0.4;
-/// A range's queries weigh at most so many cores. Followers can take the rest off its owner, as they
-/// cannot its writes.
+/// A range's queries weigh at most so many cores, or else this multiple of its writes. Any more is a flood, which
+/// followers can take off its owner, as they cannot its writes.
 const MOST_QUERY_CORES: f64 = 0.25;
+const MOST_QUERIES_PER_WRITES: f64 = 2.5;
 /// Placement goes by what has lasted for about this long, since a move takes seconds to pay.
 pub(super) const MEMORY: Duration = Duration::from_secs(20);
 
@@ -177,7 +178,15 @@ impl Loads {
     }
 
     fn weigh(&self, writes: f64, query_cores: f64) -> f64 {
-        writes + self.idle() + self.as_writes(query_cores.min(MOST_QUERY_CORES))
+        let most = self.as_writes(MOST_QUERY_CORES).max(writes * MOST_QUERIES_PER_WRITES);
+        writes + self.idle() + self.as_writes(query_cores).min(most)
+    }
+
+    /// What a database's moving average has lately been, in cores.
+    pub(super) fn lasting_cores(&self, id: DatabaseId) -> Cost {
+        let Some(share) = self.shares.get(&id) else { return Cost::default() };
+        let total = self.totals[&id.epoch] / self.as_writes(1.0);
+        Cost { least: share.least() * total, most: share.most() * total }
     }
 
     /// Anything that a database has lately cost. Where a move `is_urgent`, it is taken to cost no less than now.

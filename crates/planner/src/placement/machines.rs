@@ -15,6 +15,7 @@ use crate::Roster;
 /// threads that others wait for, and what is left must first do the node's work as a gateway and a standby.
 const STEAL: Range<f64> = 0.2..0.55;
 const LEAST_WORTH: f64 = 0.1;
+const FIT_WORTH: f64 = 0.8;
 /// Steal that more than one member in this many has is usual too, since the others could not do their work.
 const STOLEN_ONE_IN: usize = 8;
 /// Steal falls once a guest has less to do, so the worst is forgotten only over this long.
@@ -50,6 +51,11 @@ impl Machine {
     /// What steal has left of it at its best, in the last half minute.
     pub fn most_worth(&self) -> f64 {
         worth(self.steal.least())
+    }
+
+    /// Whether steal has spared it for the last minutes. A machine that has had much will have it again.
+    pub fn is_fit(&self) -> bool {
+        self.least_worth() >= FIT_WORTH
     }
 
     /// The cores by which it is given databases.

@@ -5,6 +5,7 @@
 //! follows as a replica, so that the database always has a warm standby.
 
 mod allocator;
+mod burdens;
 mod failures;
 mod loads;
 mod machines;
@@ -23,6 +24,7 @@ use std::{
 };
 
 use allocator::{Cost, Database, GAIN, GAIN_AT_REST, Node, Place};
+use burdens::Burdens;
 use failures::Failures;
 pub(crate) use loads::Loads;
 use machines::is_bottleneck;
@@ -101,13 +103,32 @@ impl Placer {
         for index in Vec::from_iter(map.listed_epochs()) {
             self.deal(map, index, &round);
         }
-        self.standbys.pair(map, roster, &writers, &self.moves, &self.loads.machines);
+        let burdens = self.burdens(map, &writers);
+        self.standbys.pair(map, roster, &writers, &self.moves, &self.loads.machines, &burdens);
+        if is_calm {
+            self.standbys.trade(map, &burdens, now);
+        }
         let queriers = self.queriers(map, roster, now);
         let demands = self.demands(map, roster, &queriers);
         self.replicas = replicas::replicate(queriers, demands);
         let replicas = self.replicas.iter().map(|(&id, all)| (id, all.iter().copied().collect()));
         let followed = std::mem::replace(&mut map.replicas, replicas.collect());
         moves::carry_out(map, roster, &writers, &self.moves, &self.standbys, &followed);
+    }
+
+    fn burdens(&self, map: &Map, writers: &Writers) -> Burdens {
+        let mut burdens = Burdens::default();
+        let current = map.epoch_at(map.time).into_iter().flat_map(|index| map.databases_of(index));
+        for database in current {
+            if let Some(owner) = self.moves.destination(&database) {
+                *burdens.loads.entry(owner).or_default() += self.loads.lasting_cores(database.id);
+            }
+        }
+        let steady = writers.iter().filter(|&(_, &steady_for)| steady_for >= SETTLE_IN);
+        let machines = steady.map(|(&id, _)| (id, self.loads.machines.by_member[&id]));
+        let fit = machines.filter(|(_, machine)| machine.is_fit());
+        burdens.capacities = fit.map(|(id, machine)| (id, machine.most_capacity())).collect();
+        burdens
     }
 
     fn choose_owners(
@@ -231,7 +252,8 @@ impl Placer {
                 {
                     Place::Movable(member)
                 } else {
-                    Place::Fixed(destination)
+                    // One that its leaver is still flushing will go to its standby, which must keep room for it.
+                    Place::Fixed(successor(map, roster, database).or(destination))
                 }
             }
             _ => Place::Fixed(destination),

@@ -6,19 +6,28 @@
 use std::{
     cmp::Reverse,
     collections::{BTreeMap, BTreeSet},
+    time::Duration,
 };
 
 use treering_map::{Map, MemberId};
 
-use super::{SETTLE_IN, Writers, allocator::GAIN, machines::Machines, moves::Moves};
+use super::{
+    SETTLE_IN, Writers,
+    burdens::{Burdens, Trade},
+    machines::Machines,
+    moves::Moves,
+};
 use crate::Roster;
 
 /// A standby falls behind its log if steal leaves it under this share of a node, and could not take over.
-const FIT_WORTH: f64 = 0.6;
+const KEPT_WORTH: f64 = 0.6;
+/// Each trade has two nodes load a log's databases, so trades come one at a time.
+const TRADE_EVERY: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
 pub(super) struct Standbys {
     by_owner: BTreeMap<MemberId, MemberId>,
+    traded_at: Duration,
 }
 
 impl Standbys {
@@ -28,7 +37,7 @@ impl Standbys {
             map.awake().map(|database| database.holding).filter(|holding| !holding.is_moving());
         let pairs =
             holdings.filter_map(|holding| Some((holding.owner()?, holding.standby()?.member)));
-        Self { by_owner: pairs.collect() }
+        Self { by_owner: pairs.collect(), traded_at: Duration::ZERO }
     }
 
     pub fn of(&self, owner: MemberId) -> Option<MemberId> {
@@ -48,9 +57,7 @@ impl Standbys {
 
     /// The standbys that would not be lost with `owner`.
     pub fn stand_ins(&self, map: &Map, owner: MemberId) -> impl Iterator<Item = MemberId> {
-        let zone = |id| map.members.get(&id).and_then(|member| member.zone.as_ref());
-        let is_apart = move |&id: &MemberId| zone(id).is_none() || zone(id) != zone(owner);
-        self.by_owner.values().copied().filter(move |&id| id != owner).filter(is_apart)
+        self.by_owner.values().copied().filter(move |&id| are_apart(map, owner, id))
     }
 
     /// For how many logs a member stands by.
@@ -58,8 +65,25 @@ impl Standbys {
         self.by_owner.values().filter(|&&standby| standby == member).count()
     }
 
+    /// Gives the log whose failover would overload its standby most a standby with less to do.
+    pub fn trade(&mut self, map: &Map, burdens: &Burdens, now: Duration) {
+        if now < self.traded_at + TRADE_EVERY {
+            return;
+        }
+        self.traded_at = now;
+        let may_pair = |owner, standby| are_apart(map, owner, standby);
+        if let Some(Trade { owner, former, standby, partner }) =
+            burdens.best_trade(&self.by_owner, may_pair)
+        {
+            self.by_owner.insert(owner, standby);
+            self.by_owner.extend(partner.map(|partner| (partner, former)));
+            let [owner, from, to] = [owner, former, standby].map(|id| map.address(id));
+            tracing::info!(owner, from, to, "a busy log gets a standby with less to do");
+        }
+    }
+
     /// Gives each owner the writer with the fewest logs, in another zone and on a fit machine if there is one.
-    /// A standby is replaced only by a better one.
+    /// Among equals, the busiest owner gets the idlest writer. A standby is replaced only by a better one.
     pub fn pair(
         &mut self,
         map: &Map,
@@ -67,6 +91,7 @@ impl Standbys {
         writers: &Writers,
         moves: &Moves,
         machines: &Machines,
+        burdens: &Burdens,
     ) {
         let next_owners = map.awake().filter_map(|database| moves.destination(&database));
         let next_owners = BTreeSet::from_iter(next_owners.filter(|&id| !roster.is_flushing(id)));
@@ -91,7 +116,9 @@ impl Standbys {
         }
         // Where a standby has two logs, the one with less to load gets another.
         let mut smallest_first = Vec::from_iter(next_owners.iter().copied());
-        smallest_first.sort_by_key(|owner| owned.get(owner));
+        // In twentieths of a core, so that light loads go by the other rules.
+        let load = |id: MemberId| (burdens.load(id).most * 20.0) as u32;
+        smallest_first.sort_by_key(|&owner| (owned.get(&owner), Reverse(load(owner))));
         for owner in smallest_first {
             let zone = &map.members[&owner].zone;
             let present = self.by_owner.get(&owner).copied();
@@ -99,8 +126,8 @@ impl Standbys {
             let is_unfit = |id: MemberId| {
                 let Some(machine) = machines.by_member.get(&id) else { return false };
                 match present == Some(id) {
-                    true => machine.most_worth() < FIT_WORTH,
-                    false => machine.least_worth() < FIT_WORTH + GAIN,
+                    true => machine.most_worth() < KEPT_WORTH,
+                    false => !machine.is_fit(),
                 }
             };
             let rank = |id: MemberId| {
@@ -113,7 +140,13 @@ impl Standbys {
             });
             let best = others.min_by_key(|&(&id, steady_for)| {
                 let unpaired = unpaired.get(&map.members[&id].zone);
-                (rank(id), next_owners.contains(&id), Reverse((unpaired, steady_for)))
+                (
+                    rank(id),
+                    next_owners.contains(&id),
+                    Reverse(unpaired),
+                    load(id),
+                    Reverse(steady_for),
+                )
             });
             if let Some(standby) = best.map(|(&id, _)| id).or(present) {
                 self.by_owner.insert(owner, standby);
@@ -124,4 +157,10 @@ impl Standbys {
             }
         }
     }
+}
+
+/// Whether two members would not be lost together.
+fn are_apart(map: &Map, owner: MemberId, standby: MemberId) -> bool {
+    let zone = |id| map.members.get(&id).and_then(|member| member.zone.as_ref());
+    standby != owner && (zone(standby).is_none() || zone(standby) != zone(owner))
 }

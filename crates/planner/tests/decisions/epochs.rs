@@ -60,3 +60,31 @@ fn no_epoch_opens_if_the_keys_show_nothing_to_split() {
     bench.run(seconds(200));
     assert_eq!(bench.map().epochs.len(), 1);
 }
+
+/// Pieces that only traded places would even nothing, and each would call its ancestor's node for minutes.
+#[test]
+fn the_pieces_of_a_range_follow_it_to_a_writer_that_joins_before_their_cutover() {
+    let mut bench = Bench::with_members(12);
+    bench.adjust = Box::new(|_, beat| {
+        for report in &mut beat.leases {
+            let range = u64::from(report.target.database.range);
+            report.load_bytes_per_second = (100 + range * 7 % 10) << 16;
+        }
+    });
+    bench.run(seconds(30));
+    bench.scale(96);
+    bench.run(seconds(10));
+    for first in [12, 25] {
+        bench.join(first..48.min(first * 2 + 1));
+        bench.run(seconds(1));
+    }
+    bench.run(seconds(20));
+    let map = bench.map();
+    assert!(map.time < map.epochs[1].start && bench.shares().iter().all(|&share| share > 0));
+    let away = map.databases_of(1).filter(|piece| {
+        let ancestor = map.placement(0, map.epochs[0].range_of(piece.bounds.keys.first));
+        ancestor.holding.owner() != piece.holding.owner()
+    });
+    let away = away.count();
+    assert!(away <= 4, "{away} of 96 pieces are away from their ancestors: {:?}", bench.shares());
+}

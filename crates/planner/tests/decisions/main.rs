@@ -1,5 +1,6 @@
 //! The planner alone, among members that do at once whatever the map says. No cluster runs.
 
+mod burdens;
 mod epochs;
 mod health;
 mod overload;

@@ -43,6 +43,8 @@ fn the_noise_of_an_incident_moves_next_to_nothing() {
     bench.run(seconds(360));
     let moves = bench.moves_since(first).iter().sum::<usize>();
     assert!(moves <= 3, "{moves} moves");
+    let changes = bench.standby_changes_since(first);
+    assert!(changes <= 48, "{changes} of 96 databases have changed their standby");
 }
 
 impl Bench {
