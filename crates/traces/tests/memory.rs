@@ -3,13 +3,15 @@
 
 use std::sync::Arc;
 
+use object_store::memory::InMemory;
 use opentelemetry_proto::tonic::trace::v1::{ResourceSpans, ScopeSpans, Span, TracesData};
 use peak_alloc::PeakAlloc;
 use prost::Message;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
-use treering_core::{Query, Result, Sink, Tenant, Timestamp, Workspace};
+use treering_core::{Matcher, Query, Result, Sink, Tenant, Timestamp, Workspace};
 use treering_engine::{Phase, local::Local};
-use treering_traces::{Reader, Search, SpanBatch, SpanEngine};
+use treering_files::{Cache, Files};
+use treering_traces::{Filter, Place, Reader, Search, SpanBatch, SpanEngine, Test};
 
 #[global_allocator]
 static HEAP: PeakAlloc = PeakAlloc;
@@ -75,20 +77,26 @@ async fn a_flush_makes_no_copy_of_spans_that_were_packed_for_readers() {
     for _ in 0..6 {
         local.write(Arc::new(traces_of_one_span(&name, &mut rng))).await.unwrap();
         let reader = Reader::new(local.shard(&Query::default()));
-        for unit in reader.search(Search::default()).await.unwrap() {
+        let filter = Filter::Field(Place::Name.into(), Test::Text(Matcher::equal("", "absent")));
+        for unit in reader.search(Search { filter, ..Search::default() }).await.unwrap() {
             for unit in unit.split().await.unwrap() {
                 unit.read().await.unwrap();
             }
         }
         local.tidy().await.unwrap();
     }
-    let table_bytes = local.tables()[0].memory_bytes();
+    let table = local.tables().remove(0);
+    assert!(table.read_hints().is_some(), "nothing was packed");
+    let table_bytes = table.memory_bytes();
+    // `Local::flush` would first free its log, which is as large as a copy.
+    let files = Files::new(Arc::new(InMemory::new()), Cache::new(1 << 20), "db".into());
+    table.freeze();
     let before = HEAP.current_usage();
     HEAP.reset_peak_usage();
-    local.flush().await.unwrap();
+    let written = table.flush(0, &files.writer("0".into())).await.unwrap();
     let added = HEAP.peak_usage() - before;
     assert!(added < table_bytes / 2, "a flush of {table_bytes} bytes took {added} more");
-    assert_eq!(local.verify().await.unwrap(), 6 * REQUEST_SPANS);
+    assert_eq!(written[0].records, 6 * REQUEST_SPANS);
 }
 
 #[tokio::test]
