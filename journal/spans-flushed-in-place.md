@@ -41,3 +41,17 @@ LZ4 would save three fifths of that CPU, for 22 to 33% more bytes. Each byte goe
 By calculation, the usual 400,000 spans a second would save 0.7 of a core, or $16 a month, and send 26 TB a month more on each of those ways. So zstd stays.
 
 Of a line's faults, 19% are in the drafts of a flush's or a compaction's blocks, and 16% in plain pages. Neither was changed.
+
+## The compiler's settings
+
+d1fef0f0 was built as a release twice, the second time with `CARGO_PROFILE_RELEASE_CODEGEN_UNITS=1`. Both took all three signals at once: `FLUSH=8s SETTLE=1s experiments/two-nodes/load.sh BINARY PORT 30 --scale 0.04 --dashboards 15`.
+
+| Thin link-time optimisation | **16 codegen units, as it is** | One |
+| --- | --- | --- |
+| CPU, s | 18.3, 18.7, 19.7 | 18.5, 18.3, 19.5 |
+| Peak resident memory, MiB | 1,091, 1,089, 1,109 | 1,058, 1,064, 1,051 |
+| The binary, MB | 100 | 71 |
+| The build's CPU, minutes | 57 | 40, in the folder that the first had left |
+
+One unit gave 0.99 of the CPU, which is within the noise of such short runs, so the profile stays. It is smaller and took less CPU to build, but each crate then compiles on one core, and the wait on an idle machine was not measured.
+Fat link-time optimisation was not measured: it [had kept one core busy for minutes](one-order.md) in the README's first command. Nor was a profile-guided build, which is the likeliest gain in so flat a profile.
