@@ -17,7 +17,7 @@
 | A piece goes to its ancestor's node before any other is tried, if that node could keep it | Pieces away from their ancestors: 11, 11 and 11 of 24 before, and 0, 0 and 0 after, with 27 or 28 moves | Real processes: 3 writers become 12 while an epoch of 24 ranges is pending, under 1% of the benchmark. Three seeds, the old build's runs first. The new runs came before the limit on a home's level, below |
 | A log that its standby could not carry trades standbys with a lighter one | The most hot ranges on one node after any failover: 2 before, 1 after, with no move | The planner alone: 48 members, a third of the ranges hot |
 | A range's queries count up to 2.5 times its writes | Not measured apart from the trade | |
-| A leaver's warm standby keeps room for its range during the flush | 36 moves for 36 ranges, which is the least. The old build was not counted | The planner alone |
+| A leaver's warm standby keeps room for its range during the flush | Nothing shown. Its test finds 36 moves for 36 ranges, which is the least, but so it does without the change | The planner alone |
 | A database goes where it will weigh least, which may not be the lowest node | An empty machine with 40% of its cores no longer takes a range that a sound one could | The allocator's unit test |
 
 **Only the first was measured on real processes, and none by failed queries.** Three shared cores cannot hold enough busy nodes for a standby to be overloaded by one pairing and not by another.
