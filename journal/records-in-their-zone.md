@@ -33,7 +33,7 @@ That entry rejected keys by zone, since a retry through another zone would be st
 
 The gain in the cold start was not foreseen. The likely cause is that a request meets 12 ranges and not 48, so its pieces are four times as large, and share more labels.
 
-`--cross-zone-via-bucket` stays. It costs about as much as the label and misses the gate, but it halves the bill of agents that cannot add a label.
+`--cross-zone-via-bucket` stays. It costs about as much as the label and misses the gate, but it halves the bill of agents that cannot add a label. By arithmetic it also pays beside the label, where $950 of requests would replace $1,700 of spans. That pair has not been measured.
 
 ## Still weak
 
