@@ -274,6 +274,10 @@ Every founder acknowledged in time after 20 s, and every added writer logged aft
 - **The cutover, at about second 220, failed 1,034 queries in 20 s,** and then none. Tasks did not multiply: 12,700 a second at the peak, against 12,300 in the seventh run. But calls for reads and for changes rose from almost none to 14,500 a second, until the ended databases slept at second 350. So a query made about 1.8 times the calls meanwhile, for the same CPU.
 - **The cold start is not a robbed machine's.** Its p99 was 9.4 s with no such machine. A third of the phase was idle, which first suggested a wait. Second by second, the founders were full for 12 s, with 1.0 to 1.4 of their 4 cores in the kernel.
 
+### The ninth run
+
+**The question.** A surge of queries is now queued, a taker rehearses a database's queries before its handoff, and series take less memory. Do the surge, the join and the departure still fail queries? And does `--memory-reserve` shorten the cold start? Fresh pages are dear only on these machines.
+
 ### What stands in the way
 
 1. **The surge on 12 writers,** with 6,400 of the 11,100 failures. The mix needs 13 to 17 cores, and gets 5 to 7 until the joiners own ranges, 20 s later. A fifth to a quarter of the time is idle meanwhile, and flushes take 3 cores.
