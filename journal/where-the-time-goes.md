@@ -278,6 +278,32 @@ Every founder acknowledged in time after 20 s, and every added writer logged aft
 
 **The question.** A surge of queries is now queued, a taker rehearses a database's queries before its handoff, and series take less memory. Do the surge, the join and the departure still fail queries? And does `--memory-reserve` shorten the cold start? Fresh pages are dear only on these machines.
 
+The eighth run's seed and cutover, on 6c9f104a with [rehearsals](rehearsed-handoffs.md), [standbys by load](paired-by-load.md) and `--memory-reserve 2GiB`. The machines had AVX-512, but lost 7 to 15% of their time to their hosts, and several writers and stores over half.
+The audit was exact, and no answer was wrong. **The acknowledgment p99 was 21 s, and 6.2% of the queries failed: the worst run since the fourth.**
+
+| Phase | Acknowledgments | Queries | Failed | Cores | Computing | Node's kernel time | Tunnel and interrupts | Stolen | Idle |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Cold start | 611; 9,390 | 153; 380 | 0 | 21 | 33 | 12 | 12 | 14 | 30 |
+| Steady | 399; 718 | 143; 316 | 0 | 18 | 31 | 7 | 11 | 11 | 39 |
+| Surge, on 12 | 962; 5,430 | 5,630; 20,100 | 2,252 | 27 | 49 | 8 | 15 | 7 | 20 |
+| 36 join | 783; 6,650 | 448; 20,100 | 3,685 | 75 | 28 | 12 | 13 | 15 | 31 |
+| Ramp | 748; 9,880 | 229; 5,330 | 2,941 | 78 | 34 | 8 | 14 | 14 | 31 |
+| Peak | 489; 1,150 | 204; 3,740 | 513 | 79 | 35 | 7 | 14 | 14 | 31 |
+| One is slow | 488; 1,490 | 209; 10,600 | 2,531 | 86 | 39 | 7 | 15 | 11 | 29 |
+| One is killed | 8,070; 25,100 | 392; 20,100 | 10,790 | 86 | 40 | 6 | 15 | 11 | 29 |
+| One is paused | 438; 1,370 | 195; 6,630 | 3,837 | 89 | 41 | 6 | 14 | 9 | 30 |
+| The load falls | 382; 630 | 146; 398 | 0 | 56 | 25 | 5 | 13 | 9 | 47 |
+| 35 leave | 464; 1,550 | 544; 20,100 | 2,036 | 35 | 20 | 4 | 10 | 10 | 57 |
+
+- **The kill stopped most writes for 20 s, though the standby had opened both databases in 0.5 s.** GETs then rose from 800 a second to between 2,000 and 6,400, probably as new standbys copied files. One store's machine lost 50 to 65% of its time and was full, and uploads took up to 1 s.
+  Two writers were cordoned for slow probes, one of them on a quiet machine, which moved more databases. Late writes waited for the store and the tick, and then for the backlog. So a failover's copies can swamp a weak store, and nothing makes them give way to the log.
+- **The reserve did not shorten the cold start:** 9.4 s again, with 12% in the kernel against 12 to 15. But four fifths of its late writes waited for one machine that lost a third to a half of its time, so a gain would be hidden.
+- **Queueing moved failures from the surge to the join,** and the slowest answers now take 20 s. Machines this different cannot say whether it helps.
+
+### The last runs
+
+**The question.** Is a surge better queued or refused, on the same machines? And does the final code meet the gates, once with the defaults and once with a cutover, on new seeds?
+
 ### What stands in the way
 
 1. **The surge on 12 writers,** with 6,400 of the 11,100 failures. The mix needs 13 to 17 cores, and gets 5 to 7 until the joiners own ranges, 20 s later. A fifth to a quarter of the time is idle meanwhile, and flushes take 3 cores.
