@@ -604,7 +604,7 @@ runs. The table has the worst figure. For recovery under heavy load, see the inc
 | Half the nodes leave together | No error, no wait over 2 s | 0 errors; writes 0.5 s, queries 0.7 s | Clients stop choosing a node 200 ms before its SIGTERM, and return once it is ready. |
 | They join again | 20 s, no error | 9.5 s, worst of 2 | From its start until the node owns a current range |
 | One node's PUTs fail or take 5 to 8 s | 15 s | 4.9 s, worst of 2 | Until it owns no current range. Writes waited up to 4.0 s. |
-| Rolling restart | No error, no wait over 2 s | 0 errors; writes 0.5 s, queries 0.9 s. Some cold trace searches [miss it](../README.md#known-issues): one took 2.2 s in another run. | As when nodes leave |
+| Rolling restart | No error, no wait over 2 s | 0 errors; writes 0.5 s, queries 0.9 s. Some cold trace searches [miss it](../docs/known-issues.md): one took 2.2 s in another run. | As when nodes leave |
 | 10% of store requests fail for 60 s | No lease lost | 0 lost, 0 errors; writes 3.1 s, queries 0.7 s | 503, 500, dropped connections and lost replies in equal shares. No database's token may change. |
 | The store is silent for 60 s | Recovery unaided, in bounded memory | Writes resume 3.5 s after it ends; 225 MiB a node at most | Senders keep retrying. Peak resident memory must stay under `--memory`. |
 | The link between two nodes is cut | 7 s | No request was refused, in 3 cuts | From the cut until the start of the last request that was refused |
