@@ -38,13 +38,13 @@ class Direction:
 
 def narrow_socket() -> socket.socket:
     """With segments and buffers as on a real network, where loopback's would hide megabytes."""
-    own = socket.socket()
-    own.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 64 << 10)
-    own.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
-    own.setsockopt(socket.IPPROTO_TCP, socket.TCP_MAXSEG, 1448)
-    own.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-    own.setblocking(False)
-    return own
+    narrow = socket.socket()
+    narrow.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 64 << 10)
+    narrow.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+    narrow.setsockopt(socket.IPPROTO_TCP, socket.TCP_MAXSEG, 1448)
+    narrow.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+    narrow.setblocking(False)
+    return narrow
 
 
 async def run(port: int, target: int, up: Direction, down: Direction) -> None:

@@ -105,12 +105,16 @@ def stored(port: int, kind: str) -> list[int]:
 
     if kind == "spans":
         traces = json.loads(ask("/api/search", q="{}")).get("traces", [])
-        return [int(own["traceID"], 16) for own in traces for _ in own["spanSets"][0]["spans"]]
+        return [
+            int(trace["traceID"], 16) for trace in traces for _ in trace["spanSets"][0]["spans"]
+        ]
     if kind in ("samples", "zoned_samples", "deltas"):
         reply = ask("/api/v1/query", query=f"{kind}[2h]")
     else:
         reply = ask("/loki/api/v1/query_range", query=f'{{app="{kind}"}}')
-    return [int(text) for own in json.loads(reply)["data"]["result"] for _, text in own["values"]]
+    return [
+        int(text) for series in json.loads(reply)["data"]["result"] for _, text in series["values"]
+    ]
 
 
 class Load:
@@ -165,7 +169,7 @@ class Load:
     def resend_and_check(self, lab: Lab) -> str:
         records = [(kind, at + 1) for kind, count in self.sent.items() for at in range(count)]
         with ThreadPoolExecutor(32) as pool:
-            list(pool.map(lambda own: self.send(own[0], own[1], copies=1), reversed(records)))
+            list(pool.map(lambda pair: self.send(pair[0], pair[1], copies=1), reversed(records)))
         self.check(self.sent)
         lab.run("fsck", "--url", f"http://127.0.0.1:{self.ports[0]}")
         return f"{len(records)} records count once"

@@ -9,7 +9,7 @@
 
 **Tried, and undone.** Skipping a field after an odd number of quotes gave both lines `error`. But the level is stored with the line, and is part of its identity.
 Two streams of 100 lines, each with one such line, were sent to 0.3.0 and resent unchanged after the upgrade. They counted 101 with fine times and 102 with whole seconds,
-against 100 without the change. That breaks the brief's own promise, in order to mend a guess at a level.
+against 100 without the change. That breaks the promise that a resend counts once, in order to mend a guess at a level.
 
 | Also weighed | Why not |
 | --- | --- |

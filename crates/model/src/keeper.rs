@@ -48,7 +48,7 @@ enum Keeper {
     Claimed(Manifest),
     Computed(Manifest),
     Committed(Manifest),
-    /// It has begun the wait that outlasts queries.
+    /// The keeper has begun the wait that outlasts queries.
     Waiting(Manifest),
     Done,
 }
@@ -59,7 +59,7 @@ enum Query {
     Reading {
         manifest: Manifest,
         owes_late_record: bool,
-        /// It began before the keeper's wait did, and so ends first.
+        /// The query began before the keeper's wait did, and so ends first.
         is_outlasted: bool,
     },
     Answered {

@@ -57,9 +57,9 @@ enum Mark {
 enum Role {
     #[default]
     None,
-    /// It may take over with no change to the map.
+    /// The successor may take over with no change to the map.
     Standby,
-    /// It was a standby, and serves only if it had taken over by then.
+    /// The successor was a standby, and serves only if it had taken over by then.
     Dismissed,
     Owner,
 }

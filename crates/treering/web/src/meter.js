@@ -59,10 +59,11 @@ export class Meter {
     const readings = this.#readings.filter((reading) => reading.seconds >= end - seconds);
     let [growth, start] = [0, end];
     for (const member of members ?? new Set(readings.flatMap(({ usage }) => Object.keys(usage)))) {
-      const own = readings.filter(({ usage }) => member in usage);
-      if (own.length < 2) continue;
-      growth += add(own[own.length - 1].usage[member], prefix) - add(own[0].usage[member], prefix);
-      start = Math.min(start, own[0].seconds);
+      const seen = readings.filter(({ usage }) => member in usage);
+      if (seen.length < 2) continue;
+      growth +=
+        add(seen[seen.length - 1].usage[member], prefix) - add(seen[0].usage[member], prefix);
+      start = Math.min(start, seen[0].seconds);
     }
     return growth / (end - start);
   }

@@ -62,7 +62,7 @@ await session(async () => {
   assert.match(await page.locator(".u-series").nth(1).innerText(), /-249"/);
   await run("promql", "few");
   const legend = page.locator(".u-legend");
-  assert.ok(await legend.evaluate((own) => own.scrollHeight <= own.clientHeight));
+  assert.ok(await legend.evaluate((box) => box.scrollHeight <= box.clientHeight));
   await page.getByRole("button", { name: "Fix time" }).click();
   await shows("#result .u-legend", "few");
   await fitsPhone("graph");
