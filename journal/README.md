@@ -36,6 +36,7 @@ Each entry records one design decision: the problem, the options with their meas
 - [records-in-their-zone](records-in-their-zone.md): A label keeps samples and lines in their agent's zone.
 - [one-departure](one-departure.md): A large cluster ticks twice as often with one message a tick, and a missed tick gets one more slot.
 - [slow-store](slow-store.md): Deadlines and credit follow the time of small PUTs.
+- [stolen-time](stolen-time.md): New series that give way halve the late writes of a wave. It is a patch, and not in the product.
 
 ## Failover
 
@@ -61,6 +62,8 @@ Each entry records one design decision: the problem, the options with their meas
 - [load-is-not-slowness](load-is-not-slowness.md): A late writer is cordoned only on evidence against its machine. **Partly replaced by [one-allocator](one-allocator.md).**
 - [one-allocator](one-allocator.md): One function deals databases by cost over capacity, and only checks of the machine cordon a node.
 - [settled-placement](settled-placement.md): A move needs a lasting gain, and a full writer first loses its clients.
+- [paired-by-load](paired-by-load.md): Busy logs get idle standbys, and a split range's pieces stay with their ancestor.
+- [rehearsed-handoffs](rehearsed-handoffs.md): A taker that first computes its owner's tasks showed no gain. It is an experiment.
 - [whole-file-copies](whole-file-copies.md): A node copies the recent files of the databases that it serves.
 - [kept-boundaries](kept-boundaries.md): A cutover splits hot ranges, and leaves the rest alone.
 - [keepers](keepers.md): An ended database sleeps first, and a keeper compacts it afterwards.
@@ -80,6 +83,8 @@ Each entry records one design decision: the problem, the options with their meas
 - [credit](credit.md): Credit, turns and digests keep a record's cost from rising under stress.
 - [cold-start](cold-start.md): A writer with a backlog uses all its cores, and late flushes go before queries.
 - [resident-memory](resident-memory.md): Why a node held more memory than it counted, and what bounds that.
+- [pages-of-a-steady-load](pages-of-a-steady-load.md): A steady load keeps its free pages.
+- [blocks-of-replaced-files](blocks-of-replaced-files.md): A replaced file leaves the cache.
 - [early-flushes](early-flushes.md): A writer that is short of memory flushes only its largest tables.
 - [query-memory](query-memory.md): A query holds groups and hashes, and makes several passes if it must.
 - [room-for-standbys](room-for-standbys.md): A writer with peers takes half as many series, so that a loss needs no new memory.
@@ -96,8 +101,10 @@ Each entry records one design decision: the problem, the options with their meas
 - [dashboards-in-the-incident](dashboards-in-the-incident.md): Why dashboards were slow beside idle cores, and what each fix gained.
 - [query-overload](query-overload.md): Which queries move to a follower and which are dropped, and a policy that collapsed. **Partly replaced by [admission](admission.md).**
 - [admission](admission.md): A query is admitted once, before its fan-out, with room that its workers grant. **Partly replaced by [room-by-pace](room-by-pace.md).**
-- [room-by-pace](room-by-pace.md): A shape of query may queue as many tasks as it has lately finished.
+- [room-by-pace](room-by-pace.md): A shape of query may queue as many tasks as it has lately finished. **Partly replaced by [working-off-a-surge](working-off-a-surge.md).**
+- [working-off-a-surge](working-off-a-surge.md): A surge is queued, and only an overload that lasts is refused.
 - [cheaper-queries](cheaper-queries.md): What the incident's queries cost, by kind, and what made them cheaper.
+- [cost-of-reads](cost-of-reads.md): What is left to save in the mix's reads, and why hot views and standing sums both stay.
 - [long-ranges-left](long-ranges-left.md): Designs for stored panels and span counts across epochs, which are not built.
 - [cost-of-a-task](cost-of-a-task.md): What a task costs before it reads anything.
 - [api-times-and-odd-values](api-times-and-odd-values.md): Each API reads times as its original does.
@@ -111,6 +118,7 @@ Each entry records one design decision: the problem, the options with their meas
 - [sample-speed](sample-speed.md): What profiling gained for samples, from end to end.
 - [new-series](new-series.md): Labels travel as symbols and are indexed outside the lock. Rows are still judged on one thread.
 - [table-lock](table-lock.md): Series are looked up before the table's lock, and nothing yields at it.
+- [fresh-pages](fresh-pages.md): A new series takes fewer bytes and no zstd, and a node can touch its pages ahead of need.
 - [ended-series](ended-series.md): An idle series is forgotten, and gets a new id if it returns.
 - [sample-codec](sample-codec.md): Samples are decimal integers, with a predictor for each series.
 - [gauge-pool](gauge-pool.md): Gauges that are not decimals share a pool of fractions.
@@ -126,7 +134,7 @@ Each entry records one design decision: the problem, the options with their meas
 - [promql-evaluation](promql-evaluation.md): PromQL is evaluated a column at a time, beside the data.
 - [ha-pairs](ha-pairs.md): Replicas were merged sample by sample. **Replaced by [ha-by-window](ha-by-window.md) and [ha-order](ha-order.md).**
 - [ha-by-window](ha-by-window.md): Each window reads one replica, and fills its holes only if it must.
-- [ha-crash-loops](ha-crash-loops.md): In a crash loop under wrong clocks, the largest skew that fits all readings decides what is left out.
+- [ha-crash-loops](ha-crash-loops.md): In a crash loop under wrong clocks, a restart counts twice only where the readings fit right clocks too.
 
 ## OTLP
 
@@ -166,6 +174,7 @@ Each entry records one design decision: the problem, the options with their meas
 - [long-traces](long-traces.md): Long traces are found by joining the trace indexes.
 - [span-search-speed](span-search-speed.md): Searches keep columns, and prune by values. **Partly replaced by [spans-by-service](spans-by-service.md).**
 - [span-summaries](span-summaries.md): Segments count their spans, and prove that they share none.
+- [spans-flushed-in-place](spans-flushed-in-place.md): A flush reads spans where they lie, and parts stay with zstd.
 - [traceql-evaluation](traceql-evaluation.md): Only queries that need whole traces gather them.
 
 ## Rules
@@ -188,7 +197,8 @@ Each entry records one design decision: the problem, the options with their meas
 - [following-copy](following-copy.md): A copy in another region follows its cluster.
 - [access-by-team](access-by-team.md): What a team may not read is treated as deleted.
 - [production-chart](production-chart.md): How a pod learns its zone, and trusts its peers.
-- [export-and-import](export-and-import.md): Imports and exports share one reader of the public APIs.
+- [export-and-import](export-and-import.md): Imports and exports share one reader of the public APIs. **Partly replaced by [scans-as-parquet](scans-as-parquet.md).**
+- [scans-as-parquet](scans-as-parquet.md): A scan is many small queries, joined as one Parquet file.
 - [web-page](web-page.md): The page ships its sources, and asks one node.
 - [relabelling-by-time](relabelling-by-time.md): Rules that change labels go by the sample's time.
 - [fenced-imports](fenced-imports.md): An import closes its times to senders, and copies the difference.
@@ -208,7 +218,7 @@ Each entry records one design decision: the problem, the options with their meas
 - [incident-at-full-size](incident-at-full-size.md): The full incident with standbys and credit: why it collapsed, and why all writers now own ranges.
 - [where-the-time-goes](where-the-time-goes.md): The full incident before and after the redesign of writes, queries and cutovers, with what the machines did.
 - [company-at-full-size](company-at-full-size.md): 90M series in 1,000 tenants on 18 writers, and the loss of a zone.
-- [earlier-figures](earlier-figures.md): The sizing, bill and incident that the manual gave for 0.3.0 and 0.4.0.
+- [earlier-figures](earlier-figures.md): The sizing, bill and incident that the manual gave for earlier releases.
 
 ## Testing
 
