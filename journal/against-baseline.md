@@ -222,7 +222,7 @@ BENCH=LATER taskset -c 16-23 scripts/steady TREERING PORT 1 \
   --scale 0.02 --duration 720s --flat-out --signals ONE --settle 8m --repeats 3
 ```
 
-The Victoria servers of [the performance page](../docs/performance.md#beside-the-peers) got the same load on the same 8 cores
+The Victoria servers of [the performance page](earlier-figures.md#beside-the-peers) got the same load on the same 8 cores
 afterwards. The machine had other work, at a load average of 7 to 49 on 32 cores, highest during Victoria's third runs. Treering's runs
 started 20 s apart, so their sending overlapped a little and their settling a lot. CPU includes the flush and compaction.
 

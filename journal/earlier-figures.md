@@ -1,6 +1,6 @@
-# The figures of 0.3.0 and 0.4.0
+# The figures of earlier releases
 
-This is what the manual reported for those versions. All but one table is of 0.3.0. [Performance](../docs/performance.md) has today's.
+This is what the manual reported for earlier versions. A table is of 0.3.0 unless it names another. [Performance](../docs/performance.md) has today's.
 
 ## Sizing
 
@@ -154,3 +154,84 @@ In one run, the audit found **each of 4.6 billion records exactly once.** None o
 Queries get 503 until the added writers have taken work, and again from the cutover until the load falls. The owners of the most queried metrics are then short of cores.
 [The journal](incident-at-full-size.md) has every run, including the previous release's.
 
+## Failover on one machine at 654aba9e
+
+`scripts/failover` strikes one node after another at the peak, on 12 nodes of one core with a sixteenth of the load. These are the longest requests through the other nodes.
+No query failed. Queries are of one run. Writes are of [several runs](warm-standbys.md) of slightly earlier builds, in which half of the writers were only standbys.
+
+| Fault | Write, s | Query, s |
+| --- | --- | --- |
+| A writer is killed | 0.65 to 0.77 | 0.74 |
+| A writer is paused | 0.69 to 1.22 | 0.88 |
+| The coordinator is killed | 0.66 to 0.86 | 0.89 |
+| The coordinator is paused | 0.91 to 1.23 | **4.05** |
+
+## The bill at 654aba9e
+
+Use is that of the steady phase of [an earlier incident](#the-incident-at-654aba9e), which misses the goal for acknowledgments and is too short to include later compactions. Storage is calculated from the size of compacted
+files in [smaller runs](bytes-and-entropy.md): 0.77 bytes a sample, 23.2 a line and 25.1 a span. At the size of this run's own files, which were mostly not yet compacted, it would be $2,241.
+
+| | Use | A month |
+| --- | --- | --- |
+| CPU | 16.8 cores | $421 |
+| Memory, at its peak | 42 GiB | $140 |
+| Requests | 100 PUTs or LISTs and 144 GETs a second | $1,444 |
+| Storage, calculated | 47 TB | $1,080 |
+| **By use** | | **About $3,100** |
+| As provisioned | 48 cores, 144 GiB | About $4,200 |
+
+About 25 of those 100 requests are LISTs, each of which is counted on all 16 test stores. One bucket would see a sixteenth of them.
+
+## The write path, by commit
+
+Three commits took turns on an otherwise idle AMD EPYC machine of 32 cores, three times each, with 12 nodes and half of Larkspur. Every audit was exact.
+Only `654aba9e` has standbys, which hold a second copy of unflushed records and fetch the log.
+
+```sh
+BENCH=NEWEST scripts/steady BINARY 9400 12 --scale 0.5 --duration 75s --settle 0s --dashboards 0 --steps send,audit --phase calm=30s..75s
+```
+
+| | `7cc5bad` | `df938de` | `654aba9e` |
+| --- | --- | --- | --- |
+| CPU, s | 600, 616, 618 | 709, 758, 556 | 666, 748, 734 |
+| Peak memory, GiB | 14.0, 13.2, 13.2 | 15.7, 15.7, 10.8 | **24.7, 24.8, 24.0** |
+| PUTs a second | 55, 56, 56 | 81, 81, 60 | 75, 75, 75 |
+| GETs a second | 12, 12, 12 | 15, 15, 13 | **81, 81, 81** |
+| Acknowledgment p99, ms | 1,190, 459, 459 | 1,460, 2,730, 3,240 | 523, 750, 635 |
+| The same after the cold start | 461, 461, 460 | 519, 553, 472 | 416, 425, 423 |
+
+## Beside the peers
+
+These two tables predate standbys, and the GET of the map that every query now waits for, which adds the store's latency.
+A [later race](scans-beside-victoria.md) of 15 queries of compacted lines and spans took under half of Victoria's CPU on each. Victoria won on whole-word numbers and on uncompacted spans.
+
+A Victoria server, built from source, and one Treering node took turns on an 8-core machine, with the generator beside them:
+`--scale 0.02 --duration 720s --flat-out --signals ONE --repeats 10 --caches warm`. That is 43M samples in 360,000 series, 3.6M lines or 5.8M
+spans. CPU includes the final flush and compaction. Victoria writes to local disk and waits for no bucket. Each figure is the median of three runs.
+
+| Treering, Victoria | Records a CPU-second | | Peak MiB | |
+| --- | --- | --- | --- | --- |
+| Samples | 1,213k, 216k | 5.6x | 593, 1,885 | 0.31x |
+| Lines | 145k, 44k | 3.3x | 630, 707 | 0.89x |
+| Spans | 151k, 17k | 9.0x | 1,329, 1,364 | 0.97x |
+
+| Warm query, with result caches off | Treering, ms | Victoria, ms | Twice as fast |
+| --- | --- | --- | --- |
+| `sum(rate)` of 100k series | 37 | 414 | yes |
+| `histogram_quantile` of 10k series | 7.6 | 42 | yes |
+| `sum(rate)` of 1k series | 3.8 | 6.9 | no |
+| One metric of one service | 1.9 | 1.3 | no |
+| Metric label values | 2.5 | 0.8 | no |
+| Series of one service | 1.5 | 0.7 | no |
+| Log search | 12 | 22 | no |
+| Count of lines by service | 6.7 | 7.9 | no |
+| A rare token in all streams | 3.3 | 4.6 | no |
+| A rare token in one service | 2.2 | 1.8 | no |
+| Log label values | 1.4 | 13 | yes |
+| Trace search | 5.4 | 52 | yes |
+| Trace by id | 10 | 13 | no |
+| An absent trace id | 0.7 | 410 | yes |
+| Services with spans in a range that cuts through files | 301 | 6.7, with no range | no |
+
+The generated data's small vocabulary suits Treering's templates. [The journal](incident-with-queries.md#against-the-release)
+has each run, and [an earlier comparison](against-baseline.md#mimir-loki-and-tempo) has Mimir, Loki and Tempo.

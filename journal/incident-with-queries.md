@@ -79,7 +79,7 @@ about 5%, and the rest was not looked into. The stores' memory was too small for
 
 ## Against the release
 
-Victoria, c2538e2 and 2811524 took turns, three times, by [the performance page's method](../docs/performance.md#beside-the-peers).
+Victoria, c2538e2 and 2811524 took turns, three times, by [the performance page's method](earlier-figures.md#beside-the-peers).
 
 | | Victoria | c2538e2 | 2811524 |
 | --- | --- | --- | --- |
