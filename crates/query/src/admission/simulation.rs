@@ -32,13 +32,18 @@ const CORES: f64 = 3.0;
 const ASK_MILLIS: f64 = 0.05;
 const MAP_READ: Duration = Duration::from_millis(120);
 const CLIENT_TIMEOUT: Duration = Duration::from_secs(10);
-/// The second at which the load of an [`overload`] falls, and those in which it has stood until then.
-const FALL: u64 = 1 + patience::SURGE.as_secs() + 8;
-const PEAK: Range<u64> = FALL - 5..FALL;
+/// The second at which an [`Overload`] ends while its queries are still queued.
+const EARLY_FALL: u64 = 17;
+/// The second at which an [`Overload`] ends that has stood for 8 s.
+const LATE_FALL: u64 = 1 + patience::SURGE.as_secs() + 8;
 
 /// `ADMISSION_SEEDS` sets how many.
 fn seeds() -> RangeInclusive<u64> {
     1..=std::env::var("ADMISSION_SEEDS").map_or(2, |count| count.parse().unwrap())
+}
+
+fn seeds_and_falls() -> impl Iterator<Item = (u64, u64)> {
+    seeds().map(|seed| (seed, LATE_FALL)).chain([(1, EARLY_FALL)])
 }
 
 /// One kind of query in a mix.
@@ -329,6 +334,11 @@ impl<'a> Figures<'a> {
         Self(all.iter().filter(|outcome| seconds.contains(&outcome.ended_at.as_secs())).collect())
     }
 
+    fn asked_from(all: &'a [Outcome], second: u64) -> Self {
+        let is_meant = |outcome: &&Outcome| (outcome.ended_at - outcome.took).as_secs() >= second;
+        Self(all.iter().filter(is_meant).collect())
+    }
+
     fn shape(&self, shape: usize) -> Self {
         Self(self.0.iter().copied().filter(|outcome| outcome.shape == shape).collect())
     }
@@ -360,34 +370,83 @@ impl<'a> Figures<'a> {
     }
 }
 
-/// Twice the capacity until that has stood for 8 s, and then 0.8 of it. Gives the outcomes.
-fn overload(seed: u64, nodes: usize, speed: f64, mix: &[Shape]) -> Vec<Outcome> {
-    let outcomes =
-        simulate(seed, nodes, speed, mix, &[(0.3, 1), (2.0, FALL - 1), (0.8, 6), (0.0, 10)]);
-    let peak = Figures::of(&outcomes, PEAK);
-    let rate = peak.count(Ending::Answered) / 5.0 / capacity(nodes, speed, mix);
-    let used = peak.millis(true) / (5000.0 * CORES * speed * nodes as f64);
-    let wasted = peak.millis(false) / peak.millis(true);
-    let shares = Vec::from_iter((0..mix.len()).map(|shape| peak.shape(shape).answered_share()));
-    let after = Figures::of(&outcomes, FALL + 2..u64::MAX);
-    println!(
-        "seed {seed}, {nodes} nodes, one at {speed}: rate {rate:.2}, work {used:.2}, wasted {wasted:.3}, answered {shares:.2?}, \
-         p99 {:?}, asks a task {:.2}; then {:.4} answered",
-        peak.p99(),
-        peak.asks_per_task(),
-        after.answered_share(),
-    );
-    assert!(rate > 0.9 && used > 0.9 && wasted < 0.05);
-    assert!(after.answered_share() > 0.999);
-    outcomes
+/// Twice the capacity, and then 0.8 of it.
+struct Overload {
+    outcomes: Vec<Outcome>,
+    /// Answers in the last 5 s before the fall, as a share of the capacity.
+    rate: f64,
+    /// The work of those answers, as a share of the cores.
+    used: f64,
+    /// The work of the queries that failed in those seconds, as a multiple of the answers'.
+    wasted: f64,
+    /// The share of queries that are answered from 2 s after the fall.
+    answered_after: f64,
+}
+
+impl Overload {
+    fn until(fall: u64, seed: u64, nodes: usize, speed: f64, mix: &[Shape]) -> Self {
+        let phases = [(0.3, 1), (2.0, fall - 1), (0.8, 6), (0.0, 10)];
+        let outcomes = simulate(seed, nodes, speed, mix, &phases);
+        let peak = Figures::of(&outcomes, fall - 5..fall);
+        let rate = peak.count(Ending::Answered) / 5.0 / capacity(nodes, speed, mix);
+        let used = peak.millis(true) / (5000.0 * CORES * speed * nodes as f64);
+        let wasted = peak.millis(false) / peak.millis(true);
+        let shares = Vec::from_iter((0..mix.len()).map(|shape| peak.shape(shape).answered_share()));
+        // An early fall leaves a backlog, whose clients may still time out.
+        let after = match fall {
+            EARLY_FALL => Figures::asked_from(&outcomes, fall + 2),
+            _ => Figures::of(&outcomes, fall + 2..u64::MAX),
+        };
+        let answered_after = after.answered_share();
+        println!(
+            "seed {seed}, until {fall} s, {nodes} nodes, one at {speed}: rate {rate:.2}, work {used:.2}, wasted {wasted:.3}, \
+             answered {shares:.2?}, p99 {:?}, asks a task {:.2}; then {answered_after:.4} answered",
+            peak.p99(),
+            peak.asks_per_task(),
+        );
+        Self { outcomes, rate, used, wasted, answered_after }
+    }
+
+    fn assert_little_is_wasted(&self) {
+        assert!(self.used > 0.9 && self.wasted < 0.05, "work is wasted");
+    }
+
+    fn assert_recovery(&self) {
+        assert!(self.answered_after > 0.999, "queries fail after the fall");
+    }
+}
+
+/// Checks the limits that every [`Overload`] must keep, and gives its outcomes.
+fn overload(seed: u64, fall: u64, nodes: usize, speed: f64, mix: &[Shape]) -> Vec<Outcome> {
+    let overload = Overload::until(fall, seed, nodes, speed, mix);
+    assert!(overload.rate > 0.9);
+    let has_dear_queries = mix.iter().any(|shape| shape.millis == PARSER.millis);
+    let is_known_issue = fall == EARLY_FALL && speed == 1.0 && has_dear_queries;
+    if !is_known_issue {
+        overload.assert_little_is_wasted();
+        overload.assert_recovery();
+    }
+    overload.outcomes
+}
+
+#[test]
+#[should_panic = "work is wasted"]
+fn known_issue_a_surge_of_dear_queries_wastes_little_work() {
+    Overload::until(EARLY_FALL, 1, 16, 1.0, &INCIDENT).assert_little_is_wasted();
+}
+
+#[test]
+#[should_panic = "queries fail after the fall"]
+fn known_issue_dear_queries_are_answered_once_their_surge_is_over() {
+    Overload::until(EARLY_FALL, 1, 16, 1.0, &[PARSER]).assert_recovery();
 }
 
 #[test]
 fn offered_twice_its_capacity_a_cluster_keeps_its_rate_and_then_recovers_at_once() {
-    for seed in seeds() {
+    for (seed, fall) in seeds_and_falls() {
         for (nodes, speed) in [(16, 0.3), (16, 1.0), (48, 0.3), (48, 1.0)] {
-            let outcomes = overload(seed, nodes, speed, &INCIDENT);
-            let peak = Figures::of(&outcomes, PEAK);
+            let outcomes = overload(seed, fall, nodes, speed, &INCIDENT);
+            let peak = Figures::of(&outcomes, fall - 5..fall);
             assert_eq!(peak.shape(0).answered_share(), 1.0, "a rule was refused");
             assert!(peak.shape(2).answered_share() > 0.25, "broad queries starve");
         }
@@ -396,21 +455,21 @@ fn offered_twice_its_capacity_a_cluster_keeps_its_rate_and_then_recovers_at_once
 
 #[test]
 fn so_does_one_that_gets_only_broad_queries_or_only_dear_ones() {
-    for seed in seeds() {
+    for (seed, fall) in seeds_and_falls() {
         for (nodes, speed, shape) in
             [(48, 0.3, SEARCH), (16, 1.0, SEARCH), (16, 1.0, PARSER), (48, 0.3, PARSER)]
         {
-            overload(seed, nodes, speed, &[shape]);
+            overload(seed, fall, nodes, speed, &[shape]);
         }
     }
 }
 
 #[test]
 fn a_flood_refuses_no_query_of_another_shape_or_tenant() {
-    for seed in seeds() {
+    for (seed, fall) in seeds_and_falls() {
         let other_tenant = Shape { share: 0.02, tenant: 1, ..PARSER };
         let outcomes =
-            overload(seed, 16, 1.0, &[PARSER, Shape { share: 0.2, ..PANEL }, other_tenant]);
+            overload(seed, fall, 16, 1.0, &[PARSER, Shape { share: 0.2, ..PANEL }, other_tenant]);
         let all = Figures::of(&outcomes, 0..u64::MAX);
         assert_eq!([1, 2].map(|shape| all.shape(shape).answered_share()), [1.0; 2]);
         assert!(all.shape(1).p99() < Duration::from_millis(250), "{:?}", all.shape(1).p99());
@@ -419,12 +478,12 @@ fn a_flood_refuses_no_query_of_another_shape_or_tenant() {
 
 #[test]
 fn queries_that_wait_for_a_very_slow_worker_keep_no_others_from_idle_ones() {
-    for seed in seeds() {
+    for (seed, fall) in seeds_and_falls() {
         let broad = Shape { share: 0.025, ..SEARCH };
         let mix = [Shape { share: 0.85, ..PANEL }, broad, broad, broad, broad, broad, broad];
         // The other nodes are then 40% busy.
-        let outcomes = simulate(seed, 48, 0.05, &mix, &[(8.0, 14)]);
-        let panels = Figures::of(&outcomes, 10..14).shape(0);
+        let outcomes = simulate(seed, 48, 0.05, &mix, &[(8.0, fall - 3)]);
+        let panels = Figures::of(&outcomes, fall - 7..fall - 3).shape(0);
         println!(
             "{:.3} of panels answered, with {:.2} asks a task",
             panels.answered_share(),
@@ -473,8 +532,7 @@ fn a_backlog_delays_no_query_that_comes_after_the_load_has_fallen() {
     for seed in seeds() {
         let outcomes =
             simulate(seed, 12, 1.0, &[PANEL], &[(0.3, 1), (2.0, 16), (0.8, 6), (0.0, 10)]);
-        let is_later = |outcome: &&Outcome| (outcome.ended_at - outcome.took).as_secs() >= 19;
-        let later = Vec::from_iter(outcomes.iter().filter(is_later));
+        let Figures(later) = Figures::asked_from(&outcomes, 19);
         let missed = later.iter().filter(|outcome| outcome.has_missed()).count();
         assert!(missed * 1000 < later.len(), "{missed} of {}", later.len());
     }
