@@ -218,14 +218,14 @@ async fn bury(local: &Local, flushes: i64) {
 #[tokio::test]
 async fn a_series_keeps_its_source_at_a_takeover() {
     for (flushes, is_replayed) in [(40, true), (1, false), (40, false)] {
-        // In the second case the refused source has had the series, and so is known too.
-        for refused in [of_user(2), Variant::NONE] {
+        // `Variant::NONE` has had the series, and so is known too.
+        for (refused, lag_ms) in itertools::iproduct!([of_user(2), Variant::NONE], [0, 1]) {
             let local = local().await;
             local.promote().await.unwrap();
             let before = [
                 (Variant::NONE, START - 1, 899.0),
                 (of_user(1), START, 7.0),
-                (refused, START + 1, 900.0),
+                (refused, START + lag_ms, 900.0),
             ];
             assert_eq!(send(&local, &before).await, [2]);
             bury(&local, flushes).await;
@@ -234,7 +234,8 @@ async fn a_series_keeps_its_source_at_a_takeover() {
                 false => local.reopen().await.unwrap(),
             }
             let after = [(refused, START + MINUTE, 901.0), (of_user(1), START + MINUTE, 8.0)];
-            assert_eq!(send(&local, &after).await, [0], "{flushes} {is_replayed} {refused:?}");
+            let case = format!("{flushes} {is_replayed} {refused:?} {lag_ms}");
+            assert_eq!(send(&local, &after).await, [0], "{case}");
         }
     }
 }
@@ -286,8 +287,8 @@ async fn a_series_keeps_its_source_at_a_cutover_whatever_was_seeded() {
     let before = seeds::START_MS - 1000;
     let after = before + 15_000;
     let seedings = [[false, false], [false, true], [true, true]];
-    for (refused, [is_seeded_early, is_seeded]) in
-        itertools::iproduct!([of_user(2), Variant::NONE], seedings)
+    for (refused, lag_ms, [is_seeded_early, is_seeded]) in
+        itertools::iproduct!([of_user(2), Variant::NONE], [0, 1], seedings)
     {
         let old = local().await;
         let new = Stepped::new().await;
@@ -295,12 +296,12 @@ async fn a_series_keeps_its_source_at_a_cutover_whatever_was_seeded() {
         if is_seeded_early {
             seed(&old, &new).await;
         }
-        let both = [(of_user(1), before, 7.0), (refused, before + 1, 900.0)];
+        let both = [(of_user(1), before, 7.0), (refused, before + lag_ms, 900.0)];
         assert_eq!(send(&old, &both).await, [1]);
         if is_seeded {
             seed(&old, &new).await;
         }
-        let case = format!("{refused:?} {is_seeded_early} {is_seeded}");
+        let case = format!("{refused:?} {lag_ms} {is_seeded_early} {is_seeded}");
         assert_eq!(send_after(&[&old], &new, &[(refused, after, 901.0)]).await, [0], "{case}");
         let both = [(refused, after, 901.0), (of_user(1), after, 8.0)];
         assert_eq!(send_after(&[&old], &new, &both).await, [0], "{case}");
