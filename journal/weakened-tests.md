@@ -312,3 +312,22 @@ A second reader, who wrote none of them, compared each with its earlier form. Th
 | `lasting_steal_…` | All three cases are back, for a planner that has no cordons for steal. It waits 120 s, not 30. With 6 of 24 members affected, none is emptied, where three were cordoned |
 | The bytes that a query reads after a cutover | Bounded for one job of a histogram. **One family that is cut over four nodes still has no bound** |
 | Four tests of slow nodes | **Not restored.** They still need a loss of CPU that the node can measure |
+
+## Tests that changed after `ab910380`
+
+A second reader, who wrote none of them, compared each with its earlier form. Those that are not listed only gained cases or assertions, or follow a signature.
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| The three overloads of admission's simulation | They last 38 s and not 16, since refusals now begin at 30 s | Stricter by a seed, and by clients that time out later. But **weaker, and restored:** nothing checked the first 30 s. The old input is back, and with dear queries [it misses two of its limits](working-off-a-surge.md#a-short-overload-of-dear-queries), which are now expected failures. After that short overload only queries that are *asked* from 2 s after the fall are judged, since the backlog is no longer refused |
+| The same, on other seeds | The rule was chosen among equals because it passes seeds 1 and 2 | The limit is unchanged, but [6 of 126 runs miss it](working-off-a-surge.md#ending-a-lasting-overload), and no test is expected to fail for that |
+| `queries_that_wait_for_a_very_slow_worker_…` | None, but its 14 s no longer reach a standing overload | **Weaker, and restored:** it also runs for 36 s, with the same 91% |
+| `a_burst_waits_and_a_standing_overload_…`, now three tests | While memory is short, two late queries and any rule may wait, where all were refused after 0.8 s | As exact, for [a rule that was changed](working-off-a-surge.md) |
+| `in_a_surge_little_more_than_the_excess_…` | Nothing may be refused | Stricter |
+| Five tests of a refused source at takeovers and cutovers, two of them expected failures | They became two that require the right source, in more cases | Stricter, but **weaker in one point, and restored:** the two sources' first samples no longer shared a millisecond. The cutover's test now imitates a gateway, and an end-to-end test has the real one |
+| A subquery of a pair whose replica returns for two scrapes | Was expected to fail | The same body |
+| The end-to-end tests' clock | It never reads a whole second | As strict. Once in 1,000 readings a test met a documented case by chance, which `a_lone_line_on_a_whole_second_counts_again_…` pins with exact counts. **That line still counts twice.** Times that a test derives from the clock can still be whole |
+| `a_second_with_more_traces_than_a_reply_may_have_…` | It imports through the low limit and then exports, since an export no longer pages by id | As strict: the same 5,100 rows, through both |
+| `keys_may_rotate_and_their_provider_may_be_down` | Six times the requests, half of them forged | Stricter. The bound on fetches is the same |
+| `every_read_agrees_with_a_set_of_identities` | Some scans are repeated first, so that pages get sieves | As strict. The repeats draw no random numbers, so the histories are the same |
+| `a_label_that_differs_in_any_one_byte_is_told_apart` | Moved to `segments` | The same body |

@@ -61,6 +61,22 @@ On 31 seeds of three such floods, the old rule missed that in 29 runs of 93, and
 The rows have different mixes of cases, and the last five cannot be told apart. The last was kept because it passes the tests' two seeds, which the third and fourth did not. That is luck, and no evidence for it.
 **Wrong guess: that some rule would miss never.** At the fall, about a second of work is in the rooms and lines, and a spare fifth takes four seconds to do it.
 
+## A short overload of dear queries
+
+The simulation's overload grew from 16 s to 38, so that it still ended in refusals. A second reader ran the old 16 s against the old limits, on seeds 1 and 2, with clients that wait 10 s.
+The rate of answers, the rules, and the share of other shapes and tenants all hold. So does everything where queries are cheap, or one slow node is the limit. These do not:
+
+| Nodes and mix | Useful work, of the cores (over 0.9) | Wasted work, of the useful (under 0.05) | Answered, of those asked from 2 s after the fall (over 99.9%) |
+| --- | --- | --- | --- |
+| 16, the incident | **0.85, 0.90** | **0.45, 0.22** | All |
+| 48, the incident | 0.97, 0.96 | 0.04, **0.07** | **99.7%, 99.9%** |
+| 16, dear queries alone | 0.92, 0.98 | Under 0.01 | **95.1%, 97.6%** |
+| 16, a flood of them beside others | **0.84,** 0.95 | None | **92.4%, 85.0%** |
+
+The old rule kept these limits on seed 1. So "a query that waits delays nobody" is true only of cheap queries, and the real nodes' answers after the fall had shown as much.
+The causes were not traced. The likely ones are that a query gets room just before its client leaves, and that old queries take all the room that new ones leave, so that the nodes stay full.
+Two expected failures keep the first and third rows.
+
 ## Giving way
 
 On the nodes that everyone waited for, flushes and compactions took as much CPU as queries. [A patch](../experiments/giving-way) leaves them only their floors, and keeps a thread for heavy queries.
