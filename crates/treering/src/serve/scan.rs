@@ -4,6 +4,8 @@
 //! all queries. So rights, limits, admission and the deadline hold for each, and one that meets a
 //! failover or a busy node is simply asked for again. The footer comes only after the last part.
 
+mod places;
+
 use std::{sync::Arc, time::Duration};
 
 use axum::{
@@ -17,7 +19,7 @@ use axum::{
 use bytes::Bytes;
 use futures::{future::select_all, stream};
 use tokio::{
-    sync::{OwnedSemaphorePermit, Semaphore, mpsc},
+    sync::mpsc,
     time::{Instant, sleep, timeout},
 };
 use tokio_util::task::AbortOnDropHandle;
@@ -27,10 +29,14 @@ use treering_core::{
     budget::Budget, wire,
 };
 use treering_engine::{Backend, Scope};
-use treering_eval::http::{Params, now, status};
+use treering_eval::{
+    http::{Params, now, status},
+    times::{Grammar, TEMPO_TIME},
+};
 use treering_promql::TIME;
 use treering_scan::{Columns, FAILURE_MARK, Joiner, PAGE_COST, Part, Reply, Task};
 
+use self::places::{Place, Places};
 use super::{
     access::{Access, Denial, TENANT_HEADER},
     starting::unavailable,
@@ -43,6 +49,14 @@ const PATHS: [(&str, Signal); 3] = [
     ("/scan/traces.parquet", Signal::Traces),
 ];
 const PARAMETERS: [&str; 4] = ["query", "start", "end", "columns"];
+/// PromQL's grammar alone would round a time to milliseconds, and lines and spans have finer ones.
+const EXACT_TIME: Grammar<Timestamp> = Grammar {
+    expected: TIME.expected,
+    parse: |text| {
+        let has_fraction = text.contains(['.', ',']);
+        if has_fraction { (TEMPO_TIME.parse)(text) } else { (TIME.parse)(text) }
+    },
+};
 const HOUR_NANOS: i64 = 3_600_000_000_000;
 /// Each hour costs a query even if it is empty.
 const MAX_DAYS: i64 = 400;
@@ -77,7 +91,7 @@ struct Outcome {
 struct Scans {
     /// Has the same paths, and answers for one part.
     parts: Router,
-    places: Arc<Semaphore>,
+    places: Arc<Places>,
     budget: Budget,
 }
 
@@ -89,7 +103,7 @@ pub fn routes(
 ) -> Router {
     let parts = PATHS.iter().fold(Router::new(), |all, (path, _)| all.route(path, get(run_part)));
     let parts = access.require_for_queries(govern(parts.with_state(backend))).with_state(());
-    let scans = Scans { parts, places: Arc::new(Semaphore::new(MAX_SCANS)), budget };
+    let scans = Scans { parts, places: Arc::new(Places::new(MAX_SCANS)), budget };
     let routes = PATHS.iter().fold(Router::new(), |all, &(path, signal)| {
         all.route(path, get(begin).layer(Extension(signal)))
     });
@@ -207,7 +221,7 @@ struct Scan {
     /// `None` once the footer is out.
     file: Option<Joiner<Vec<u8>>>,
     budget: Budget,
-    _place: OwnedSemaphorePermit,
+    _place: Place,
 }
 
 impl Scan {
@@ -333,8 +347,8 @@ async fn begin(
     if head.method == Method::HEAD {
         return Ok(reply(Body::from_stream(stream::empty::<Result<Bytes>>())));
     }
-    let Ok(_place) = scans.places.try_acquire_owned() else {
-        return Ok(unavailable("this node is running as many scans as it may\n"));
+    let Some(_place) = scans.places.take(tenant) else {
+        return Ok(unavailable("this node is running as many scans as it may for this tenant\n"));
     };
     let mut scan = Scan {
         asking: Arc::new(asking),
@@ -360,10 +374,10 @@ fn read_params(params: &Params, signal: Signal) -> Result<(Columns, TimeRange)> 
             return invalid(format!("a scan takes each of {PARAMETERS:?} once, and not {name:?}"));
         }
     }
-    let Some(start) = params.read_as("start", TIME)? else {
+    let Some(start) = params.read_as("start", EXACT_TIME)? else {
         return invalid("a scan needs a start".into());
     };
-    let end = params.read_as("end", TIME)?.unwrap_or_else(now);
+    let end = params.read_as("end", EXACT_TIME)?.unwrap_or_else(now);
     if end <= start {
         return invalid("the start must be before the end".into());
     } else if end > start.plus_nanos(MAX_DAYS * 24 * HOUR_NANOS) {

@@ -365,3 +365,50 @@ fn an_export_keeps_no_reply_that_a_proxy_has_cut_short() {
         assert_eq!(entry.unwrap().path().extension().unwrap(), "tmp");
     }
 }
+
+#[test]
+fn a_tenant_that_asks_for_every_place_leaves_some_for_the_scans_of_others() {
+    let cluster = Cluster::start(1, &[]);
+    set_store_latency(&cluster, "0ms");
+    let url = cluster.url(0);
+    let times = write_dumps(url);
+    let paused = Vec::from_iter((0..16).map(|_| request(url, "logs", times).send().unwrap()));
+    assert!(paused.iter().any(|reply| reply.status() == 200));
+    let other = request(url, "logs", times).header("X-Scope-OrgID", "other").send().unwrap();
+    assert_eq!(other.status(), 200);
+
+    let refused = request(url, "traces", times).send().unwrap();
+    assert_eq!(refused.status(), 503);
+    drop(paused);
+    let is_admitted = || request(url, "traces", times).send().unwrap().status() == 200;
+    eventually("the places to be given back", || is_admitted().then_some(()));
+}
+
+#[test]
+fn a_scan_begins_and_ends_at_the_nanosecond_that_it_names() {
+    let cluster = Cluster::start(1, &[]);
+    let url = cluster.url(0);
+    let second = now_millis() / 1000 - 60;
+    let lines = [4, 5, 1_000_004, 1_000_005]
+        .map(|past| json!([(second * 1_000_000_000 + past).to_string(), past.to_string()]));
+    let samples = [(second * 1000, 0.0), (second * 1000 + 1, 1.0)];
+    for request in [
+        loki_push(url, json!([{"stream": {"app": "cart"}, "values": lines}])),
+        remote_write(url, vec![series(&[("__name__", "load")], &samples)]),
+    ] {
+        assert_eq!(deliver(request).0, 204);
+    }
+    let clock = jiff::Timestamp::from_second(second).unwrap().strftime("%FT%T");
+    for (whole, zone) in [(second.to_string(), ""), (clock.to_string(), "Z")] {
+        let rows = |signal, column, times: [i64; 2]| {
+            let [start, end] = times.map(|past| format!("{whole}.{past:09}{zone}"));
+            let params = [("start", &*start), ("end", &end), ("columns", column)];
+            scanned(HTTP.get(format!("{url}/scan/{signal}.parquet")).query(&params)).0
+        };
+        assert_eq!(rows("logs", "line", [5, 1_000_005]), [r#"["1000004"]"#, r#"["5"]"#]);
+        assert_eq!(rows("logs", "line", [4, 5]), [r#"["4"]"#]);
+        assert_eq!(rows("metrics", "value", [5, 1_000_005]), ["[1.0]"]);
+        assert_eq!(rows("metrics", "value", [0, 1]), ["[0.0]"]);
+        assert_eq!(rows("metrics", "value", [4, 5]), [""; 0]);
+    }
+}
