@@ -87,6 +87,11 @@ for pods_before in 3 20; do
   helm upgrade charted "${chart[@]}" --set autoscaler.enabled=true
   expect_pods charted "$pods_before"
 done
+# YAML takes these names for numbers or booleans, and a key with nothing under it for null.
+helm template charted "${chart[@]}" --set-string storeSecret=1,credentialsSecret=2,tls.secret=3,env.ON=x \
+  --set env.OFF.valueFrom.fieldRef.fieldPath=spec.nodeName | kubectl apply --dry-run=server -f -
+helm template charted helm/treering --set store=s3://bucket/prefix,env=null,podLabels=null,queriers.replicas=1 |
+  kubectl apply --dry-run=server -f -
 for mistake in env.NAME.secretKeyRef.name=x queriers.store=x podLabels.team=1; do
   if helm template "${chart[@]}" --set "$mistake" &>/dev/null; then expect "$mistake" accepted refused; fi
 done

@@ -13,7 +13,7 @@ Each has the chart's values as they hold for it, its `name`, and the `selector` 
 {{- range $key, $value := .Values.queriers }}
 {{- $_ := set $queriers $key $value }}
 {{- end }}
-{{- $env := deepCopy .Values.env }}
+{{- $env := deepCopy (.Values.env | default dict) }}
 {{- range $name, $value := .Values.queriers.env }}
 {{- $_ := set $env $name $value }}
 {{- end }}

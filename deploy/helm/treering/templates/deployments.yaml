@@ -1,6 +1,6 @@
 {{- range $pool := (include "treering.pools" . | fromJson).pools }}
 {{- $scheme := .tls.secret | empty | ternary "HTTP" "HTTPS" }}
-{{- $asksForZone := and .zoneFromNode (not (hasKey .env "TREERING_ZONE")) }}
+{{- $asksForZone := and .zoneFromNode (not (hasKey (.env | default dict) "TREERING_ZONE")) }}
 ---
 apiVersion: apps/v1
 kind: Deployment
@@ -25,7 +25,7 @@ spec:
     rollingUpdate: {maxSurge: 0, maxUnavailable: 1}
   template:
     metadata:
-      labels: {{ merge (dict) .selector .podLabels | toJson }}
+      labels: {{ merge (dict) .selector (.podLabels | default dict) | toJson }}
       annotations: {{ .podAnnotations | toJson }}
     spec:
       serviceAccountName: {{ $.Release.Name }}
@@ -58,7 +58,7 @@ spec:
           {{- with .storeSecret }}
           envFrom:
             - secretRef:
-                name: {{ . }}
+                name: {{ . | quote }}
           {{- end }}
           {{- $field := "valueFrom: {fieldRef: {fieldPath: %s}}" }}
           {{- $env := dict "TREERING_STORE" (required "set store, such as s3://BUCKET/PREFIX" .store) }}
@@ -82,13 +82,13 @@ spec:
             {{- /* A value may name a variable as $(NAME), if that comes before it. */}}
             {{- range $name, $value := $env }}
             {{- if kindIs "map" $value }}
-            - name: {{ $name }}
+            - name: {{ $name | quote }}
               valueFrom: {{ $value.valueFrom | toJson }}
             {{- end }}
             {{- end }}
             {{- range $name, $value := $env }}
             {{- if not (kindIs "map" $value) }}
-            - name: {{ $name }}
+            - name: {{ $name | quote }}
               value: {{ kindIs "string" $value | ternary $value (toJson $value) | quote }}
             {{- end }}
             {{- end }}
@@ -143,10 +143,10 @@ spec:
         - {{ toJson $cache }}
         - name: credentials
           secret:
-            secretName: {{ .credentialsSecret }}
+            secretName: {{ .credentialsSecret | quote }}
         {{- with .tls.secret }}
         - name: tls
           secret:
-            secretName: {{ . }}
+            secretName: {{ . | quote }}
         {{- end }}
 {{- end }}
