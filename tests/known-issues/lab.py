@@ -10,8 +10,10 @@ import sys
 import tempfile
 import time
 import urllib.parse
-from collections.abc import Callable, Iterator
+import urllib.request
+from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
+from typing import Any
 
 STORE_URL = "s3://treering/c"
 
@@ -38,6 +40,78 @@ def until_ok(port: int, path: str, body: object = None, **params: object) -> str
             raise TimeoutError(f"{path} still gives {reply}")
         time.sleep(0.1)
     return reply[1]
+
+
+def store_metrics(port: int, body: object) -> None:
+    """OTLP answers 200 even if it has refused some points, which is an error here."""
+    if "rejected" in (text := until_ok(port, "/v1/metrics", body)):
+        raise RuntimeError(text)
+
+
+def answer(port: int, path: str, body: object = None, **params: object) -> tuple[int, str]:
+    """Like `call`, but repeated while the node is too busy to judge the request."""
+    deadline = time.monotonic() + 60
+    while (reply := call(port, path, body, **params))[0] in (0, 503):
+        if time.monotonic() > deadline:
+            raise TimeoutError(f"{path} still gives {reply}")
+        time.sleep(0.1)
+    return reply
+
+
+def happens_within(seconds: float, has_happened: Callable[[], object]) -> bool:
+    deadline = time.monotonic() + seconds
+    while not has_happened():
+        if time.monotonic() > deadline:
+            return False
+        time.sleep(0.5)
+    return True
+
+
+def wait_for(what: str, look: Callable[[], Any]) -> Any:
+    """Returns the first true value that `look` gives."""
+    deadline = time.monotonic() + 120
+    while not (found := look()):
+        if time.monotonic() > deadline:
+            raise TimeoutError(f"gave up waiting for {what}")
+        time.sleep(0.5)
+    return found
+
+
+def attributes(labels: dict[str, str]) -> list[object]:
+    return [{"key": name, "value": {"stringValue": value}} for name, value in labels.items()]
+
+
+def point(at: float, **labels: str) -> dict[str, object]:
+    """An OTLP data point of value 1, at a time in Unix seconds."""
+    nanos = int(at * 1000) * 1_000_000
+    return {"timeUnixNano": str(nanos), "asDouble": 1, "attributes": attributes(labels)}
+
+
+def from_target(instance: str, members: Iterable[object]) -> dict[str, object]:
+    resource = {"attributes": attributes({"service.name": "shop", "service.instance.id": instance})}
+    return {"resource": resource, "scopeMetrics": [{"metrics": list(members)}]}
+
+
+def metrics(*members: object) -> dict[str, object]:
+    """A body for /v1/metrics, from one target."""
+    return {"resourceMetrics": [from_target("0", members)]}
+
+
+def scrape(name: str, at: float, targets: int) -> dict[str, object]:
+    """A body for /v1/metrics, with one sample from each target of the job `shop`."""
+    members = [{"name": name, "gauge": {"dataPoints": [point(at)]}}]
+    return {"resourceMetrics": [from_target(str(target), members) for target in range(targets)]}
+
+
+def gauge(name: str, points: Iterable[object]) -> dict[str, object]:
+    """A body for /v1/metrics, from one target."""
+    return metrics({"name": name, "gauge": {"dataPoints": list(points)}})
+
+
+def line(text: str) -> dict[str, object]:
+    """A body for /loki/api/v1/push, dated now."""
+    stream = {"stream": {"service_name": "shop"}, "values": [[str(time.time_ns()), text]]}
+    return {"streams": [stream]}
 
 
 class Lab:
@@ -79,12 +153,51 @@ class Lab:
             until_ok(port, "/ready")
         return ports
 
-    def init(self, ranges: int) -> None:
-        start = time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime(time.time() - 3600))
-        self.run("init", "--store", self.store_url, "--history", f"{start}={ranges}")
+    def set_faults(self, **faults: object) -> None:
+        """Replaces the store's faults. The fields are those of crates/devstore/src/faults.rs."""
+        url = f"{self.env['AWS_ENDPOINT']}/_faults"
+        request = urllib.request.Request(url, json.dumps(faults).encode(), method="PUT")
+        urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request).close()
+
+    def init(self, ranges: int, cutovers: Iterable[float] = ()) -> None:
+        """Each cutover, in Unix seconds, begins another epoch with the same ranges."""
+        starts = sorted(cutovers)
+        starts.insert(0, min(starts, default=time.time()) - 3600)
+        dates = (time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime(start)) for start in starts)
+        history = ",".join(f"{date}={ranges}" for date in dates)
+        self.run("init", "--store", self.store_url, "--history", history)
 
     def run(self, *arguments: str) -> bytes:
         return subprocess.check_output([self.binary, *arguments], env=self.env)
+
+    def command(self, node: int, *arguments: str) -> bytes:
+        """Runs a command that is safe to repeat, until the node has carried it out."""
+        command = [self.binary, *arguments, f"--url=http://127.0.0.1:{node}"]
+        deadline = time.monotonic() + 60
+        while True:
+            result = subprocess.run(command, check=False, env=self.env, capture_output=True)
+            if result.returncode == 0:
+                return result.stdout
+            if time.monotonic() > deadline:
+                raise TimeoutError(f"{arguments} still gives {result.stderr.decode()}")
+            time.sleep(0.5)
+
+    def status(self, node: int) -> Any:
+        return json.loads(self.command(node, "status", "--json"))
+
+    def databases(self, node: int) -> dict[str, Any]:
+        """The status of each database, by its id."""
+        epochs = self.status(node)["epochs"]
+        return {database["id"]: database for epoch in epochs for database in epoch["databases"]}
+
+    def explain(self, node: int, query: str, *flags: str) -> Any:
+        return json.loads(self.command(node, "explain", "--json", query, *flags))
+
+    def set_limits(self, node: int, **limits: object) -> None:
+        """Replaces the limits of all tenants."""
+        file = self.folder / "limits.yaml"
+        file.write_text(json.dumps({"limits": limits}))
+        self.command(node, "limits", str(file))
 
     def kill(self, port: int) -> None:
         process = self.processes.pop(port)
