@@ -213,7 +213,9 @@ fn rules_change_only_for_a_tenant_that_the_token_both_reads_and_has_the_rules_ri
     let url = format!("{}/config/v1/rules/shop", cluster.url(0));
     let store = || HTTP.post(&url).body("name: g\nrules: [{record: one, expr: vector(1)}]");
     assert_eq!(deliver(store().bearer_auth("apart")).0, 403);
-    assert_eq!(deliver(store().bearer_auth("writer")).0, 403);
+    let (status, refusal) = deliver(store().bearer_auth("writer"));
+    assert_eq!(status, 403);
+    assert!(refusal.contains("lack the rules right for tenant prod"), "{refusal}");
     assert_eq!(deliver(store().bearer_auth("both")).0, 202);
     assert_eq!(deliver(HTTP.delete(&url).bearer_auth("apart")).0, 403);
     assert_eq!(deliver(HTTP.get(&url).bearer_auth("both").header("X-Scope-OrgID", "prod")).0, 200);
