@@ -29,3 +29,4 @@ A search read only as many at once as its memory would allow if all were large: 
 
 **Still open.** A search of whole traces does not know a unit's size until it has gathered them, so it reads few at once, as does any search of large files. Reading more would fail queries that now fit
 `--query-memory`. `tests/known-issues/cold_trace_queries_outwait_a_restart.py` is expected to fail.
+Its spans are two hours old: in 0.6.0, recent ones are in the cache within 3 s of a start, and their search took 0.1 s.

@@ -1,7 +1,7 @@
 """No query should wait over 2 s in a rolling restart.
 
-A node that has just started has an empty cache. It searches whole traces in 16 ranges, which
-is what four writers have.
+A node that has just started has no older spans in its cache. It searches whole traces of two hours
+ago in 16 ranges, which is what four writers have.
 """
 
 import os
@@ -10,12 +10,13 @@ import time
 from lab import Lab, call, expect_failure, until_ok
 
 RANGES, SERVICES = 16, 128
+AGE_SECONDS = 7200
 
 
 def batch(service: int) -> dict[str, object]:
-    now = str(time.time_ns())
+    at = str(time.time_ns() - AGE_SECONDS * 10**9)
     span: dict[str, object] = {"traceId": os.urandom(16).hex(), "spanId": os.urandom(8).hex()}
-    span |= {"name": "get", "startTimeUnixNano": now, "endTimeUnixNano": now}
+    span |= {"name": "get", "startTimeUnixNano": at, "endTimeUnixNano": at}
     name = {"key": "service.name", "value": {"stringValue": f"s{service}"}}
     return {"resource": {"attributes": [name]}, "scopeSpans": [{"spans": [span]}]}
 
@@ -32,9 +33,10 @@ def trial(lab: Lab) -> tuple[bool, str]:
     time.sleep(3)
 
     def ask() -> float:
-        began, now = time.monotonic(), int(time.time())
+        began = time.monotonic()
+        at = int(time.time()) - AGE_SECONDS
         query = '{name="get"} | count() > 1'
-        status, text = call(node, "/api/search", q=query, start=now - 600, end=now + 600)
+        status, text = call(node, "/api/search", q=query, start=at - 600, end=at + 600)
         if status != 200 or "traceID" in text:
             raise RuntimeError(f"the search got {status}: {text[:200]}")
         return time.monotonic() - began
