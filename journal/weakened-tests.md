@@ -319,10 +319,11 @@ A second reader, who wrote none of them, compared each with its earlier form. Th
 
 | Test | Change | Verdict |
 | --- | --- | --- |
-| The three overloads of admission's simulation | They last 38 s and not 16, since refusals now begin at 30 s | Stricter by a seed, and by clients that time out later. But **weaker, and restored:** nothing checked the first 30 s. The old input is back, and with dear queries [it misses two of its limits](working-off-a-surge.md#a-short-overload-of-dear-queries), which are now expected failures. After that short overload only queries that are *asked* from 2 s after the fall are judged, since the backlog is no longer refused |
+| The three overloads of admission's simulation | They last 38 s and not 16, since refusals now begin at 30 s | Stricter by a seed, and by clients that time out later. But **weaker, and restored:** nothing checked the first 30 s. The old input is back, and with dear queries [it missed two of its limits](working-off-a-surge.md#a-short-overload-of-dear-queries), by a bug that is now fixed. After that short overload only queries that are *asked* from 2 s after the fall are judged, since the backlog is no longer refused |
 | The same, on other seeds | The rule was chosen among equals because it passes seeds 1 and 2 | The limit is unchanged, but [6 of 126 runs miss it](working-off-a-surge.md#ending-a-lasting-overload), and no test is expected to fail for that |
 | `queries_that_wait_for_a_very_slow_worker_…` | None, but its 14 s no longer reach a standing overload | **Weaker, and restored:** it also runs for 36 s, with the same 91% |
 | `a_burst_waits_and_a_standing_overload_…`, now three tests | While memory is short, two late queries and any rule may wait, where all were refused after 0.8 s | As exact, for [a rule that was changed](working-off-a-surge.md) |
+| `the_newest_pass_a_backlog_…` | The newest now also pass queries that have room elsewhere | As exact, for that fix. It has no second reader |
 | `in_a_surge_little_more_than_the_excess_…` | Nothing may be refused | Stricter |
 | Five tests of a refused source at takeovers and cutovers, two of them expected failures | They became two that require the right source, in more cases | Stricter, but **weaker in one point, and restored:** the two sources' first samples no longer shared a millisecond. The cutover's test now imitates a gateway, and an end-to-end test has the real one |
 | A subquery of a pair whose replica returns for two scrapes | Was expected to fail | The same body |

@@ -64,7 +64,7 @@ The rows have different mixes of cases, and the last five cannot be told apart. 
 ## A short overload of dear queries
 
 The simulation's overload grew from 16 s to 38, so that it still ended in refusals. A second reader ran the old 16 s against the old limits, on seeds 1 and 2, with clients that wait 10 s.
-The rate of answers, the rules, and the share of other shapes and tenants all hold. So does everything where queries are cheap, or one slow node is the limit. These do not:
+The rate of answers, the rules, and the share of other shapes and tenants all held. So did everything where queries are cheap, or one slow node is the limit. These did not:
 
 | Nodes and mix | Useful work, of the cores (over 0.9) | Wasted work, of the useful (under 0.05) | Answered, of those asked from 2 s after the fall (over 99.9%) |
 | --- | --- | --- | --- |
@@ -73,9 +73,24 @@ The rate of answers, the rules, and the share of other shapes and tenants all ho
 | 16, dear queries alone | 0.92, 0.98 | Under 0.01 | **95.1%, 97.6%** |
 | 16, a flood of them beside others | **0.84,** 0.95 | None | **92.4%, 85.0%** |
 
-The old rule kept these limits on seed 1. So "a query that waits delays nobody" is true only of cheap queries, and the real nodes' answers after the fall had shown as much.
-The causes were not traced. The likely ones are that a query gets room just before its client leaves, and that old queries take all the room that new ones leave, so that the nodes stay full.
-Two expected failures keep the first and third rows.
+The old rule kept these limits on seed 1. So "a query that waits delays nobody" was true only of cheap queries, and the real nodes' answers after the fall had shown as much.
+
+**It was worse if the load stays at 0.8.** The simulation went on for 6 s after the fall, and then let the backlog drain. With 40 s, and clients that wait 30 s as the manual advised, a third of the dear queries that were asked *after* the surge were refused.
+
+**Cause.** Only a query's first wait was newest first. Its waits at its other workers were served oldest first, and before all others. So the backlog moved into those, and new queries stood behind it.
+Three orders were tried on 16 simulated nodes. The figures are the shares answered of dear queries that were asked from 2 s after the fall, on seeds 1 and 2.
+
+| Once a waiter is late | Clients wait 10 s | Clients wait 30 s | Wasted work in the incident, with 10 s |
+| --- | --- | --- | --- |
+| First waits go newest first, as first built | 81%, 85% | 65%, 65% | 0.45, 0.22 |
+| **All waits go newest first** | 99.5%, 99.7% | 93%, 89% | 0.01, 0.00 |
+| Later waits do so too, but still before first ones | 99.6%, 96% | 78%, 70% | 0.00, 0.00 |
+| All do, but for later waits that are not late | 99.3%, 98.6% | 89%, 90% | 0.00, 0.00 |
+
+The second keeps every limit of the simulation, after 16 s and after 38, and was chosen. Even so, 11% of those queries failed or took over a second, and 23 to 26% with patient clients.
+It costs the incident's mix 0.3 to 1 point of all its answers, and on some seeds broad queries on 48 nodes get 28% where they got 39%.
+On 15 fresh seeds of two floods, all 30 short overloads kept the limits. Two of the 30 long ones missed the 99.9%, as [some did before](#ending-a-lasting-overload).
+**It has run only in simulation:** the figures of real nodes are all from before it.
 
 ## Giving way
 

@@ -17,7 +17,8 @@ pub const LATE: Duration = Duration::from_millis(500);
 /// Which of a query's waits for room this is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Wait {
-    /// Room may be kept for the query elsewhere, so it goes before those that have none.
+    /// Room may be kept for the query elsewhere, so it goes before those that have none. Not behind
+    /// a backlog, though, or the backlog would gather in these waits and no new query could pass it.
     Later,
     First,
 }
@@ -48,26 +49,27 @@ pub(crate) struct Waiter {
 pub(crate) struct Line {
     /// Rules are served in order.
     is_of_rules: bool,
-    waiters: BTreeMap<Ticket, Waiter>,
+    /// One map for each kind of [`Wait`], in its order.
+    waiters: [BTreeMap<Ticket, Waiter>; 2],
     last_number: u64,
 }
 
 impl Line {
     pub fn new(is_of_rules: bool) -> Self {
-        Self { is_of_rules, waiters: BTreeMap::new(), last_number: 0 }
+        Self { is_of_rules, waiters: Default::default(), last_number: 0 }
     }
 
     pub fn len(&self) -> usize {
-        self.waiters.len()
+        self.waiters.iter().map(BTreeMap::len).sum()
     }
 
     pub fn is_empty(&self) -> bool {
-        self.waiters.is_empty()
+        self.waiters.iter().all(BTreeMap::is_empty)
     }
 
     pub fn join(&mut self, wait: Wait, born: Instant, waiter: Waiter) {
         self.last_number += 1;
-        self.waiters.insert(Ticket { wait, born, number: self.last_number }, waiter);
+        self.waiters[wait as usize].insert(Ticket { wait, born, number: self.last_number }, waiter);
     }
 
     /// The next of the waiters whose text `fits`.
@@ -75,24 +77,26 @@ impl Line {
         let fitting = |(&ticket, waiter): (&Ticket, &Waiter)| {
             (fits(waiter.text_cell) && !waiter.grant.is_closed()).then_some(ticket)
         };
-        let front = self.waiters.iter().find_map(fitting)?;
-        let is_behind_backlog = !self.is_of_rules
-            && front.wait == Wait::First
-            && now.saturating_duration_since(front.born) >= LATE;
+        let oldest = || self.waiters.iter().filter_map(|all| all.iter().find_map(fitting));
+        let newest = self.waiters.iter().filter_map(|all| all.iter().rev().find_map(fitting));
+        let is_late = |ticket: Ticket| now.saturating_duration_since(ticket.born) >= LATE;
+        let is_behind_backlog = !self.is_of_rules && oldest().any(is_late);
         let ticket = match is_behind_backlog {
-            true => self.waiters.iter().rev().find_map(fitting)?,
-            false => front,
+            true => newest.max_by_key(|ticket| ticket.born)?,
+            false => oldest().next()?,
         };
         Some(Turn { is_no_rule: !self.is_of_rules, is_behind_backlog, ticket })
     }
 
     pub fn take(&mut self, ticket: Ticket) -> Option<Waiter> {
-        self.waiters.remove(&ticket)
+        self.waiters[ticket.wait as usize].remove(&ticket)
     }
 
     /// Takes out those that no longer wait.
     pub fn take_gone(&mut self) -> impl Iterator<Item = Waiter> {
-        self.waiters.extract_if(.., |_, waiter| waiter.grant.is_closed()).map(|(_, waiter)| waiter)
+        let waiters = self.waiters.iter_mut();
+        let gone = waiters.flat_map(|all| all.extract_if(.., |_, waiter| waiter.grant.is_closed()));
+        gone.map(|(_, waiter)| waiter)
     }
 }
 
@@ -128,8 +132,8 @@ mod tests {
     }
 
     #[test]
-    fn the_newest_pass_a_backlog_but_not_what_has_room_elsewhere() {
+    fn the_newest_pass_a_backlog_even_if_that_has_room_elsewhere() {
         let ages = [10, 200, 2000, 9000];
-        assert_eq!(served(false, &ages, &[50]), [50, 10, 200, 2000, 9000]);
+        assert_eq!(served(false, &ages, &[50, 5000]), [10, 50, 200, 2000, 5000, 9000]);
     }
 }

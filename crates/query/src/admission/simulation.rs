@@ -420,25 +420,9 @@ impl Overload {
 fn overload(seed: u64, fall: u64, nodes: usize, speed: f64, mix: &[Shape]) -> Vec<Outcome> {
     let overload = Overload::until(fall, seed, nodes, speed, mix);
     assert!(overload.rate > 0.9);
-    let has_dear_queries = mix.iter().any(|shape| shape.millis == PARSER.millis);
-    let is_known_issue = fall == EARLY_FALL && speed == 1.0 && has_dear_queries;
-    if !is_known_issue {
-        overload.assert_little_is_wasted();
-        overload.assert_recovery();
-    }
+    overload.assert_little_is_wasted();
+    overload.assert_recovery();
     overload.outcomes
-}
-
-#[test]
-#[should_panic = "work is wasted"]
-fn known_issue_a_surge_of_dear_queries_wastes_little_work() {
-    Overload::until(EARLY_FALL, 1, 16, 1.0, &INCIDENT).assert_little_is_wasted();
-}
-
-#[test]
-#[should_panic = "queries fail after the fall"]
-fn known_issue_dear_queries_are_answered_once_their_surge_is_over() {
-    Overload::until(EARLY_FALL, 1, 16, 1.0, &[PARSER]).assert_recovery();
 }
 
 #[test]
