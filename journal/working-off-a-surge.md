@@ -7,7 +7,7 @@ Its recovery had also been tuned on one seed of the simulation, and queriers and
 **When a refusal helps.** If the newest go first, a query that waits delays nobody. Refusing it gains only its memory, an early word for its client, and no backlog when the load falls.
 The first matters when memory is short, and the others when the overload will outlast the client. So a query now waits for up to 20 s, and backlogs are refused only after 30 s of overload, or for memory.
 
-**The limit.** Queuing makes no capacity. Twice the capacity for 20 s leaves 20 s of work, and only what is done before its clients leave is saved.
+**The limit.** Queuing makes no capacity. Twice the capacity for 20 s leaves 20 s of work, and only what is done before its clients leave is saved. The rule that refuses is kept in [experiments/refused-surge](../experiments/refused-surge).
 
 ## The order of a line
 
