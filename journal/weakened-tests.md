@@ -332,3 +332,4 @@ A second reader, who wrote none of them, compared each with its earlier form. Th
 | `keys_may_rotate_and_their_provider_may_be_down` | Six times the requests, half of them forged | Stricter. The bound on fetches is the same |
 | `every_read_agrees_with_a_set_of_identities` | Some scans are repeated first, so that pages get sieves | As strict. The repeats draw no random numbers, so the histories are the same |
 | `a_label_that_differs_in_any_one_byte_is_told_apart` | Moved to `segments` | The same body |
+| `cold_trace_queries_outwait_a_restart.py` | Its spans are two hours old, since it no longer showed its issue with recent ones | It follows what is still open. It never fails for the issue, so nothing guards the case that was mended |
