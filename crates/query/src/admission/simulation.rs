@@ -460,6 +460,19 @@ fn a_flood_refuses_no_query_of_another_shape_or_tenant() {
     }
 }
 
+/// All other nodes are mostly idle.
+#[test]
+#[should_panic = "searches are late"]
+fn known_issue_one_very_slow_worker_holds_up_no_broad_query() {
+    let searches_missed = |speed: f64| {
+        let load = 0.2 * capacity(16, 1.0, &[SEARCH]) / capacity(16, speed, &[SEARCH]);
+        let outcomes = simulate(1, 16, speed, &[SEARCH], &[(load, 10), (0.0, 25)]);
+        outcomes.iter().filter(|outcome| outcome.has_missed()).count()
+    };
+    assert_eq!(searches_missed(1.0), 0, "the load is too high even for sound workers");
+    assert_eq!(searches_missed(0.05), 0, "searches are late");
+}
+
 #[test]
 fn queries_that_wait_for_a_very_slow_worker_keep_no_others_from_idle_ones() {
     for (seed, fall) in seeds_and_falls() {
