@@ -34,6 +34,8 @@ RUNS = {
     **{name: name for name in ("frozen", "damage", "loss", "deletion", "exodus", "elastic")},
     **{name: name for name in ("churn", "long-absence", "cut-links", "minority", "unaware-owners")},
     "hot-selectors": "hot_selectors.py",
+    "shortcuts": "shortcuts.py",
+    "shortcuts-in-bulk": "shortcuts.py --bulk 10 --ranges 1 2 --only lines spans sums",
     "lost-volumes": "lost_volumes.py",
     "edge-twins": "edge_twins.py",
     "teams-and-keys": "teams_and_keys.py",
