@@ -2,8 +2,8 @@
 
 **Question.** Do the promises of the brief and of [the guarantees](../docs/guarantees.md) hold on the release build of edfabaa5, while nodes fail and scale under load? The checker wrote none of the product.
 
-**Result.** No acknowledged record was lost or doubled, and no answer was wrong. One limit on waits [was passed](#with-cores-to-spare): writes took up to 3.9 s when a node lost only the store. Five other runs failed through [the checkers' faults or a want of cores](#the-runs-that-failed).
-The runs took half an hour, up to seven at once on four cores. So only those with cores to spare say anything about waits. **Later commits were not run,** among them those to scans and to the order of waiting queries.
+**Result.** No acknowledged record was lost or doubled, and no answer was wrong. The limit of 1.5 s on writes [was missed in both runs that timed it](#with-cores-to-spare): by up to 0.16 s when a node was cut off, and by 2.4 s when it lost only the store. Five other runs failed through [the checkers' faults or a want of cores](#the-runs-that-failed).
+The runs took 35 minutes, up to seven at once on four cores. So only those with cores to spare say anything about waits. **Later commits were not run,** among them those to scans and to the order of waiting queries.
 
 ## Promises
 
@@ -22,7 +22,7 @@ The runs took half an hour, up to seven at once on four cores. So only those wit
 | A recording rule leaves out no time, and an alert fires without a break | The second recorder, and a probe | Held, with no real Alertmanager |
 | No flag shortens the retention. Expired records are hidden. Memory is bounded | The second recorder | Held |
 | No node exits by itself, and the cluster recovers unaided | Every run | Held, but for [two nodes under a debugger](#the-runs-that-failed) |
-| Losing one node costs writes at most 1.5 s and queries 2 s, and fails none | One fault at a time | **Missed** for a node that loses only the store. [Otherwise held](#with-cores-to-spare) |
+| Losing one node costs writes at most 1.5 s and queries 2 s, and fails none | One fault at a time | [**Missed for writes**](#with-cores-to-spare) in three of five such faults. Held for queries, and none failed |
 | Twelve cutovers leave answers exact | `many_scale_ups.py` | Held. Requests' cost was not judged |
 | Upgrades, backups, damage, series limits, and the brief's full size | Not run here | |
 
@@ -34,7 +34,7 @@ Each ran once, with a fresh seed from 130101 up. Faults include scalings. The ki
 | --- | --- | --- | --- |
 | `treering-faults`: `mixed` and `cutovers` with probes, `promotions` unflushed, `elastic`, `zombie`, `late-records`, `churn`, `unaware-owners`, `exodus` | 308,161 | 193,339 | 108 |
 | The second recorder, with two faults at once on a failing store | 28,119 | 3,672 | 19 |
-| The same, with one fault at a time | 39,754 | 5,513 | 6 |
+| The same, twice with one fault at a time | 65,240 | 8,952 | 9 |
 | `shortcuts.py`, which is new: six runs with 19 cutovers | 1,412,659 | 14,318 | 104 |
 | `late_records.py`, in which 549 archived databases woke, and `backlogs.py` | 5,262 requests | 8,351 | 21 |
 | A model of metrics over 60 hours | 379,944 | 1,468 | 11 |
@@ -81,7 +81,7 @@ In `exodus`, fewer lines were listed than acknowledged: 5,950 of 6,012. The chec
 
 ## With cores to spare
 
-The second recorder struck one node at a time. These are the longest waits, in seconds, and no request that it judged failed.
+The second recorder struck one node at a time, with a store of 20 to 200 ms. A second run drew only from the faults that the first lacked. These are the longest waits, in seconds, and no request that it judged failed.
 
 | Fault | Write | Query |
 | --- | --- | --- |
@@ -90,14 +90,20 @@ The second recorder struck one node at a time. These are the longest waits, in s
 | A restart | 1.90 | 0.24 |
 | A link is cut | 0.84 | 0.59 |
 | A pause | 0.99 | 1.91 |
+| A kill | 1.02 | 0.81 |
+| **A node is cut off from everything** | **1.64** | 1.53 |
+| **A node is cut off from the others, and returns** | **1.66** | 0.86 |
 | **A node loses the store, and still reaches the others** | **3.87** | 1.56 |
 
-The last breaks the recorder's limit of 1.5 s for a node that is "cut off". The node still answers its peers, so only a probe finds it, and its standby began to take over 2.3 s after the cut.
-[Operations](../docs/operations.md) says that writes then wait about 5 s, but the guarantees' sentence makes no such exception. The limit was not changed, and the run was not repeated.
+The last three pass the promised 1.5 s. No limit was changed, and none of them was run again.
+
+- **From everything:** two writes took 1.53 and 1.64 s. They began 0.2 to 0.3 s before the cut, and the standby had opened the databases 0.55 s after it. The record does not show what they waited for in the next 0.8 s.
+- **From the others:** the cut itself kept the limit. One write took 1.66 s just after the node had returned, while databases were moving. That a move delayed it is likely, and not shown.
+- **From the store:** 22 requests passed their limit. The node still answers its peers, so only a probe finds it, and its standby began to take over 2.3 s after the cut. This is a [known issue](../docs/known-issues.md#after-a-fault).
 
 `treering bench` met three kills, a pause, a cutover, three joins, three departures and a flood of queries. No query failed, the slowest took 2.4 s, and the slowest acknowledgment 2.8 s. Its clients also call the nodes that fail, so it does not judge the limits.
 
-## Found
+## Also found
 
 A gateway that wakes from a pause can answer 503 with "0 of the request's databases did not acknowledge in time". The refusal is safe to retry, and only its number is odd. It is not fixed.
 
