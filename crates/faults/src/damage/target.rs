@@ -1,4 +1,4 @@
-//! Which objects to damage. It prefers those that something needs, and leaves out only the README's known issues.
+//! Which objects to damage. It prefers those that something needs, and leaves out only the known issues.
 
 use anyhow::Result;
 use object_store::path::Path;
