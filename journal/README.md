@@ -218,6 +218,7 @@ Each entry records one design decision: the problem, the options with their meas
 - [incident-at-full-size](incident-at-full-size.md): The full incident with standbys and credit: why it collapsed, and why all writers now own ranges.
 - [where-the-time-goes](where-the-time-goes.md): The full incident before and after the redesign of writes, queries and cutovers, with what the machines did.
 - [company-at-full-size](company-at-full-size.md): 90M series in 1,000 tenants on 18 writers, and the loss of a zone.
+- [final-against-releases](final-against-releases.md): 0.6.0 beside earlier releases on one machine, and the upgrades from them.
 - [earlier-figures](earlier-figures.md): The sizing, bill and incident that the manual gave for earlier releases.
 
 ## Testing
@@ -243,6 +244,9 @@ Each entry records one design decision: the problem, the options with their meas
 - [outside-check-imports-and-rules](outside-check-imports-and-rules.md): An outside check of fenced imports, rules, rights and HA pairs.
 - [outside-check-redesign](outside-check-redesign.md): An outside check of kept results, departures, keepers, admission and the allocator.
 - [outside-check-keys-and-teams](outside-check-keys-and-teams.md): An outside check of the new key, teams and long ranges.
+- [outside-check-scans-and-regions](outside-check-scans-and-regions.md): An outside check of scans, cardinality, a following backup, the chart and key rotation.
+- [outside-check-final](outside-check-final.md): The promises of 0.6.0 under faults, and whether its shortcuts were reached.
+- [outside-scripts-final](outside-scripts-final.md): All 257 outside scripts on 0.6.0, and why each of 19 does not pass.
 - [promql-leads-checked](promql-leads-checked.md): Two leads on PromQL were no bugs.
 - [rules-leads-checked](rules-leads-checked.md): Leads on rules, and what each came to.
 - [span-checks-reviewed](span-checks-reviewed.md): Two doubtful checks of spans, reviewed.

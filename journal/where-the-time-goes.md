@@ -304,10 +304,70 @@ The audit was exact, and no answer was wrong. **The acknowledgment p99 was 21 s,
 
 **The question.** Is a surge better queued or refused, on the same machines? And does the final code meet the gates, once with the defaults and once with a cutover, on new seeds?
 
+Four runs followed each other on one set of machines with AVX-512, which lost 7 to 12% of their time to their hosts. Only the first met pages that had never been touched. Every audit was exact, and no answer was wrong. **No run met either gate.**
+
+| Run | Acknowledgment p99 | Queries failed | Failed or over 1 s | Query p99 | Cores at the peak | CPU-seconds, against a limit of 5,700 |
+| --- | --- | --- | --- | --- | --- | --- |
+| Tenth: edfabaa5, which queues. Seed 108 | 2.2 s | 0.4% | 8.8% | 13.5 s | 76 | 31,281 |
+| Eleventh: the same, but it [refuses](../experiments/refused-surge) | 1.2 s | 1.2% | 5.9% | 4.2 s | 72 | 30,275 |
+| Twelfth: 5d3cbce2, with the mended order. Seed 108 | 22.1 s | 2.0% | 12.8% | 11.8 s | 74 | 33,257 |
+| Thirteenth: 5d3cbce2. Seed 109, and `--ranges 96` | 1.8 s | 1.2% | 13.7% | 19.0 s | 74 | 34,718 |
+
+| Failed queries | Surge | Join | Ramp to pause | Departure |
+| --- | --- | --- | --- | --- |
+| Refusing | 3,227 | 675 | 1,238 | 389 |
+| Queueing | 807 | 1,017 | 0 | 159 |
+| Queueing, and [new queries pass a backlog at every worker](working-off-a-surge.md#a-short-overload-of-dear-queries) | 1,026 | 0 | 8,006, as the store gave way | 0 |
+
+**The queue was kept.** Outside the store's stall, it fails a quarter to a half as many. It costs a p99 three times as long, and more answers that are late. Each figure is of one run, and the machines' steal moved between them.
+
+The twelfth run:
+
+| Phase | Acknowledgments | Queries | Failed | Cores | Computing | Node's kernel time | Tunnel and interrupts | Stolen | Idle |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Cold start | 439; 6,090 | 157; 419 | 0 | 20 | 34 | 7 | 12 | 10 | 37 |
+| Steady | 408; 772 | 154; 399 | 0 | 17 | 30 | 6 | 11 | 10 | 42 |
+| Surge, on 12 | 512; 3,160 | 1,640; 20,100 | 1,026 | 27 | 46 | 10 | 14 | 10 | 20 |
+| 36 join | 399; 2,480 | 194; 14,700 | 0 | 61 | 26 | 7 | 14 | 12 | 42 |
+| Ramp | 367; 875 | 160; 2,780 | 0 | 62 | 27 | 6 | 14 | 10 | 43 |
+| Peak | 392; 1,380 | 179; 2,300 | 0 | 74 | 33 | 6 | 14 | 10 | 37 |
+| One is slow | 447; 1,750 | 181; 5,040 | 0 | 76 | 33 | 6 | 14 | 10 | 37 |
+| One is killed | 8,750; 27,300 | 285; 13,500 | 4,837 | 90 | 41 | 8 | 15 | 8 | 28 |
+| One is paused | 488; 5,360 | 190; 7,120 | 3,169 | 85 | 40 | 6 | 15 | 8 | 31 |
+| The load falls | 372; 768 | 149; 675 | 0 | 46 | 20 | 4 | 12 | 12 | 52 |
+| 35 leave | 409; 681 | 232; 7,470 | 0 | 30 | 21 | 4 | 9 | 12 | 54 |
+
+Half of the founders acknowledged in time after 20 s, 90% after 25 and the last after 30. For the added writers' first slots those were 10, 15 and 15 s, and for the departure 6, 9 and 12.
+
+**One slow sixteenth of the store stops all writes.** The ninth run's stall came again, and this time it began at second 405, before the kill. Late writes waited for the store and the tick, at many owners alike, and uploads took up to 2 s.
+In both runs one store's machine was losing 55 to 70% of its time, and was at most a fifth idle. In the tenth and eleventh, the busiest store was always 31% idle or more. Every log's slots go to all 16 machines, a log acknowledges in order, and a request needs every log.
+GETs then rose to 5,000 a second, so that machine had to send three times as much, and the backlog took a minute. **Wrong guess:** that the kill's copies of files began it. Which GETs those are was not counted.
+The five runs before did not have this, and their stores' figures are gone, so a part of the latest changes, such as [changing standbys](paired-by-load.md), is not ruled out.
+
+The thirteenth run, with a cutover in the ramp:
+
+| Phase | Acknowledgments | Queries | Failed | Cores | Computing | Node's kernel time | Tunnel and interrupts | Stolen | Idle |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Cold start | 452; 6,710 | 136; 263 | 0 | 19 | 32 | 7 | 12 | 11 | 38 |
+| Steady | 416; 705 | 144; 339 | 0 | 18 | 31 | 6 | 11 | 11 | 41 |
+| Surge, on 12 | 519; 4,620 | 9,160; 20,100 | 2,337 | 27 | 47 | 10 | 14 | 9 | 20 |
+| 36 join | 527; 2,860 | 330; 20,100 | 923 | 67 | 28 | 7 | 14 | 14 | 37 |
+| Ramp | 461; 1,430 | 187; 14,000 | 161 | 73 | 31 | 7 | 14 | 13 | 35 |
+| Peak | 413; 1,040 | 177; 2,150 | 0 | 74 | 33 | 6 | 14 | 10 | 37 |
+| One is slow | 414; 1,080 | 198; 6,070 | 3 | 85 | 38 | 6 | 15 | 9 | 31 |
+| One is killed | 382; 714 | 169; 3,320 | 0 | 80 | 36 | 6 | 14 | 10 | 34 |
+| One is paused | 446; 1,400 | 175; 14,000 | 395 | 82 | 38 | 6 | 15 | 8 | 33 |
+| The load falls | 373; 957 | 148; 2,130 | 12 | 54 | 23 | 4 | 13 | 10 | 50 |
+| 35 leave | 507; 1,270 | 610; 20,100 | 1,630 | 33 | 22 | 4 | 9 | 9 | 55 |
+
+Its store held. Half of the founders acknowledged in time after 20 s, 90% after 25 and the last after 30. For the added writers those were 10, 10 and 20 s, and for the departure 9, 15 and 17.
+All calls between nodes, writes' included, rose from 47,000 a second to 60,000 after the cutover, and were back at 48,000 by the peak. The surge and the departure failed far more queries than with seed 108, which was not traced. So the queue's gain is shown on one seed only.
+
 ### What stands in the way
 
-1. **The surge on 12 writers,** with 6,400 of the 11,100 failures. The mix needs 13 to 17 cores, and gets 5 to 7 until the joiners own ranges, 20 s later. A fifth to a quarter of the time is idle meanwhile, and flushes take 3 cores.
-2. **A failover doubles one node's work, with cold results:** 3,300 failures from the slow machine to the pause. Two or three nodes have most of the wait each time. Standbys keep no results, and take a whole log.
-3. **The departure,** with 1,400 failures at the usual load. One of the 12 that stay has most of the wait.
-4. **Acknowledgments have no slack.** Even the steady p99 was 507, 614 and 682 ms in the last three runs, as steal rose from 4 to 12%. Late ones wait about 200 ms for their tick, and the extra slot has not visibly helped.
-5. **The cold start** has a p99 of 4 to 10 s, each time behind one robbed machine.
+1. **The surge on 12 writers.** The mix needs 13 to 17 cores, and gets about 5 until the joiners own ranges, 10 to 20 s later. A fifth of the time is idle meanwhile, and flushes take 4 cores. A queue makes no capacity, so the query p99 is this phase's.
+2. **A slow part of the store,** as above. Nothing makes other requests give way to the log's, or sends a slot round a slow machine.
+3. **A failover doubles one node's work, with cold results.** With the queue and a sound store it fails up to 400 queries, and their p99 is 2 to 14 s in each fault's phase.
+4. **Acknowledgments have no slack.** Even the steady p99 was 492 ms with 2% stolen, and 0.7 to 1.7 s with 9 to 12%. [A patch](stolen-time.md) halves the late writes of some such cases on one machine.
+5. **The cold start** has a p99 of 4 to 10 s, and 6 s even on pages that the host had already backed.
+6. **The CPU is over five times the limit.** The profiles of [writes](fresh-pages.md) and [reads](cost-of-reads.md) are flat, and the last changes to them saved no CPU that a whole run can show.

@@ -92,6 +92,11 @@ It costs the incident's mix 0.3 to 1 point of all its answers, and on some seeds
 On 15 fresh seeds of two floods, all 30 short overloads kept the limits. Two of the 30 long ones missed the 99.9%, as [some did before](#ending-a-lasting-overload).
 **It has run only in simulation:** the figures of real nodes are all from before it.
 
+## At full size
+
+On the same machines and seed, 0.4% of the queries failed with the queue and 1.2% without it. But the p99 was 13.5 s against 4.3, and 8.8% were late or failed against 5.9%. The queue was kept, since staying up comes before speed.
+With the mended order, none failed in the join or the departure, where 1,017 and 159 had. [The runs](where-the-time-goes.md#the-last-runs) have the rest.
+
 ## Giving way
 
 On the nodes that everyone waited for, flushes and compactions took as much CPU as queries. [A patch](../experiments/giving-way) leaves them only their floors, and keeps a thread for heavy queries.
