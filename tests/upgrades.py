@@ -2,6 +2,8 @@
 
 Usage: python3 tests/upgrades.py NEW OLD...
 
+The releases are the commits c2538e2, df938de, 1a51bcd1, a3b33d0d and 422a5d4d.
+
 The bucket of each OLD must open whole, whether it was killed or stopped, and so must any backup.
 An upgrade from each under load must be exact, and shut its nodes out. Each takes a few minutes.
 """

@@ -2,10 +2,10 @@
 //!
 //! Never remake a fixture, or edit its answers, to make this pass. A new format gets a new one.
 
+mod exchanges;
 mod format_3;
 mod make;
 mod records;
-mod three_releases;
 
 use std::{fs, path::Path, process::Command};
 
@@ -21,6 +21,8 @@ use crate::{
 pub const FORMAT_1: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/format-1");
 const FORMAT_2: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/format-2");
 const FORMAT_3: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/format-3");
+/// It has a `backup` beside its `bucket`, with the same answers.
+const FORMAT_5: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/format-5");
 /// Version 0.4.0 wrote it, and was killed under load.
 const KILLED_0_4_0: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/killed-0.4.0");
 /// Version 0.2.1 stored one push in it, with a label whose name is empty.
@@ -31,6 +33,7 @@ const LOST_INDEX: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/lo
 const ODD_VALUES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/odd-values");
 /// Where `treering dev` keeps the bucket's prefix.
 const PREFIX: &str = "store/treering/dev";
+const BACKUP_PREFIX: &str = "store/treering/backup";
 const FIRST_LOAD_ID: u64 = 100;
 
 /// answers.json: when each round of records was stamped, and what the writing version answered.
@@ -139,6 +142,21 @@ fn a_bucket_of_format_3_is_read_whole_and_takes_more_writes() {
 }
 
 #[test]
+fn a_bucket_of_format_5_is_read_whole_and_takes_more_writes() {
+    read_whole_and_write_more(Path::new(FORMAT_5));
+}
+
+#[test]
+fn a_backup_of_format_5_is_restored_whole_and_takes_more_writes() {
+    let fixture = Path::new(FORMAT_5);
+    let dir = tempfile::tempdir().unwrap();
+    copy_objects(&fixture.join("backup"), &dir.path().join(BACKUP_PREFIX));
+    let of_the_store = Cluster::start_in(dir, 1, &[]);
+    println!("{}", of_the_store.run_on_store("restore @backup @restored"));
+    check_and_write_more(&of_the_store.start_on_copy_of("restored", 1, &[]), fixture);
+}
+
+#[test]
 fn a_line_with_an_empty_label_name_that_format_1_stored_counts_once_when_resent() {
     let dir = tempfile::tempdir().unwrap();
     copy_objects(Path::new(EMPTY_NAME), &dir.path().join(PREFIX));
@@ -218,10 +236,13 @@ fn bytes_null_and_nan_are_found_although_the_release_before_did_not_index_them()
 
 fn read_whole_and_write_more(fixture: &Path) {
     let dir = tempfile::tempdir().unwrap();
+    copy_objects(&fixture.join("bucket"), &dir.path().join(PREFIX));
+    check_and_write_more(&Cluster::start_in(dir, 1, &[]), fixture);
+}
+
+fn check_and_write_more(cluster: &Cluster, fixture: &Path) {
     let Expected { rounds_millis, answers, load, archived_millis } =
         serde_json::from_slice(&fs::read(fixture.join("answers.json")).unwrap()).unwrap();
-    copy_objects(&fixture.join("bucket"), &dir.path().join(PREFIX));
-    let cluster = Cluster::start_in(dir, 1, &[]);
     let url = cluster.url(0);
     let check = || {
         for Answer { tenant, path, reply } in &answers {
@@ -232,7 +253,7 @@ fn read_whole_and_write_more(fixture: &Path) {
     check();
     let databases = fs::read_dir(cluster.dir.path().join(PREFIX).join("db")).unwrap();
     let folders = databases.map(|entry| entry.unwrap().path());
-    for folder in folders.filter(|folder| !folder.ends_with("4294967295-0")) {
+    for folder in folders.filter(|folder| !folder.join("upgraded.obj").exists()) {
         eventually("a spare", || folder.join("manifest-spare.obj").exists().then_some(()));
     }
 
