@@ -14,7 +14,7 @@ use treering_map::{Holding, Map, Roles, layout, version::LATEST};
 use treering_wal::is_seal;
 
 const FIXTURES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../treering/tests/fixtures");
-const KILLED: [&str; 3] = ["format-2", "killed-0.4.0", "format-3"];
+const KILLED: [&str; 4] = ["format-2", "killed-0.4.0", "format-3", "format-5"];
 const DAY: Duration = Duration::from_secs(86_400);
 
 struct Old {
@@ -76,11 +76,11 @@ async fn nodes_that_start_together_close_the_old_databases_and_agree_on_an_early
         let owned = Vec::from_iter(
             old.map.databases().filter(|database| database.holding.owner().is_some()),
         );
-        assert_eq!(owned.len(), if fixture == "format-3" { 3 } else { 2 });
+        assert_eq!(owned.len(), if ["format-3", "format-5"].contains(&fixture) { 3 } else { 2 });
         for database in owned {
             assert_eq!(map.holding(database.id), Some(Holding::Vacant));
             let manifest = old.bucket.download(&layout::manifest(database.id), None).await;
-            assert!(manifest.unwrap().starts_with(b"TRMANI\x05\x00"));
+            assert!(manifest.unwrap().starts_with(b"TRMANI\x06\x00"));
         }
         for writer in old.bucket.subfolders(&layout::writers()).await.unwrap() {
             let slots = old.bucket.list(&writer).await.unwrap();

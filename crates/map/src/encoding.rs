@@ -17,9 +17,9 @@ use crate::{
     format1, format2, layout, version,
 };
 
-const MAGIC: &layout::Magic = b"TRMAP\0\x05\x00";
-/// Cluster versions 3 and 4 wrote the same layout under this number, and cannot read a later one.
-const FORMAT_3_MAGIC: &layout::Magic = b"TRMAP\0\x03\x00";
+const MAGIC: &layout::Magic = b"TRMAP\0\x06\x00";
+/// Cluster versions 3 to 5 wrote the same layout under these numbers, and cannot read a later one.
+const EARLIER_MAGICS: [&layout::Magic; 2] = [b"TRMAP\0\x03\x00", b"TRMAP\0\x05\x00"];
 const ZSTD_LEVEL: i32 = 1;
 const CHECKSUM_BYTES: usize = 4;
 
@@ -66,7 +66,8 @@ impl Map {
 
     /// Whether a node of an earlier release may be using these bytes.
     pub fn is_in_old_format(bytes: &[u8]) -> bool {
-        [format1::MAGIC, format2::MAGIC, FORMAT_3_MAGIC].iter().any(|&old| bytes.starts_with(old))
+        let mut old = [format1::MAGIC, format2::MAGIC].into_iter().chain(EARLIER_MAGICS);
+        old.any(|magic| bytes.starts_with(magic))
     }
 
     /// Reads any format, and checks only the checksum and the version. Archived epochs have no ranges.
@@ -77,7 +78,7 @@ impl Map {
         if bytes.starts_with(format2::MAGIC) {
             return layout::unframe(format2::MAGIC, bytes).and_then(format2::decode);
         }
-        let magic = if bytes.starts_with(FORMAT_3_MAGIC) { FORMAT_3_MAGIC } else { MAGIC };
+        let magic = EARLIER_MAGICS.into_iter().find(|&old| bytes.starts_with(old)).unwrap_or(MAGIC);
         let parts = layout::unframe(magic, bytes)?.split_at_checked(Self::HEAD_BYTES - MAGIC.len());
         let (head, rest) = parts.ok_or_else(|| Error::Corrupt("it is too short".into()))?;
         let rest = zstd::decode_all(rest).map_err(|error| Error::Corrupt(error.to_string()))?;

@@ -38,7 +38,7 @@ pub fn backups() -> Path {
 
 /// Padded, so that the newest is listed last, and after any that a node of an earlier release writes.
 pub fn backup(generation: u64) -> Path {
-    backups().join(format!("map-5-{generation:020}"))
+    backups().join(format!("map-6-{generation:020}"))
 }
 
 /// Holds the volumes of the epochs that the map only names.
@@ -82,8 +82,8 @@ pub fn databases() -> Path {
     Path::from("db")
 }
 
-/// No map has this epoch.
-const MARKER_EPOCH: u32 = u32::MAX;
+/// No map has this epoch, or the one above it, in which 0.6.0 put its own marker.
+const MARKER_EPOCH: u32 = u32::MAX - 1;
 
 /// Earlier releases take its folder for that of an epoch which their map lacks, and do not start.
 pub fn upgrade_marker() -> Path {
@@ -146,7 +146,7 @@ pub fn parse_database(path: &Path) -> Option<DatabaseId> {
     let folder = path.prefix_match(&databases())?.next()?;
     let (epoch, range) = folder.as_ref().split_once('-')?;
     let id = DatabaseId { epoch: epoch.parse().ok()?, range: range.parse().ok()? };
-    (id.epoch != MARKER_EPOCH).then_some(id)
+    (id.epoch < MARKER_EPOCH).then_some(id)
 }
 
 /// The number that opens a path's last part: a segment's token, or a database's epoch.

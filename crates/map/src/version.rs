@@ -9,8 +9,9 @@ use treering_core::{KeyScheme, Timestamp};
 use crate::{Holding, Map, Secret, Token};
 
 /// The version that this binary runs.
-pub const LATEST: u32 = FENCED_UPGRADE;
-/// A bucket enters it by an upgrade that fences out the nodes of every earlier release.
+pub const LATEST: u32 = RELEASE_0_7_0;
+pub const RELEASE_0_7_0: u32 = 6;
+/// That of 0.6.0, the first that a bucket enters by fencing out the nodes of every earlier release.
 pub const FENCED_UPGRADE: u32 = 5;
 /// The version that tells apart records that differ only in things that translation drops, and version 3 ignored.
 pub const FINER_IDENTITY: u32 = 4;
@@ -100,16 +101,18 @@ mod tests {
     #[test]
     fn an_upgrade_keeps_earlier_starts_and_gives_its_start_to_skipped_versions() {
         for (before, starts) in [
-            (&[(2, 0)][..], [70, 70, 70]),
-            (&[(2, 0), (3, 10)], [10, 70, 70]),
-            (&[(2, 0), (3, 10), (4, 20)], [10, 20, 70]),
-            (&[(3, 0), (4, 90)], [0, 90, 90]),
+            (&[(2, 0)][..], [70, 70, 70, 70]),
+            (&[(2, 0), (3, 10)], [10, 70, 70, 70]),
+            (&[(2, 0), (3, 10), (4, 20)], [10, 20, 70, 70]),
+            (&[(3, 0), (4, 90)], [0, 90, 90, 90]),
+            (&[(3, 0), (5, 30)], [0, 30, 30, 70]),
+            (&[(5, 0)], [0, 0, 0, 70]),
         ] {
             let mut map = with_versions(before);
             assert!(!map.is_upgraded());
             map.start_latest_version(Timestamp(70));
             assert!(map.is_upgraded());
-            assert_eq!([3, 4, 5].map(|version| map.start_of(version).0), starts);
+            assert_eq!([3, 4, 5, 6].map(|version| map.start_of(version).0), starts);
         }
     }
 

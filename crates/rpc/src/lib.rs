@@ -19,7 +19,7 @@ const PROTOCOL: &str = "treering-pipe";
 /// Has the caller's cluster version. Releases before version 5 send none.
 const VERSION_HEADER: &str = "x-treering-version";
 /// Nodes of different versions neither send nor take each other's calls.
-const VERSION: &str = "5";
+const VERSION: &str = "6";
 
 /// Kinds of call that never wait behind each other.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]

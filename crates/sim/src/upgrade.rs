@@ -11,7 +11,7 @@ use treering_core::{Signal, Timestamp, nanos};
 use treering_map::{
     Map, layout,
     safeguard::{REMOVED, Safeguard},
-    version::{FINER_IDENTITY, LATEST, RELEASE_0_5_0, UNVERSIONED},
+    version::{FENCED_UPGRADE, FINER_IDENTITY, LATEST, RELEASE_0_5_0, UNVERSIONED},
 };
 
 use super::{
@@ -23,7 +23,7 @@ use super::{
 };
 
 const OLD_NODES: usize = 3;
-const OLD_VERSIONS: [u32; 3] = [UNVERSIONED, RELEASE_0_5_0, FINER_IDENTITY];
+const OLD_VERSIONS: [u32; 4] = [UNVERSIONED, RELEASE_0_5_0, FINER_IDENTITY, FENCED_UPGRADE];
 
 struct Outcome {
     /// By how much the switch follows the newest record that an old node acknowledged.
@@ -134,6 +134,11 @@ fn nodes_of_version_3_store_nothing_past_the_switch_and_writes_pause_under_15_s(
 #[test]
 fn nodes_of_version_4_store_nothing_past_the_switch_and_writes_pause_under_15_s() {
     assert_exact_upgrades_from(FINER_IDENTITY);
+}
+
+#[test]
+fn nodes_of_version_5_store_nothing_past_the_switch_and_writes_pause_under_15_s() {
+    assert_exact_upgrades_from(FENCED_UPGRADE);
 }
 
 #[test]

@@ -15,7 +15,7 @@ use treering_map::{
     Holding, Map, Placement, Roles, Token, layout,
     message::Target,
     timers::{ELECT_AFTER, KNOWN_AFTER},
-    version::{LATEST, OpenAtUpgrade, RELEASE_0_5_0, UNVERSIONED},
+    version::{FENCED_UPGRADE, LATEST, OpenAtUpgrade, RELEASE_0_5_0, UNVERSIONED},
 };
 use treering_wal::{Scanner, Source, close_log};
 
@@ -69,7 +69,8 @@ pub(crate) async fn step(
         let (newest, ()) = try_join(stop_old_writers(bucket, map), stale_maps).await?;
         bucket.swap(&layout::upgrade_marker(), None, MARKER.into()).await?;
         next.start_latest_version(start_after(map, newest, node.started_at));
-        if map.versions.contains_key(&RELEASE_0_5_0) {
+        // If 0.6.0 has upgraded it from 0.5.0, the map has these already.
+        if map.versions.contains_key(&RELEASE_0_5_0) && map.version() < FENCED_UPGRADE {
             let upgrade = Token(next.generation);
             let open = |id| OpenAtUpgrade { upgrade, was_owned: next.ended.contains_key(&id) };
             next.open_at_upgrade =

@@ -173,7 +173,7 @@ fn is_droppable(path: &Path) -> bool {
             is_in(layout::segments(id)) && [token, stem, number].into_iter().all(is_number)
         }
         (Some(id), _) => [layout::manifest(id), layout::backup_manifest(id)].contains(path),
-        (None, &["map", "3" | "5", generation]) => {
+        (None, &["map", "3" | "5" | "6", generation]) => {
             is_in(layout::backups()) && generation.len() == 20 && is_number(generation)
         }
         (None, &[version, nonce, "a" | "b"]) => {

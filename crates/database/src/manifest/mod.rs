@@ -33,9 +33,9 @@ use treering_map::{
 use treering_wal::{Scanner, Source};
 
 /// No node of an earlier release claims a manifest of this number, or commits to it.
-const MAGIC: &layout::Magic = b"TRMANI\x05\x00";
-/// Marks a manifest whose body may end before any of the trailing fields.
-const FORMAT_3_MAGIC: &layout::Magic = b"TRMANI\x03\x00";
+const MAGIC: &layout::Magic = b"TRMANI\x06\x00";
+/// These mark the same layout, but the body may end before any of the trailing fields.
+const EARLIER_MAGICS: [&layout::Magic; 2] = [b"TRMANI\x03\x00", b"TRMANI\x05\x00"];
 /// Marks a manifest whose body lacks [`Manifest::lost_samples`].
 const FORMAT_2_MAGIC: &layout::Magic = b"TRMANI\x02\x00";
 
@@ -147,7 +147,7 @@ impl Manifest {
             Some(format1::MAGIC) => format1::decode(bytes, at),
             Some(FORMAT_2_MAGIC) => layout::decode(FORMAT_2_MAGIC, bytes, at),
             magic => {
-                let magic = magic.filter(|&found| found == FORMAT_3_MAGIC).unwrap_or(MAGIC);
+                let magic = magic.filter(|found| EARLIER_MAGICS.contains(found)).unwrap_or(MAGIC);
                 let body = layout::unframe(magic, bytes);
                 body.and_then(Self::decode_body).map_err(|error| error.in_object(at))
             }
