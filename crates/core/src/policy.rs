@@ -18,6 +18,7 @@ use crate::{
     internal::{self, Exemplar},
     nanos,
     relabel::Relabelling,
+    span_metrics,
 };
 
 /// Rules find their state after a stop even if their tenant keeps lines only briefly.
@@ -78,7 +79,9 @@ pub struct Terms {
     /// Each tests a query's text, and has the operator's reason.
     pub blocked_queries: Vec<(Matcher, String)>,
     /// If they are on, metrics that are derived from its spans show among its series.
-    pub span_metrics: Option<crate::span_metrics::Settings>,
+    pub span_metrics: Option<span_metrics::Settings>,
+    /// What those were before, oldest first. A rule goes by the settings of the time that it evaluates.
+    pub former_span_metrics: Vec<span_metrics::Former>,
 }
 
 fn compiled<'de, D: Deserializer<'de>>(stored: D) -> Result<Erased, D::Error> {
@@ -139,6 +142,21 @@ impl Terms {
     /// Owners refuse the records that an earlier version of the policy has let pass.
     pub fn fence(&self) -> u64 {
         self.erased_by.max(self.imports.changed_by).max(self.rules_changed_by)
+    }
+
+    /// The settings of span metrics at a time, if they were on.
+    pub fn span_metrics_at(&self, time: Timestamp) -> Option<&span_metrics::Settings> {
+        let former = self.former_span_metrics.iter().find(|former| time < former.until);
+        former.map_or(&self.span_metrics, |former| &former.settings).as_ref()
+    }
+
+    /// Replaces the settings of span metrics from `now` on.
+    pub fn set_span_metrics(&mut self, next: Option<span_metrics::Settings>, now: Timestamp) {
+        if self.span_metrics != next {
+            let until = self.former_span_metrics.last().map_or(now, |last| last.until.max(now));
+            let settings = std::mem::replace(&mut self.span_metrics, next);
+            self.former_span_metrics.push(span_metrics::Former { until, settings });
+        }
     }
 
     /// The expiries of `next` that may take records which are kept now.

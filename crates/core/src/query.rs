@@ -106,6 +106,7 @@ pub struct Query {
     confinement: Confinement,
     limits: QueryLimits,
     key_scheme: Option<KeyScheme>,
+    settings_time: Option<Timestamp>,
     usage: Arc<Usage>,
 }
 
@@ -154,6 +155,7 @@ impl Query {
             confinement: Confinement::default(),
             limits,
             key_scheme: None,
+            settings_time: None,
             usage: Arc::default(),
         }
     }
@@ -167,6 +169,17 @@ impl Query {
     /// The default one, if it was not [`Self::keyed`].
     pub fn key_scheme(&self) -> KeyScheme {
         self.key_scheme.unwrap_or_default()
+    }
+
+    /// The same query, by the settings that its tenants had at a time.
+    #[must_use]
+    pub fn with_settings_of(&self, time: Timestamp) -> Self {
+        Self { settings_time: Some(time), ..self.clone() }
+    }
+
+    /// The time whose settings it goes by. The end of time stands for the newest.
+    pub fn settings_time(&self) -> Timestamp {
+        self.settings_time.unwrap_or(Timestamp::MAX)
     }
 
     /// The keys of the series that a selector can match. A query that was not [`Self::keyed`] looks

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Error, METRIC_NAME, Matcher, Result};
+use crate::{Error, METRIC_NAME, Matcher, Result, Timestamp};
 
 /// As in Tempo, a series is there for this long after its last span, with a rate of zero.
 pub const STALE_AFTER: Duration = Duration::from_secs(15 * 60);
@@ -68,6 +68,14 @@ pub struct Settings {
     pub dimensions: Vec<String>,
     /// Upper bounds in seconds. With none, they are Tempo's.
     pub histogram_buckets: Vec<f64>,
+}
+
+/// Settings that have been replaced.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Former {
+    pub until: Timestamp,
+    /// `None` if span metrics were off.
+    pub settings: Option<Settings>,
 }
 
 impl Settings {

@@ -13,7 +13,9 @@ use treering_core::{DatabaseId, Result, TimeRange, Timestamp, nanos, policy::Pol
 use crate::{Epoch, Map, Placement, layout, message::Target};
 
 pub const FOLDER: &str = "policy";
-const MAGIC: &layout::Magic = b"TRPOLI\x03\x00";
+const MAGIC: &layout::Magic = b"TRPOLI\x04\x00";
+/// This layout only lacks fields, which then have their defaults.
+const MAGIC_3: &layout::Magic = b"TRPOLI\x03\x00";
 /// Expired records leave the bucket each time that this share of their retention has passed.
 const PURGES_PER_PERIOD: u32 = 30;
 const LEAST_PURGE_GAP: Duration = Duration::from_secs(300);
@@ -42,7 +44,7 @@ pub fn encode(policy: &Policy) -> Bytes {
 }
 
 pub fn decode(bytes: &[u8]) -> Result<Policy> {
-    layout::decode_named(MAGIC, bytes)
+    layout::decode_named(if bytes.starts_with(MAGIC_3) { MAGIC_3 } else { MAGIC }, bytes)
 }
 
 /// No object of a database has a record that this version erased when the map had `aged` so far.

@@ -23,6 +23,7 @@ mod output;
 mod recorder;
 mod rule;
 mod schedule;
+mod settings;
 mod span_metrics;
 mod team;
 mod text;

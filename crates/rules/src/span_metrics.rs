@@ -62,7 +62,9 @@ impl SpanMetrics {
             return Ok(());
         }
         let policy = config.host.policy().await?;
-        if query.tenant().members().any(|tenant| policy.terms(&tenant).span_metrics.is_some()) {
+        let derives =
+            |tenant| policy.terms(&tenant).span_metrics_at(query.settings_time()).is_some();
+        if query.tenant().members().any(derives) {
             return Ok(());
         }
         let now_ms = config.host.time().millis();

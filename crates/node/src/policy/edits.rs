@@ -154,6 +154,7 @@ fn forget_what_has_expired(policy: &mut Policy, map: &Map) {
         });
         terms.relabel.forget_before(map.floor);
         terms.expiries.retain(|expiry| expiry.cutoff(Timestamp::MAX) > map.floor);
+        terms.former_span_metrics.retain(|former| former.until > map.floor);
         terms.imports.forget_below(map.floor);
     }
 }

@@ -12,7 +12,7 @@ use tokio::{
     sync::Semaphore,
     time::{Instant, sleep},
 };
-use treering_core::{Error, Labels, Result};
+use treering_core::{Error, Labels, Query, Result};
 use treering_eval::Grid;
 
 use super::{
@@ -30,6 +30,7 @@ use crate::{
     output::Output,
     recorder::StandIn,
     rule::{Alerting, Found, Outcome, Rule},
+    settings::DatedTimes,
     unseen::{Hiding, Unseen},
 };
 
@@ -487,20 +488,17 @@ impl Evaluator {
     async fn ask(&self, first: i64, count: i64) -> Result<Vec<Found>> {
         let Stored { key, author, .. } = &*self.member.stored;
         self.rule.check_right(&self.ruler.config, author.as_deref(), &key.tenant)?;
-        let start = first - self.member.stored.group.query_offset_ms();
+        let offset_ms = self.member.stored.group.query_offset_ms();
+        let start = first - offset_ms;
         let rule = self.rule.clone();
         let times = Grid { start, step: self.interval_ms(), len: count as usize };
         let stored = || self.ruler.config.backend.clone();
         let backend = self.stand_in.as_ref().map_or_else(stored, StandIn::backend);
         let unseen = self.unseen.clone();
-        let evaluate = move |ruler: Arc<Ruler>, query| async move {
-            rule.evaluate_steps(
-                &ruler.config,
-                &Hiding { backend, unseen, from_ms: start },
-                &query,
-                times,
-            )
-            .await
+        let evaluate = move |ruler: Arc<Ruler>, query: Query| async move {
+            let config = &ruler.config;
+            let dated = DatedTimes::new(config, (&rule, query.tenant()), times, offset_ms).await?;
+            dated.evaluate(&rule, config, &Hiding { backend, unseen, from_ms: start }, &query).await
         };
         self.ruler.query(&self.shared.name.tenant, evaluate).await
     }

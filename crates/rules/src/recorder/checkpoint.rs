@@ -12,6 +12,7 @@ use tokio::time::{sleep, timeout};
 
 use super::{
     Beginning, RETRY_MS, Recording,
+    holes::Holes,
     removals::Noticed,
     times::Times,
     track::Track,
@@ -63,6 +64,12 @@ pub struct Checkpoint {
     pub(super) verified: BTreeMap<u64, Times>,
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     pub(super) seen_distant: SeenDistant,
+    /// By recorder.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub(super) holes: BTreeMap<u64, Holes>,
+    /// Whether it has every rule that had begun, since it was read or written.
+    #[serde(skip)]
+    pub(super) is_found: bool,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -112,7 +119,7 @@ impl Checkpoint {
                 if let Some(checkpoint) =
                     stream(&stored).newest(&*backend, &query, since_ms).await?
                 {
-                    return Ok(checkpoint);
+                    return Ok(Self { is_found: true, ..checkpoint });
                 }
                 let old = Stream::legacy(&stored).newest(&*backend, &query, since_ms).await?;
                 Ok(Self::upgraded(&stored, old.unwrap_or_default()))
@@ -120,22 +127,31 @@ impl Checkpoint {
         });
         let mut this =
             found.await.unwrap_or_else(|| Self::upgraded(stored, OldCheckpoint::default()));
-        if this.time_ms.is_none() && stored.changed_ms < since_ms {
-            this.changed_ms = Self::emptied_ms(ruler, stored).await.unwrap_or(this.changed_ms);
+        if this.time_ms.is_none()
+            && stored.created_ms < since_ms
+            && let Some(distant) = Self::of_any_age(ruler, stored).await
+        {
+            // A group that has rules begins anew only after the time of its last pass.
+            this.changed_ms = match distant.rules.is_empty() {
+                true => distant.changed_ms,
+                false => distant.changed_ms.min(stored.changed_ms),
+            };
+            this.next_ms = distant.next_ms;
+            this.holes = distant.holes;
+            this.is_found = true;
         }
         this
     }
 
-    /// When the group lost its last rule, if its newest checkpoint of any age says so. That may lie
-    /// in an old epoch, whose faults must not keep the group from the present.
-    async fn emptied_ms(ruler: &Arc<Ruler>, stored: &Stored) -> Option<i64> {
+    /// The group's newest, which tells where a long stop began, or when the group lost its last rule.
+    /// It may lie in an old epoch, whose faults must not keep the group from the present.
+    async fn of_any_age(ruler: &Arc<Ruler>, stored: &Stored) -> Option<Self> {
         let stream = stream(stored);
-        let since_ms = stored.changed_ms;
+        let since_ms = stored.created_ms;
         let found = ruler.query(&stored.key.tenant, async move |ruler, query| {
             stream.newest::<Self>(&*ruler.config.backend, &query, since_ms).await
         });
-        let last = timeout(DISTANT_TIMEOUT, found).await.ok()?.ok()??;
-        last.rules.is_empty().then_some(last.changed_ms)
+        timeout(DISTANT_TIMEOUT, found).await.ok()?.ok()?
     }
 
     /// Returns the group once the catalog's is no older than the one that made this checkpoint.
@@ -173,8 +189,15 @@ impl Recording {
         let Stored { key, group, changed_ms, .. } = &*self.stored;
         let sample_ms = self.sample_ms(ruler.now_millis());
         let mut states = HashMap::default();
+        // A rule answers for the holes that its former versions have left.
+        let former = self.tracks.iter().filter(|track| !track.version.is_current());
+        let former_holes = HashMap::from_iter(
+            former
+                .filter_map(|track| Some((track.version.metric.clone(), track.holes.describe()?))),
+        );
         for track in &mut self.tracks {
-            let state = track.report(sample_ms);
+            let mut state = track.report(sample_ms);
+            state.error = state.error.or_else(|| former_holes.get(&track.version.metric).cloned());
             states.extend(track.version.places.iter().map(|&place| (place, state.clone())));
         }
         let checkpoint = &mut self.checkpoint;
@@ -201,6 +224,10 @@ impl Recording {
         checkpoint.unrevised_ms = self.tracks.iter().filter_map(Track::unrevised_ms).min();
         checkpoint.seen_distant.clone_from(&self.watch.seen_distant);
         checkpoint.changed_ms = *changed_ms;
+        checkpoint.is_found = true;
+        let holed = self.tracks.iter().filter(|track| !track.holes.is_empty());
+        checkpoint.holes =
+            holed.map(|track| (track.version.recorder.id, track.holes.clone())).collect();
         checkpoint.noticed.clone_from(&self.watch.removals.noticed);
         let verified = |track: &Track| {
             let times = track.verified.clone().take(i64::MIN..checkpoint.noticed.at_ms + 1);

@@ -71,15 +71,7 @@ impl Evaluation {
         let backend = unstored.over(ruler.config.backend.clone());
         let unseen = self.version.unseen.clone();
         let hiding = Hiding { backend: backend.clone(), unseen, from_ms: self.times.start };
-        let mut input = Noting::new(Arc::new(hiding));
-        if let Some(rule) = self.version.rule.as_ref().filter(|rule| rule.names_span_metrics()) {
-            // Watching spans that are not read costs only a few evaluations.
-            let policy = ruler.config.host.policy().await.ok();
-            input.deriving = rule.tenants(query.tenant());
-            input.deriving.retain(|tenant| {
-                policy.as_ref().is_none_or(|policy| policy.terms(tenant).span_metrics.is_some())
-            });
-        }
+        let input = Noting::new(Arc::new(hiding));
         let backend = Noting::new(backend);
         let reconciler = Reconciler {
             config: &ruler.config,

@@ -10,6 +10,7 @@ mod checkpoint;
 mod doubt;
 mod evaluation;
 mod former;
+mod holes;
 mod neighbours;
 mod pass;
 mod readers;
@@ -131,8 +132,9 @@ impl Recording {
         this.watch.removals = Arc::new(Removals::new(this.checkpoint.noticed.clone()));
         this.watch.seen_distant = this.checkpoint.seen_distant.clone();
         this.replace(stored);
-        for Track { version, verified, .. } in &mut this.tracks {
+        for Track { version, verified, holes, .. } in &mut this.tracks {
             *verified = this.checkpoint.verified.remove(&version.recorder.id).unwrap_or_default();
+            *holes = this.checkpoint.holes.remove(&version.recorder.id).unwrap_or_default();
         }
         let is_old = this.stored.created_ms < this.ruler.now_millis() - LOOKBACK_MS;
         if is_old || this.checkpoint.time_ms.is_some() {
@@ -157,7 +159,12 @@ impl Recording {
                     let last_ms = saved.time_ms.unwrap_or(now_ms) - stored.group.query_offset_ms();
                     let stale_ms =
                         saved.unrevised_ms.unwrap_or(i64::MAX).min(last_ms - REVISED_FOR_MS);
-                    let first_ms = last_ms - REVISED_FOR_MS - version.recorder.interval_ms;
+                    let is_unbegun = saved.changed_ms < version.replaced_ms
+                        && (saved.is_found || now_ms - stored.created_ms < REVISED_FOR_MS);
+                    let first_ms = match is_unbegun {
+                        true => version.span.start,
+                        false => last_ms - REVISED_FOR_MS - version.recorder.interval_ms,
+                    };
                     let next_ms = saved.next_ms.get(&version.recorder.id).copied();
                     Track::new(version, next_ms.unwrap_or(first_ms), stale_ms)
                 }
@@ -303,8 +310,13 @@ impl Recording {
         depth: Depth,
     ) -> Result<Vec<(Signal, TimeRange)>> {
         let noticed_ms = self.watch.removals.noticed.at_ms;
+        let policy = self.watch.removals.policy.clone();
         let oldest_ms = self.sample_ms(times.end) - REVISED_FOR_MS;
-        let written = self.watch.look(&self.ruler, &self.stored.key.tenant, times, depth).await?;
+        let tenant = &self.stored.key.tenant;
+        let written = self.watch.look(&self.ruler, tenant, times, depth).await?;
+        for track in &mut self.tracks {
+            track.note_settings(tenant, [&policy, &self.watch.removals.policy], oldest_ms);
+        }
         if self.watch.removals.noticed.at_ms != noticed_ms {
             self.tracks.iter_mut().for_each(|track| track.note_removal(oldest_ms));
         }
@@ -317,11 +329,13 @@ impl Recording {
         let floor_ms =
             self.watch.removals.floor_ms(&(self.stored.key.tenant.clone(), Signal::Metrics));
         let watched_ms = oldest_ms.min(now_ms - WATCHED_FOR_MS).max(floor_ms);
-        self.tracks
-            .iter_mut()
-            .for_each(|track| track.give_up_before(oldest_ms.max(floor_ms), watched_ms));
+        for track in &mut self.tracks {
+            track.forget_before(floor_ms);
+            track.give_up_before(oldest_ms, watched_ms, now_ms);
+        }
         for track in self.tracks.iter_mut().filter(|track| track.version.rule.is_some()) {
-            let is_settled = track.unrevised_ms().is_none() && track.has_ended();
+            let is_settled =
+                track.unrevised_ms().is_none() && track.has_ended() && !track.holes.has_refused();
             let retired_ms = if is_settled { now_ms - REVISED_FOR_MS } else { oldest_ms };
             if !track.is_retired && track.end_ms().is_some_and(|end_ms| end_ms < retired_ms) {
                 track.retire();
@@ -468,7 +482,7 @@ impl Recording {
                 // A query that is too slow holds back no alert, but is tried again in its turn.
                 let is_final = !may_pass(&error) && !matches!(error, Error::Timeout(_));
                 if is_final {
-                    track.note_refusal(times);
+                    track.note_refused(times, error.to_string());
                 }
                 track.finish(times, !may_pass(&error), is_final);
                 track.is_failing = !is_final;

@@ -25,6 +25,7 @@ use super::{
 use crate::{
     Config,
     rule::{Found, selector_text},
+    settings::DatedTimes,
 };
 
 /// How long PromQL shows a series that has no end.
@@ -300,7 +301,10 @@ impl Reconciler<'_> {
             }
             Found::TooMany(cause) => Err(Error::Execution(cause)),
         };
-        match rule.evaluate_steps(self.config, self.input, self.query, times).await {
+        let reader = (&**rule, self.query.tenant());
+        let dated = DatedTimes::new(self.config, reader, times, self.version.offset_ms).await?;
+        self.input.note_deriving(dated.deriving.clone());
+        match dated.evaluate(rule, self.config, self.input, self.query).await {
             Ok(all) => Ok(all.into_iter().map(result).collect()),
             Err(fault @ (Error::Execution(_) | Error::Invalid(_))) if times.len == 1 => {
                 Ok(vec![Err(fault)])

@@ -114,7 +114,7 @@ struct Floors {
 #[derive(Default)]
 pub struct Removals {
     pub noticed: Noticed,
-    policy: Arc<Policy>,
+    pub policy: Arc<Policy>,
     floors: BTreeMap<Source, Floors>,
     looked_ms: i64,
 }

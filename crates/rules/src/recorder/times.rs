@@ -13,6 +13,15 @@ impl Times {
         self.0.first().cloned()
     }
 
+    pub fn stretches(&self) -> &[Range<i64>] {
+        &self.0
+    }
+
+    /// The shortest stretch that has them all.
+    pub fn hull(&self) -> Option<Range<i64>> {
+        Some(self.0.first()?.start..self.0.last()?.end)
+    }
+
     /// The start of the stretch that has `millis`, or else that time itself.
     pub fn start_around(&self, millis: i64) -> i64 {
         self.0

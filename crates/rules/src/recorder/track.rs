@@ -2,18 +2,22 @@
 
 use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
-use treering_core::{Error, Signal, TimeRange};
+use treering_core::{Error, Signal, Tenant, TimeRange, policy::Policy};
 use treering_eval::Grid;
 
 use super::{
     RuleState,
     backlog::Backlog,
+    holes::Holes,
     reconcile::{Known, LOOKBACK_MS, last_of},
     times::Times,
     versions::Version,
     watch::Reach,
 };
-use crate::health::{behind, is_overdue};
+use crate::{
+    health::{behind, is_overdue},
+    settings,
+};
 
 /// One query evaluates at most so many times, and gives about so many samples.
 const MAX_TIMES: usize = 300;
@@ -41,8 +45,7 @@ pub struct Track {
     /// The times that the round under way has yet to evaluate.
     round: Times,
     backlog: Backlog,
-    /// The times whose first query was refused. They are revised once the present succeeds.
-    refused: Times,
+    pub holes: Holes,
     /// The times that were found or made right since the last deletion or repair.
     pub verified: Times,
     reaches: BTreeMap<Signal, Reach>,
@@ -71,7 +74,7 @@ impl Track {
             stale: Times::default(),
             round: Times::default(),
             backlog: Backlog::default(),
-            refused: Times::default(),
+            holes: Holes::default(),
             verified: Times::default(),
             reaches: BTreeMap::new(),
             series_count: 0,
@@ -117,9 +120,10 @@ impl Track {
         self.may_end = true;
         self.reached_ms = end_ms;
         self.next_ms = self.next_ms.max(end_ms + 1);
-        for times in [&mut self.stale, &mut self.round, &mut self.refused] {
+        for times in [&mut self.stale, &mut self.round] {
             times.take(end_ms + 1..i64::MAX);
         }
+        self.holes.note_stored(end_ms + 1..i64::MAX);
     }
 
     pub fn has_ended(&self) -> bool {
@@ -165,7 +169,8 @@ impl Track {
             .backlog
             .overdue_ms(now_ms)
             .map(|first_ms| behind("it has yet to revise samples from", first_ms, now_ms));
-        RuleState { error: self.state.error.clone().or(unrecorded).or(unrevised), ..self.state }
+        let error = self.state.error.clone().or(unrecorded).or(unrevised);
+        RuleState { error: error.or_else(|| self.holes.describe()), ..self.state }
     }
 
     pub fn is_stale(&self, within: &Range<i64>) -> bool {
@@ -206,17 +211,34 @@ impl Track {
         self.distrust(oldest_ms..i64::MAX);
     }
 
+    /// Notes a change from one policy to another. It may have evaluated some times before it knew of that.
+    pub fn note_settings(&mut self, tenant: &Tenant, [old, new]: [&Policy; 2], oldest_ms: i64) {
+        let rule = self.version.rule.as_deref();
+        if let Some(change) = rule.and_then(|rule| settings::first_change((rule, tenant), old, new))
+        {
+            self.distrust((change.millis() - self.version.offset_ms).max(oldest_ms)..i64::MAX);
+        }
+    }
+
     /// Notes that some times are what the rule gives, but for those that were `kept`.
     pub fn verify(&mut self, times: Grid, kept: &Times) {
         let mut right = Times::default();
-        right.add(times.start..last_of(times) + times.step);
+        right.add(stretch_of(times));
         right.remove(kept);
         self.verified.extend(right);
     }
 
-    pub fn give_up_before(&mut self, backfilled_ms: i64, revised_ms: i64) {
+    /// The times before this are past retention, so nobody misses them.
+    pub fn forget_before(&mut self, floor_ms: i64) {
+        self.next_ms = self.next_ms.max(floor_ms);
+        self.holes.note_stored(i64::MIN..floor_ms);
+    }
+
+    pub fn give_up_before(&mut self, backfilled_ms: i64, revised_ms: i64, now_ms: i64) {
+        let Version { recorder, span, .. } = &*self.version;
+        let missed = recorder.time_from(self.next_ms)..backfilled_ms.min(span.end);
+        self.holes.abandon(missed, revised_ms, now_ms);
         self.next_ms = self.next_ms.max(backfilled_ms);
-        self.refused.take(i64::MIN..backfilled_ms);
         for times in [&mut self.stale, &mut self.round, &mut self.verified] {
             times.take(i64::MIN..revised_ms);
         }
@@ -307,9 +329,6 @@ impl Track {
         if times.len == self.most_times && error.is_none() {
             self.most_times = (2 * self.most_times).min(MAX_TIMES);
         }
-        if last_of(times) >= self.next_ms && error.is_none() {
-            self.stale.extend(std::mem::take(&mut self.refused));
-        }
         // A recursive rule does not come to the present while an earlier time fails.
         if last_of(times) == self.last_ms()
             || self.version.is_recursive && times.start >= self.next_ms
@@ -318,9 +337,21 @@ impl Track {
         }
     }
 
-    pub fn note_refusal(&mut self, times: Grid) {
-        let start = self.version.recorder.time_from(times.start.max(self.next_ms));
-        self.refused.add(start..last_of(times) + 1);
+    /// Notes that the query or the samples of some times were refused, and not for a passing reason.
+    pub fn note_refused(&mut self, times: Grid, cause: String) {
+        let is_present = last_of(times) == self.last_ms();
+        self.holes.note_refused(stretch_of(times), cause, is_present);
+    }
+
+    /// Notes that some times have all their samples. Once the present has, refused times may too.
+    pub fn note_stored(&mut self, times: Grid) {
+        self.holes.note_stored(stretch_of(times));
+        let last_ms = last_of(times);
+        if last_ms == self.last_ms() {
+            for refused in self.holes.take_turn(last_ms..last_ms + times.step).stretches() {
+                self.distrust(refused.clone());
+            }
+        }
     }
 
     /// Leaves all but the last of a pass's times to a round.
@@ -349,7 +380,7 @@ impl Track {
         }
         self.is_failing = !is_recorded;
         match is_right {
-            true => self.backlog.note_revised(times.start..last_of(times) + times.step),
+            true => self.backlog.note_revised(stretch_of(times)),
             false => self.distrust(times.start..last_of(times) + 1),
         }
         while let Some(rest) = self.round.first().filter(|_| !is_recorded) {
@@ -357,4 +388,9 @@ impl Track {
             self.distrust(rest);
         }
     }
+}
+
+/// From the first of some times up to the one after them.
+fn stretch_of(times: Grid) -> Range<i64> {
+    times.start..last_of(times) + times.step
 }

@@ -87,6 +87,8 @@ impl Unended {
             metric,
             rule: None,
             span: sampled_ms + 1..sampled_ms + 1,
+            offset_ms: 0,
+            replaced_ms: sampled_ms,
             places: Vec::new(),
             is_recursive: false,
             unseen: Default::default(),

@@ -148,6 +148,10 @@ pub struct Version {
     pub author: Option<Arc<str>>,
     /// The version gives samples at the recorder's times in here, and ends its series at the next.
     pub span: Range<i64>,
+    /// Its group's `query_offset`, by which each of its times is due later.
+    pub offset_ms: i64,
+    /// When the edit that ended it was stored, or else the end of time.
+    pub replaced_ms: i64,
     /// The rule's positions among the group's rules, if it is still there.
     pub places: Vec<usize>,
     /// Whether it reads what it records, even through others. Each of its times then builds on the one before.
@@ -196,14 +200,19 @@ impl Version {
 pub fn versions(stored: &Stored, upgraded_ms: i64) -> Vec<Version> {
     // An earlier release has ended its former rules itself, or its checkpoint lists their series.
     let former = stored.former.iter().filter_map(|former| {
-        Some((&former.group, &former.spans, former.spans.end_ms?, &former.author))
+        Some((
+            &former.group,
+            &former.spans,
+            [former.spans.end_ms?, former.until_ms],
+            &former.author,
+        ))
     });
     let mut all = Vec::<Version>::new();
     let mut positions = HashMap::default();
     let ranks = ranks(stored);
     let mut order = Vec::new();
-    let present = (&stored.group, &stored.spans, i64::MAX, &stored.author);
-    for (group, spans, end_ms, author) in former.chain([present]) {
+    let present = (&stored.group, &stored.spans, [i64::MAX; 2], &stored.author);
+    for (group, spans, [end_ms, replaced_ms], author) in former.chain([present]) {
         let author = author.as_deref().map(Arc::from);
         let records = group.rules.iter().enumerate().filter(|entry| !entry.1.record.is_empty());
         for (place, definition) in records {
@@ -222,6 +231,8 @@ pub fn versions(stored: &Stored, upgraded_ms: i64) -> Vec<Version> {
                 metric: definition.record.clone(),
                 rule: Some(Arc::new(rule)),
                 span: start_ms.min(end_ms)..end_ms,
+                offset_ms: group.query_offset_ms(),
+                replaced_ms,
                 places: Vec::new(),
                 is_recursive: false,
                 unseen,

@@ -7,7 +7,7 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     ops::Range,
-    sync::Arc,
+    sync::{Arc, OnceLock},
 };
 
 use async_trait::async_trait;
@@ -41,12 +41,16 @@ pub struct Noting {
     backend: Arc<dyn Backend>,
     scopes: Mutex<Vec<(Tenant, Scope)>>,
     /// The tenants in which reading samples may read spans, since their span metrics are derived.
-    pub deriving: Vec<Tenant>,
+    deriving: OnceLock<Vec<Tenant>>,
 }
 
 impl Noting {
     pub fn new(backend: Arc<dyn Backend>) -> Self {
-        Self { backend, scopes: Mutex::default(), deriving: Vec::new() }
+        Self { backend, scopes: Mutex::default(), deriving: OnceLock::new() }
+    }
+
+    pub fn note_deriving(&self, tenants: Vec<Tenant>) {
+        self.deriving.set(tenants).expect("one backend serves one evaluation");
     }
 
     /// What a query of some times has read so far.
@@ -67,7 +71,7 @@ impl Backend for Noting {
         let keys = if query.tenant().is_federation() { KeySet::all() } else { scope.keys.clone() };
         let read = Scope { keys, ..scope };
         self.scopes.lock().extend(query.tenant().members().map(|tenant| (tenant, read.clone())));
-        if !self.deriving.is_empty()
+        if let Some(deriving) = self.deriving.get().filter(|tenants| !tenants.is_empty())
             && treering_promql::asked_by(&task)?.0.iter().any(|selector| are_named_in(selector))
         {
             let time =
@@ -75,7 +79,7 @@ impl Backend for Noting {
             let spans = Scope { signal: Signal::Traces, keys: KeySet::all(), time };
             self.scopes
                 .lock()
-                .extend(self.deriving.iter().map(|tenant| (tenant.clone(), spans.clone())));
+                .extend(deriving.iter().map(|tenant| (tenant.clone(), spans.clone())));
         }
         self.backend.scatter(query, scope, task).await
     }

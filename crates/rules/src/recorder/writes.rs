@@ -136,6 +136,17 @@ impl Writes {
             {
                 track.state.error = Some(refusal(first.reason, &first.example));
             }
+            match refusals.iter().find(|refused| leaves_hole(refused.reason)) {
+                Some(first) => track.note_refused(times, refusal(first.reason, &first.example)),
+                None if is_right => track.note_stored(times),
+                None => {}
+            }
         }
     }
+}
+
+/// Whether a sample that was refused so is missed, and nothing else would have it written again.
+fn leaves_hole(reason: Reason) -> bool {
+    let is_unwanted = matches!(reason, Reason::TooOld | Reason::Deleted | Reason::Imported);
+    !is_unwanted && !matches!(reason, Reason::Conflict | Reason::Damaged)
 }

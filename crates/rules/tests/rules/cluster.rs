@@ -72,6 +72,10 @@ pub struct Faults {
     pub paused_write_secs: AtomicI64,
     /// Reads of a signal that reach back before this time need a missing file.
     pub lost: Mutex<Option<(Signal, i64)>>,
+    /// Reads of a signal that reach back before this time take too much memory.
+    pub too_large: Mutex<Option<(Signal, i64)>>,
+    /// A write with a sample from before this time is refused for the series limit.
+    pub series_limit_before_ms: AtomicI64,
 }
 
 struct World {
@@ -225,12 +229,20 @@ impl Sink for World {
         if skips.load(Relaxed) {
             return Ok(Refusals::default());
         }
-        if batch.signal() == Signal::Metrics && self.faults.damaged_writes.load(Relaxed) {
+        let refuse = |reason, example: &str| {
             let mut refusals = Refusals::default();
             for row in 0..batch.places().len() as u32 {
-                refusals.add_row(Reason::Damaged, row, || "object x is damaged".into());
+                refusals.add_row(reason, row, || example.into());
             }
-            return Ok(refusals);
+            Ok(refusals)
+        };
+        if batch.signal() == Signal::Metrics {
+            let limited_ms = self.faults.series_limit_before_ms.load(Relaxed);
+            if self.faults.damaged_writes.load(Relaxed) {
+                return refuse(Reason::Damaged, "object x is damaged");
+            } else if batch.places().iter().any(|(_, time)| time.millis() < limited_ms) {
+                return refuse(Reason::SeriesLimit, "the tenant has too many series");
+            }
         }
         self.local(batch.signal()).write(batch).await
     }
@@ -265,10 +277,13 @@ impl Backend for World {
         } else {
             self.log_reads.fetch_add(1, Relaxed);
         }
-        if self.faults.lost.lock().is_some_and(|(signal, millis)| {
+        let reaches = |(signal, millis)| {
             scope.signal == signal && scope.time.start < Timestamp::from_millis(millis)
-        }) {
+        };
+        if self.faults.lost.lock().is_some_and(reaches) {
             return Err(Error::Stale("object x is missing".into()));
+        } else if self.faults.too_large.lock().is_some_and(reaches) {
+            return Err(Error::Limit("the query needs more memory (--query-memory)".into()));
         }
         self.local(scope.signal).scatter(query, scope, task).await
     }
@@ -582,7 +597,12 @@ impl Cluster {
     }
 
     pub async fn samples(&self, selector: &str) -> Vec<(i64, f64)> {
-        let Data::Matrix(series) = self.ask(&format!("{selector}[1h]")).await else { panic!() };
+        self.samples_within(selector, "1h").await
+    }
+
+    pub async fn samples_within(&self, selector: &str, window: &str) -> Vec<(i64, f64)> {
+        let text = format!("{selector}[{window}]");
+        let Data::Matrix(series) = self.ask(&text).await else { panic!() };
         let points = series.into_iter().flat_map(|series| series.points);
         let float = |(millis, value)| match value {
             treering_promql::Value::Float(value) => (millis, value),

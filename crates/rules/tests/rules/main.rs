@@ -9,6 +9,7 @@ mod erasures;
 mod files;
 mod former;
 mod health;
+mod holes;
 mod losses;
 mod model;
 mod order;

@@ -317,7 +317,7 @@ impl Parsed {
         Ok(())
     }
 
-    fn apply(&self, draft: Draft<'_>, consent: &Consent) -> Result<()> {
+    fn apply(&self, draft: Draft<'_>, consent: &Consent, now: Timestamp) -> Result<()> {
         let provisional = draft.provisional();
         let Draft { policy, map, until, erases, .. } = draft;
         for tenant in self.tenants.keys().chain(&consent.relabel_older) {
@@ -351,7 +351,7 @@ impl Parsed {
             }
             terms.dropped_lines.clone_from(&next.dropped_lines);
             terms.blocked_queries.clone_from(&next.blocked_queries);
-            terms.span_metrics.clone_from(&next.span_metrics);
+            terms.set_span_metrics(next.span_metrics.clone(), now);
             terms.set_expiries(&next.expiries, until, policy.version);
             for expiry in terms.expiries.iter().filter(|_| terms.erased_by == policy.version) {
                 *erases = erases.hull(TimeRange::new(Timestamp::MIN, expiry.cutoff(until)));
@@ -421,10 +421,11 @@ async fn store(
     let before = node.map().policy.id.version;
     let denied = Arc::new(OnceLock::new());
     let first_denial = denied.clone();
+    let clock = node.clone();
     // The rights are checked against the very limits that the file replaces.
     let change =
         node.change_limits(move |draft| match parsed.check_rights(&draft, &consent, &caller) {
-            Ok(()) => parsed.apply(draft, &consent),
+            Ok(()) => parsed.apply(draft, &consent, clock.time()),
             Err(denial) => Err(invalid(&first_denial.get_or_init(|| denial).1)),
         });
     match (change.await, denied.get()) {

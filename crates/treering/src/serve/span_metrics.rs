@@ -56,7 +56,7 @@ impl SpanMetrics {
         let policy = self.node.policy().await?;
         let is_member = query.is_member() || query.tenant().is_federation();
         let members = query.tenant().members().map(|tenant| {
-            let settings = policy.terms(&tenant).span_metrics.clone();
+            let settings = policy.terms(&tenant).span_metrics_at(query.settings_time()).cloned();
             let settings = settings.or_else(|| self.is_apart.then(Settings::default));
             (query.reading(tenant, is_member), settings)
         });
@@ -69,7 +69,7 @@ impl SpanMetrics {
             return Ok(false);
         }
         let policy = self.node.policy().await?;
-        let is_on = |tenant| policy.terms(&tenant).span_metrics.is_some();
+        let is_on = |tenant| policy.terms(&tenant).span_metrics_at(query.settings_time()).is_some();
         Ok(self.is_apart || query.tenant().members().any(is_on))
     }
 

@@ -354,3 +354,36 @@ fn rules_read_span_metrics_and_a_late_span_revises_what_they_recorded() {
         get_json(url, "/api/v1/alerts", &[]).to_string().contains("firing").then_some(())
     });
 }
+
+/// The bound of the rule goes with the first edit, and all span metrics with the second.
+#[test]
+fn a_late_span_revises_each_time_by_the_settings_that_it_had() {
+    let cluster = Cluster::start(1, &[]);
+    let url = cluster.url(0);
+    assert_eq!(store_limits(url, TURNED_ON).0, 204);
+    let began = now_millis();
+    let send = |trace| {
+        assert_eq!(deliver(otlp_spans(url, vec![request(trace, None, began - 1000, 200)])).0, 200);
+    };
+    send(1);
+    let group = r#"
+        name: slo
+        interval: 1s
+        rules:
+          - {record: quick, expr: 'sum(increase(traces_spanmetrics_latency_bucket{le="0.3"}[1h]))'}
+    "#;
+    assert_eq!(deliver(HTTP.post(format!("{url}/config/v1/rules/ns")).body(group)).0, 202);
+    let recorded_at = eventually("the first count", || {
+        let now = now_millis();
+        (only_value(&promql(url, "quick", now)) == 1.0).then_some(now)
+    });
+    let other_buckets = "limits: {span_metrics: {histogram_buckets: [0.25]}}";
+    for (spans, limits) in [(2, other_buckets), (3, "limits: {}")] {
+        assert_eq!(store_limits(url, limits).0, 204);
+        send(spans);
+        eventually("the revision", || {
+            (only_value(&promql(url, "quick", recorded_at)) == spans as f64).then_some(())
+        });
+    }
+    assert_eq!(promql(url, "quick", now_millis()), json!([]));
+}
