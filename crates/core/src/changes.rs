@@ -123,10 +123,11 @@ impl Changes {
     }
 }
 
-/// The [`Changes`] of every database that a selection overlaps, with all that was acknowledged
-/// before they were asked for.
+/// The [`Changes`] of every database that a selection overlaps.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Survey {
+    /// It shows every write of these times that was acknowledged before it was asked for, and vouches for no others.
+    pub time: TimeRange,
     /// Records before this are past retention.
     pub floor: Timestamp,
     /// The databases of earlier epochs have been deleted, with their [`Changes`].

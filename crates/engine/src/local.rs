@@ -438,6 +438,7 @@ impl Databases for Local {
             }
         }
         Ok(Some(Survey {
+            time: scope.time,
             floor: Timestamp::MIN,
             first_epoch: 0,
             cutoffs: Cutoffs { erased_by: self.hidden.lock().erasures.len() as u64, ends: vec![] },

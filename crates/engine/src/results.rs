@@ -1,7 +1,7 @@
 //! The result cache holds the replies of tasks step by step, so that a window that has moved computes only its new
 //! edge and the steps that a write has touched since.
 //!
-//! A step is used again only if fresh [`Changes`](treering_core::Changes) show no write within the time
+//! A step is used again only if its [`Stamp`] and the task's own survey show no write within the time
 //! that it read. So a late record shows at once, and a flush or a compaction voids nothing.
 //!
 //! A run that was cut off is tried again in slices, each of which is kept, so retries add up to an answer.
@@ -21,10 +21,7 @@ use std::{
     any::{Any, TypeId},
     collections::HashMap,
     ops::Range,
-    sync::{
-        Arc,
-        atomic::{AtomicU64, Ordering},
-    },
+    sync::Arc,
     time::Duration,
 };
 
@@ -34,7 +31,7 @@ use parking_lot::Mutex;
 use quick_cache::{Weighter, sync::Cache};
 use serde::Serialize;
 
-use crate::{Scope, Shard};
+use crate::Shard;
 pub use by_database::Lineage;
 pub use costs::Costs;
 pub use known::Known;
@@ -42,7 +39,7 @@ pub use page::{Match, Page};
 pub use spread::Helpers;
 pub use stamp::Stamp;
 pub use timeline::{Claim, Stretch, Timed, Timeline};
-use treering_core::{Charge, Joint, Result, Signal, TimeRange, WeakJoint};
+use treering_core::{Charge, Joint, Result, Signal, Survey, TimeRange, WeakJoint};
 use treering_files::Weigh;
 pub use whole::Whole;
 
@@ -124,8 +121,6 @@ struct Entry {
     known: Known,
     /// Whether splices of the reply have failed, so that it serves only for its very steps.
     is_whole: bool,
-    /// The ticket of the run that made it. It has every write that was acknowledged before.
-    ticket: u64,
 }
 
 impl Weigh for Entry {
@@ -166,7 +161,6 @@ pub struct Results {
     /// How many steps to begin with, for the questions whose last run did not end.
     first_slices: Cache<Question, i64>,
     running: Mutex<HashMap<Question, WeakJoint<Result<Arc<Entry>>>>>,
-    tickets: AtomicU64,
     pub costs: Costs,
 }
 
@@ -183,7 +177,6 @@ impl Results {
             cache: Cache::with_options(options, ByBytes, Default::default(), Default::default()),
             first_slices: Cache::new(REMEMBERED_LOST_RUNS),
             running: Mutex::default(),
-            tickets: AtomicU64::new(0),
             costs: Costs::new(),
         }
     }
@@ -213,35 +206,31 @@ impl Results {
         self.cache.clear();
     }
 
-    fn ticket(&self) -> u64 {
-        self.tickets.fetch_add(1, Ordering::SeqCst)
-    }
-
-    /// One question has one run at a time, which serves all who came before it began.
+    /// One question has one run at a time. A task that has waited for another's run checks the outcome against
+    /// its own survey, as it would any kept result.
     async fn reply<T: Stepped>(self: Arc<Self>, shard: &Shard, task: T) -> Result<Bytes> {
         let question = shard.question(&task);
-        let arrived = self.ticket();
+        let kept = self.kept::<Entry>(question);
+        let time = kept.map_or(task.time(), |entry| entry.known.time_to_survey(&task));
+        let Some(survey) = shard.survey(task.signal(), time).await? else {
+            return shard.compute(&task, task.steps()).await;
+        };
+        let survey = Arc::new(survey);
         let task = Arc::new(task);
-        let refresh = || self.clone().refresh(question, shard.clone(), task.clone());
-        for _ in 0..MAX_RUNS_WAITED_FOR {
-            let (run, is_own) = {
-                let mut running = self.running.lock();
-                let unfinished = running.get(&question).and_then(WeakJoint::upgrade);
-                match unfinished.filter(|run| !run.is_finished()) {
-                    Some(run) => (run, false),
-                    None => {
-                        if running.len() == running.capacity() {
-                            running.retain(|_, run| run.upgrade().is_some());
-                        }
-                        let run = Joint::new(refresh());
-                        running.insert(question, run.downgrade());
-                        (run, true)
-                    }
-                }
-            };
+        let refresh = |survey| self.clone().refresh(question, shard.clone(), task.clone(), survey);
+        // Each query has a floor of its own, so no other's run could serve a step that reaches it.
+        let floor = TimeRange::around([survey.floor]);
+        let is_all_its_own = task.steps().count() == 1
+            && time.overlaps(floor)
+            && stamp::may_have_records(&survey, floor);
+        let mut unspent = Some(survey.clone());
+        for _ in 0..if is_all_its_own { 0 } else { MAX_RUNS_WAITED_FOR } {
+            // After a wait, only a new survey is as late as those of the others who have waited.
+            let unspent = unspent.take();
+            let (run, is_own) = self.join_or_begin(question, || refresh(unspent));
             match run.wait().await {
                 Err(error) if is_own => return Err(error),
-                Ok(entry) if entry.ticket > arrived => {
+                Ok(entry) if is_own || entry.known.serves(&*task, &survey) => {
                     if let Some(reply) = entry.cut(shard, &*task)? {
                         if !is_own {
                             count_hit();
@@ -252,13 +241,33 @@ impl Results {
                 _ => {}
             }
         }
-        match refresh().await?.cut(shard, &*task)? {
+        match refresh(unspent).await?.cut(shard, &*task)? {
             Some(reply) => Ok(reply),
             None => shard.compute(&*task, task.steps()).await,
         }
     }
 
-    /// Brings the question's entry up to date for the task's steps.
+    /// The question's run, and whether it was begun just now.
+    fn join_or_begin<F: Future<Output = Result<Arc<Entry>>> + Send + 'static>(
+        &self,
+        question: Question,
+        begin: impl FnOnce() -> F,
+    ) -> (Joint<Result<Arc<Entry>>>, bool) {
+        let mut running = self.running.lock();
+        let unfinished = running.get(&question).and_then(WeakJoint::upgrade);
+        if let Some(run) = unfinished.filter(|run| !run.is_finished()) {
+            return (run, false);
+        }
+        if running.len() == running.capacity() {
+            running.retain(|_, run| run.upgrade().is_some());
+        }
+        let run = Joint::new(begin());
+        running.insert(question, run.downgrade());
+        (run, true)
+    }
+
+    /// Brings the question's entry up to date for the task's steps, by a `survey` that the task has just taken
+    /// or by a new one.
     ///
     /// A first run is whole: slices would each wait for the store, and most runs end in time.
     async fn refresh<T: Stepped>(
@@ -266,10 +275,11 @@ impl Results {
         question: Question,
         shard: Shard,
         task: Arc<T>,
+        mut survey: Option<Arc<Survey>>,
     ) -> Result<Arc<Entry>> {
         let mut most_steps = self.first_slices.get(&question).unwrap_or(i64::MAX);
         loop {
-            let entry = self.extend(question, &shard, &*task, most_steps).await?;
+            let entry = self.extend(question, &shard, &*task, survey.take(), most_steps).await?;
             if entry.known.has(&task.steps()) {
                 self.first_slices.remove(&question);
                 return Ok(entry);
@@ -284,9 +294,9 @@ impl Results {
         question: Question,
         shard: &Shard,
         task: &T,
+        survey: Option<Arc<Survey>>,
         most_steps: i64,
     ) -> Result<Arc<Entry>> {
-        let ticket = self.ticket();
         let wanted = task.steps();
         let old = self.kept::<Entry>(question);
         let mut is_whole = old.as_ref().is_some_and(|old| old.is_whole);
@@ -295,16 +305,14 @@ impl Results {
             .as_ref()
             .map_or_else(|| Known::none(wanted.clone()), |old| old.known.moved_to(&wanted));
         let steps = known.steps();
-        let time = task.at(steps.clone()).time().widened(known.margin_nanos);
-        let scope = Scope { signal: task.signal(), keys: shard.keys.clone(), time };
-        let survey = shard.databases.changes(&shard.query, &scope).await?;
-        let first_time = task.at(steps.start..steps.start + 1).time();
-        known.update(survey.as_ref(), first_time, task.step_nanos());
+        let time = known.time_to_survey(task);
+        let survey = match survey.filter(|survey| survey.time.covers(time)) {
+            Some(survey) => survey,
+            None => shard.survey(task.signal(), time).await?.expect("it has given a survey").into(),
+        };
+        known.update(&survey, task, &wanted);
 
-        let mut gaps = known.forget_gaps(&wanted);
-        if survey.is_some() {
-            gaps = newest(gaps, most_steps);
-        }
+        let mut gaps = newest(known.forget_gaps(&wanted), most_steps);
         let gap_steps: i64 = gaps.iter().map(|gap| gap.end - gap.start).sum();
         let window_steps = window_steps(task);
         if gap_steps > window_steps {
@@ -342,10 +350,8 @@ impl Results {
         };
         let stats = shard.query.stats();
         gaps.into_iter().for_each(|gap| known.learn(gap, &stats));
-        let entry = Arc::new(Entry { reply, known, is_whole, ticket });
-        if survey.is_some() {
-            self.keep(question, entry.clone());
-        }
+        let entry = Arc::new(Entry { reply, known, is_whole });
+        self.keep(question, entry.clone());
         Ok(entry)
     }
 }

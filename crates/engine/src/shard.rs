@@ -125,6 +125,11 @@ impl Shard {
         Self { keys: self.keys.intersect(keys), ..self.clone() }
     }
 
+    /// See [`Databases::changes`].
+    pub async fn survey(&self, signal: Signal, time: TimeRange) -> Result<Option<Survey>> {
+        self.databases.changes(&self.query, &Scope { signal, keys: self.keys.clone(), time }).await
+    }
+
     pub async fn snapshots(
         &self,
         signal: Signal,

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use async_trait::async_trait;
-use treering_core::{KeySet, Query, Result, Selection, Survey, Territory, TimeRange};
+use treering_core::{KeyRange, KeySet, Query, Result, Selection, Survey, Territory, TimeRange};
 use treering_files::Cache;
 
 use super::Results;
@@ -14,9 +14,9 @@ use crate::{Databases, Scope, Shard, Snapshot};
 
 /// The databases, at most one of each epoch, that have the same wanted keys.
 pub struct Lineage {
-    /// It reads those keys, and nothing of other epochs.
+    /// It reads those databases, and no other that has some of their keys.
     pub shard: Shard,
-    /// Covers the databases' times.
+    /// Covers the times of those that were surveyed.
     pub time: TimeRange,
     pub survey: Survey,
 }
@@ -25,21 +25,19 @@ impl Shard {
     /// This shard's part of a query whose shards together have `wanted`. All of them must ask alike.
     /// The survey is of this shard's keys.
     pub fn lineages(&self, wanted: &KeySet, survey: &Survey) -> Vec<Lineage> {
-        let mut alike = Vec::<(KeySet, Vec<Territory>)>::new();
-        for &territory in &survey.territories {
+        let mut alike = Vec::<KeySet>::new();
+        for territory in &survey.territories {
             let keys = wanted.clip(territory.keys);
-            if keys.ranges().first().is_some_and(|range| self.keys.contains(range.first)) {
-                match alike.iter_mut().find(|(other, _)| *other == keys) {
-                    Some((_, territories)) => territories.push(territory),
-                    None => alike.push((keys, vec![territory])),
-                }
+            let is_own = keys.ranges().first().is_some_and(|range| self.keys.contains(range.first));
+            if is_own && !alike.contains(&keys) {
+                alike.push(keys);
             }
         }
-        let lineage = |(keys, territories): (KeySet, Vec<Territory>)| {
-            let epochs = territories.iter().map(|territory| territory.database.epoch).collect();
-            let databases = Epochs { inner: self.databases.clone(), epochs };
-            let survey = databases.narrowed(survey, &keys);
-            let times = territories.iter().map(|territory| territory.time);
+        let lineage = |keys: KeySet| {
+            let inner = self.databases.clone();
+            let databases = Alike { inner, wanted: wanted.clone(), keys: keys.clone() };
+            let survey = databases.narrowed(survey);
+            let times = survey.territories.iter().map(|territory| territory.time);
             let shard = Self { query: self.query.clone(), keys, databases: Arc::new(databases) };
             Lineage { shard, time: times.fold(TimeRange::EMPTY, TimeRange::hull), survey }
         };
@@ -47,21 +45,26 @@ impl Shard {
     }
 }
 
-/// The databases of some epochs. It has no helpers, since they would read the others too.
-struct Epochs {
+/// The databases of any time whose part of `wanted` is just `keys`. So every task means the same records by a
+/// lineage, whatever its window. It has no helpers, since they would read the other databases too.
+struct Alike {
     inner: Arc<dyn Databases>,
-    epochs: Vec<u32>,
+    wanted: KeySet,
+    keys: KeySet,
 }
 
-impl Epochs {
-    fn narrowed(&self, survey: &Survey, keys: &KeySet) -> Survey {
+impl Alike {
+    fn has(&self, database_keys: KeyRange) -> bool {
+        self.wanted.clip(database_keys) == self.keys
+    }
+
+    fn narrowed(&self, survey: &Survey) -> Survey {
         let (territories, elsewhere): (Vec<Territory>, Vec<_>) =
-            survey.territories.iter().partition(|territory| {
-                self.epochs.contains(&territory.database.epoch) && keys.overlaps(territory.keys)
-            });
+            survey.territories.iter().partition(|territory| self.has(territory.keys));
         // One that stands in for an archived epoch has no territory.
         let databases = survey.databases.iter().filter(|(id, _)| {
-            self.epochs.contains(&id.epoch) && elsewhere.iter().all(|other| other.database != *id)
+            territories.iter().any(|territory| territory.database.epoch == id.epoch)
+                && elsewhere.iter().all(|other| other.database != *id)
         });
         Survey {
             databases: databases.cloned().collect(),
@@ -73,16 +76,15 @@ impl Epochs {
 }
 
 #[async_trait]
-impl Databases for Epochs {
+impl Databases for Alike {
     async fn snapshots(&self, query: &Query, selection: Selection) -> Result<Vec<Snapshot>> {
         let mut snapshots = self.inner.snapshots(query, selection).await?;
-        snapshots.retain(|snapshot| self.epochs.contains(&snapshot.database.epoch));
+        snapshots.retain(|snapshot| self.has(snapshot.bounds.keys));
         Ok(snapshots)
     }
 
     async fn changes(&self, query: &Query, scope: &Scope) -> Result<Option<Survey>> {
-        let survey = self.inner.changes(query, scope).await?;
-        Ok(survey.map(|survey| self.narrowed(&survey, &scope.keys)))
+        Ok(self.inner.changes(query, scope).await?.map(|survey| self.narrowed(&survey)))
     }
 
     fn results(&self) -> Option<Arc<Results>> {

@@ -3,12 +3,12 @@
 
 use std::{collections::HashSet, sync::Arc};
 
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use treering_core::{Result, Signal, TimeRange, Timestamp};
 use treering_files::Weigh;
 
 use super::{Stretch, Timed, Timeline};
-use crate::{Scope, Shard};
+use crate::Shard;
 
 /// Searching a few known times again costs less than planning more searches than this.
 const MAX_SEARCHES: usize = 3;
@@ -23,7 +23,8 @@ pub trait Match: Clone + Weigh {
     }
 }
 
-/// What a search found in some time.
+/// What a search found in some time. Only what has read the records can tell from when it is complete.
+#[derive(Serialize, Deserialize)]
 pub struct Page<M> {
     /// Oldest first. Among them are the search's best, up to its limit.
     pub matches: Vec<M>,
@@ -81,10 +82,9 @@ impl Shard {
         search: impl Fn(TimeRange) -> F,
         reply: impl FnOnce(Vec<&M>) -> R,
     ) -> Result<R> {
-        let scope = Scope { signal, keys: self.keys.clone(), time };
         let results = self.databases.results();
         let survey = match results {
-            Some(_) => self.databases.changes(&self.query, &scope).await?,
+            Some(_) => self.survey(signal, time).await?,
             None => None,
         };
         let Some((results, survey)) = results.zip(survey) else {

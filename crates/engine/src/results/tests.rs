@@ -4,7 +4,7 @@ use async_trait::async_trait;
 use rand::{Rng, SeedableRng, rngs::StdRng};
 
 use super::*;
-use crate::{Databases, Snapshot};
+use crate::{Databases, Scope, Snapshot};
 use treering_core::{
     Changes, DatabaseId, Error, Key, KeySet, Query, Selection, Survey, Tenant, Timestamp, wire,
 };
@@ -82,6 +82,7 @@ impl Databases for Node {
             (world.changes.iter().filter(|(epoch, _)| epochs.contains(&i64::from(**epoch))))
                 .map(|(&epoch, changes)| (DatabaseId { epoch, range: 0 }, changes.clone()));
         Ok(Some(Survey {
+            time: scope.time,
             cutoffs: Default::default(),
             floor: Timestamp(world.floor),
             first_epoch: world.first_epoch,

@@ -3,7 +3,7 @@
 //! Unlike a [`Stepped`](super::Stepped) reply, a stretch serves every window that overlaps it. Tasks claim the
 //! stretches that they compute, so that others wait for a long one instead of computing it too.
 
-use std::sync::Arc;
+use std::{collections::HashMap, sync::Arc};
 
 use parking_lot::Mutex;
 use serde::Serialize;
@@ -36,6 +36,13 @@ pub struct Stretch<T> {
     pub time: TimeRange,
     /// True within `time`. What it holds of other times must be ignored.
     pub value: Arc<T>,
+    stamp: Arc<Stamp>,
+}
+
+impl<T> Stretch<T> {
+    fn at(&self, time: TimeRange) -> Self {
+        Self { time, value: self.value.clone(), stamp: self.stamp.clone() }
+    }
 }
 
 /// They rise, and share no time.
@@ -49,8 +56,7 @@ impl<T> Stretches<T> {
     /// The parts that lie within `time` and outside `void`.
     fn cut(&self, time: TimeRange, void: &TimeSet) -> Self {
         let parts = self.0.iter().flat_map(|stretch| {
-            let times = void.gaps(stretch.time.intersect(time));
-            times.map(|time| Stretch { time, value: stretch.value.clone() })
+            void.gaps(stretch.time.intersect(time)).map(|time| stretch.at(time))
         });
         Self(parts.collect())
     }
@@ -63,11 +69,67 @@ impl<T> Stretches<T> {
     }
 
     fn values(&self) -> Vec<&Arc<T>> {
-        let mut values = Vec::from_iter(self.0.iter().map(|stretch| &stretch.value));
-        values.sort_unstable_by_key(|value| Arc::as_ptr(value));
-        values.dedup_by_key(|value| Arc::as_ptr(value));
-        values
+        distinct(self.0.iter().map(|stretch| &stretch.value))
     }
+
+    fn stamps(&self) -> Vec<&Arc<Stamp>> {
+        distinct(self.0.iter().map(|stretch| &stretch.stamp))
+    }
+}
+
+impl<T: Timed> Stretches<T> {
+    /// The parts within `time` that the one who took the survey may use.
+    fn true_within(&self, time: TimeRange, survey: &Survey) -> Self {
+        if time.is_empty() {
+            return Self(Vec::new());
+        }
+        self.without(time, |stamp| stamp.void_within(time, survey))
+    }
+
+    /// The parts within `time`. Where the survey's `stamp` covers them they get it, unless they have changed.
+    fn renewed(&self, time: TimeRange, survey: &Survey, stamp: &Arc<Stamp>) -> Self {
+        // A grain that lies partly outside keeps its stamp.
+        let [first, last] = [stamp.time().start, stamp.time().end]
+            .map(|edge| T::grains(TimeRange::new(edge, edge)));
+        let covered = TimeRange::new(first.end, last.start);
+        let mut renewed = self.without(time.intersect(covered), |old| old.changed(survey));
+        renewed.0.iter_mut().for_each(|stretch| stretch.stamp = stamp.clone());
+        renewed.fill_from(&self.cut(time, &TimeSet::from_iter([covered])));
+        renewed
+    }
+
+    /// The parts within `time`, without the times that are `void` under each one's stamp.
+    fn without(&self, time: TimeRange, void: impl Fn(&Stamp) -> Vec<TimeRange>) -> Self {
+        let mut voids = HashMap::new();
+        let mut parts = Vec::new();
+        for stretch in self.0.iter().filter(|stretch| stretch.time.overlaps(time)) {
+            let void = voids
+                .entry(Arc::as_ptr(&stretch.stamp))
+                .or_insert_with(|| whole_grains::<T>(void(&stretch.stamp)));
+            parts.extend(void.gaps(stretch.time.intersect(time)).map(|time| stretch.at(time)));
+        }
+        Self(parts)
+    }
+
+    /// Gives all one value, and makes one stretch of neighbours with one stamp.
+    fn join_values(&mut self) {
+        let value = Arc::new(T::join(&self.0));
+        self.0.iter_mut().for_each(|stretch| stretch.value = value.clone());
+        self.0.dedup_by(|next, last| {
+            let is_same = last.time.end == next.time.start && Arc::ptr_eq(&last.stamp, &next.stamp);
+            if is_same {
+                last.time.end = next.time.end;
+            }
+            is_same
+        });
+    }
+}
+
+fn distinct<'a, T>(all: impl Iterator<Item = &'a Arc<T>>) -> Vec<&'a Arc<T>> {
+    let mut all = Vec::from_iter(all);
+    all.sort_unstable_by_key(|each| Arc::as_ptr(each));
+    all.dedup_by_key(|each| Arc::as_ptr(each));
+    all
 }
 
 /// What the result cache holds of one question.
@@ -79,7 +141,6 @@ struct Shared<T> {
 
 struct State<T> {
     stretches: Stretches<T>,
-    stamp: Stamp,
     /// The longest time that has been asked for. Little more is kept.
     longest_nanos: i64,
     /// How far back the last search had to go.
@@ -90,9 +151,11 @@ struct State<T> {
 
 impl<T: Timed> Weigh for Shared<T> {
     fn weight_bytes(&self) -> usize {
-        let State { stretches, stamp, .. } = &*self.state.lock();
+        let State { stretches, .. } = &*self.state.lock();
         let values: usize = stretches.values().iter().map(|value| value.weight_bytes()).sum();
-        4 * size_of::<Self>() + size_of_val(&*stretches.0) + stamp.heap_bytes() + values
+        let stamps = stretches.stamps().into_iter();
+        let stamps: usize = stamps.map(|stamp| size_of::<Stamp>() + stamp.heap_bytes()).sum();
+        4 * size_of::<Self>() + size_of_val(&*stretches.0) + stamps + values
     }
 }
 
@@ -123,8 +186,7 @@ impl<T> Drop for Claim<T> {
 }
 
 impl<'a, T: Timed> Timeline<'a, T> {
-    /// `question` is all that the results depend on, besides the tenant and the shard's keys. The
-    /// survey must cover `wanted`.
+    /// `question` is all that the results depend on, besides the tenant and the shard's keys.
     pub fn open(
         results: Arc<Results>,
         shard: &'a Shard,
@@ -137,14 +199,13 @@ impl<'a, T: Timed> Timeline<'a, T> {
         let shared = results.kept_or(key, || Shared {
             state: Mutex::new(State {
                 stretches: Stretches(Vec::new()),
-                stamp: Stamp::of(survey),
                 longest_nanos: 0,
                 reached: Timestamp::MIN,
                 claims: Vec::new(),
             }),
             bell: watch::Sender::new(()),
         });
-        let known = shared.state.lock().true_within(wanted, survey);
+        let known = shared.state.lock().stretches.true_within(wanted, survey);
         if !known.0.is_empty() {
             count_hit();
         }
@@ -189,14 +250,17 @@ impl<'a, T: Timed> Timeline<'a, T> {
             let gaps = self.gaps();
             let mut state = self.shared.state.lock();
             let had = self.known.0.len();
-            self.known.fill_from(&state.true_within(self.wanted, self.survey));
+            self.known.fill_from(&state.stretches.true_within(self.wanted, self.survey));
             if self.known.0.len() > had {
                 return None;
             }
             let mut awaited = Vec::new();
             for (time, stamp) in &state.claims {
-                if length(time.intersect(self.wanted)) >= length(*time) / MAX_AWAITED_TO_WANTED {
-                    awaited.extend(void::<T>(stamp, self.survey).gaps(*time));
+                let useful = time.intersect(self.wanted);
+                if !useful.is_empty() && length(useful) >= length(*time) / MAX_AWAITED_TO_WANTED {
+                    awaited.extend(
+                        whole_grains::<T>(stamp.void_within(useful, self.survey)).gaps(useful),
+                    );
                 }
             }
             let awaited = TimeSet::from_iter(awaited);
@@ -214,7 +278,11 @@ impl<'a, T: Timed> Timeline<'a, T> {
 
     /// Adds what was computed of a time since the survey, here and for other tasks.
     pub fn add(&mut self, time: TimeRange, value: Arc<T>) {
-        let fresh = Stretches(vec![Stretch { time, value }]);
+        let mut stamp = Stamp::of(self.survey);
+        stamp.note(&self.query.stats());
+        assert!(stamp.time().covers(time), "the survey was of other times than {time:?}");
+        let stamp = Arc::new(stamp);
+        let fresh = Stretches(vec![Stretch { time, value, stamp: stamp.clone() }]);
         self.known.fill_from(&fresh);
         {
             let mut state = self.shared.state.lock();
@@ -224,17 +292,11 @@ impl<'a, T: Timed> Timeline<'a, T> {
             let margin = (state.longest_nanos - length).saturating_add(state.longest_nanos / 8);
             let kept = T::grains(self.wanted.widened(margin));
             let mut stretches = fresh;
-            stretches.fill_from(&state.true_within(kept, self.survey));
+            stretches.fill_from(&state.stretches.renewed(kept, self.survey, &stamp));
             if stretches.values().len() > MAX_VALUES {
-                let value = Arc::new(T::join(&stretches.0));
-                let times = TimeSet::from_iter(stretches.times());
-                let joined =
-                    times.ranges().iter().map(|&time| Stretch { time, value: value.clone() });
-                stretches = Stretches(joined.collect());
+                stretches.join_values();
             }
             state.stretches = stretches;
-            state.stamp.advance(self.survey);
-            state.stamp.note(&self.query.stats());
         }
         self.results.keep(self.key, self.shared.clone());
         self.shared.bell.send_replace(());
@@ -249,19 +311,12 @@ impl<'a, T: Timed> Timeline<'a, T> {
     }
 }
 
-impl<T: Timed> State<T> {
-    fn true_within(&self, time: TimeRange, survey: &Survey) -> Stretches<T> {
-        self.stretches.cut(time, &void::<T>(&self.stamp, survey))
-    }
-}
-
 fn length(time: TimeRange) -> i64 {
     time.end.0.saturating_sub(time.start.0)
 }
 
-/// The times at which a result with this stamp may be wrong.
-fn void<T: Timed>(stamp: &Stamp, survey: &Survey) -> TimeSet {
-    stamp.changed(survey).into_iter().map(T::grains).collect()
+fn whole_grains<T: Timed>(times: Vec<TimeRange>) -> TimeSet {
+    times.into_iter().map(T::grains).collect()
 }
 
 impl Shard {
@@ -311,6 +366,7 @@ mod tests {
         changes.publish();
         let databases = vec![(DatabaseId { epoch: 0, range: 0 }, changes)];
         Survey {
+            time: TimeRange::ALL,
             floor: Timestamp::MIN,
             first_epoch: 0,
             databases,

@@ -10,7 +10,7 @@ use treering_core::{
     Error, Labels, Query, Result, Signal, TimeRange, TimeSet, Timestamp, budget::give_way, wire,
 };
 use treering_engine::{
-    Scope, Shard,
+    Shard,
     results::{Lineage, Results, Stretch, Timed, Timeline},
 };
 use treering_eval::{Grid, Groups, OverTime};
@@ -164,14 +164,8 @@ impl Samples {
     pub(super) async fn by_seconds(&self, shard: &Shard) -> Result<Option<Partials>> {
         let Some(results) = shard.databases.results() else { return Ok(None) };
         let keys = selector_keys(shard.query.tenant(), &self.range.logs.matchers);
-        let scope = Scope {
-            signal: Signal::Logs,
-            keys: shard.keys.intersect(&keys),
-            time: self.windows().time(),
-        };
-        let Some(survey) = shard.databases.changes(&shard.query, &scope).await? else {
-            return Ok(None);
-        };
+        let survey = shard.within(&keys).survey(Signal::Logs, self.windows().time()).await?;
+        let Some(survey) = survey else { return Ok(None) };
         let lineages = shard.lineages(&keys, &survey);
         let replies =
             Vec::from_iter(lineages.iter().map(|lineage| self.of_lineage(&results, lineage)));

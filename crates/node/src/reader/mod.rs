@@ -161,6 +161,7 @@ impl Reader {
             },
         );
         Ok(Survey {
+            time: scope.time,
             territories: territories.collect(),
             floor: self.cx.retained_from(&map).max(floor),
             first_epoch,

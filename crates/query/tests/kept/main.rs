@@ -41,6 +41,7 @@ struct World {
     random: StdRng,
     pods: i64,
     now_ms: i64,
+    floor_ms: i64,
     /// No record lies at or after this.
     written_until_ms: i64,
     cutovers_ms: Vec<i64>,
@@ -76,6 +77,7 @@ impl World {
             question,
             pods: if is_large { MANY_PODS } else { 12 },
             now_ms: START_MS,
+            floor_ms: 0,
             written_until_ms: START_MS,
             cutovers_ms: Vec::new(),
             step_seconds: *[15, 20, 60].choose(&mut random).unwrap(),
@@ -130,7 +132,7 @@ impl World {
             true => near_cutover + self.random.random_range(-MINUTE_MS..MINUTE_MS),
             false => self.random.random_range(START_MS - PAST_MS..self.now_ms),
         };
-        let start = start.min(self.now_ms - length_ms);
+        let start = start.min(self.now_ms - length_ms).max(self.floor_ms);
         start..start + length_ms
     }
 
@@ -193,9 +195,10 @@ impl World {
                 self.note_plain_answers().await;
             }
             89 => {
-                let floor_ms = START_MS - PAST_MS + self.random.random_range(0..6 * MINUTE_MS);
-                self.note(format!("the floor moves to {floor_ms}"));
-                self.cluster.set_floor(Timestamp::from_millis(floor_ms));
+                let into_past_ms = self.random.random_range(-3 * MINUTE_MS..6 * MINUTE_MS);
+                self.floor_ms = START_MS - PAST_MS + into_past_ms;
+                self.note(format!("the floor moves to {}", self.floor_ms));
+                self.cluster.set_floor(Timestamp::from_millis(self.floor_ms));
                 self.note_plain_answers().await;
             }
             90..92 if !self.running.is_empty() => {

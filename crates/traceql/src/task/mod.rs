@@ -36,6 +36,8 @@ use crate::syntax::Stage;
 enum Task {
     Fetch(Vec<TraceId>),
     Find(search::Find),
+    /// A stretch of a search's time, for the shard that has asked for help with it.
+    FindPage(search::Find),
     Describe(search::Describe),
     Measure(metrics::Measure),
     TagNames(tags::Names),
@@ -53,6 +55,7 @@ fn compute(shard: Shard, task: Bytes) -> BoxFuture<'static, Result<Bytes>> {
         Ok(match wire::decode(&task)? {
             Task::Fetch(ids) => wire::encode(&fetch::run(&shard, ids).await?),
             Task::Find(find) => wire::encode(&find.run(&shard).await?),
+            Task::FindPage(find) => wire::encode(&find.page(&shard).await?),
             Task::Describe(describe) => wire::encode(&describe.run(&shard).await?),
             Task::Measure(measure) => wire::encode(&measure.run(&shard).await?),
             Task::TagNames(names) => wire::encode(&names.run(&shard, Vec::new()).await?),

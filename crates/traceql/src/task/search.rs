@@ -44,7 +44,7 @@ pub struct Find {
 
 #[derive(Serialize, Deserialize)]
 pub struct Found {
-    /// The traces found, in rising order. A trace may be there for several of its spans.
+    /// The traces found, in rising order.
     ranked: Vec<Ranked>,
     /// The shard's keys, if it stopped at its share.
     cut_short: KeySet,
@@ -164,6 +164,11 @@ impl Newest {
         self.ranked.first().filter(|_| self.ranked.len() >= self.limit)
     }
 
+    fn into_page(self) -> Page<Matched> {
+        let complete_from = self.wanted().start;
+        Page { matches: self.offers.into_iter().map(Matched).collect(), complete_from }
+    }
+
     fn offer(&mut self, (time, id): Ranked) {
         if !self.wanted().contains(time) {
             return;
@@ -216,52 +221,58 @@ impl Find {
     pub async fn run_keeping(&self, shard: &Shard) -> Result<Found> {
         let limit = self.limit_in(shard);
         let search = |time| async move {
-            let task = Self { time, pipeline: self.pipeline.clone(), ..*self };
-            let newest = match shard.databases.helpers() {
-                Some(_) => task.newest_with_help(shard).await?,
-                None => task.newest(shard).await?,
-            };
-            let complete_from = newest.wanted().start;
-            Ok(Page { matches: newest.offers.into_iter().map(Matched).collect(), complete_from })
+            let task = self.within(time);
+            match shard.databases.helpers() {
+                Some(_) => task.page_with_help(shard).await,
+                None => task.page(shard).await,
+            }
         };
-        let reply = |found: Vec<&Matched>| {
-            let mut newest = Newest::new(limit);
-            found.into_iter().rev().for_each(|span| newest.offer(span.0));
-            newest.offers = newest.ranked.clone();
-            self.found(newest, shard)
-        };
+        let reply = |found: Vec<&Matched>| self.found(found.into_iter(), shard);
         shard.newest((Signal::Traces, self.time), (&self.pipeline, limit), search, reply).await
     }
 
     /// Like [`Self::run`], but other nodes may search stretches of its time.
     pub async fn run_with_help(self, shard: &Shard) -> Result<Found> {
-        Ok(self.found(self.newest_with_help(shard).await?, shard))
-    }
-
-    async fn newest_with_help(&self, shard: &Shard) -> Result<Newest> {
-        let mut newest = Newest::new(self.limit_in(shard));
-        let within = |time| {
-            wire::encode(&Task::Find(Self { time, pipeline: self.pipeline.clone(), ..*self }))
-        };
-        let take = |reply: Bytes| {
-            newest.add(wire::decode::<Found>(&reply)?.ranked)?;
-            Ok(newest.threshold().is_some())
-        };
-        shard.search((self.time, true), compute, within, take).await?;
-        Ok(newest)
-    }
-
-    fn found(&self, newest: Newest, shard: &Shard) -> Found {
-        let is_cut_short = newest.limit < self.limit && newest.threshold().is_some();
-        let cut_short = if is_cut_short { shard.keys.clone() } else { KeySet::default() };
-        Found { ranked: newest.offers.into_iter().collect(), cut_short }
+        Ok(self.found(self.page_with_help(shard).await?.matches.iter(), shard))
     }
 
     pub async fn run(self, shard: &Shard) -> Result<Found> {
-        Ok(self.found(self.newest(shard).await?, shard))
+        Ok(self.found(self.page(shard).await?.matches.iter(), shard))
     }
 
-    async fn newest(&self, shard: &Shard) -> Result<Newest> {
+    fn within(&self, time: TimeRange) -> Self {
+        Self { time, pipeline: self.pipeline.clone(), ..*self }
+    }
+
+    /// The reply, from some matches that rise.
+    fn found<'a>(
+        &self,
+        matches: impl DoubleEndedIterator<Item = &'a Matched>,
+        shard: &Shard,
+    ) -> Found {
+        let mut newest = Newest::new(self.limit_in(shard));
+        matches.rev().for_each(|span| newest.offer(span.0));
+        let is_cut_short = newest.limit < self.limit && newest.threshold().is_some();
+        let cut_short = if is_cut_short { shard.keys.clone() } else { KeySet::default() };
+        Found { ranked: newest.ranked.into_iter().collect(), cut_short }
+    }
+
+    async fn page_with_help(&self, shard: &Shard) -> Result<Page<Matched>> {
+        let mut newest = Newest::new(self.limit_in(shard));
+        let mut complete_from = Timestamp::MIN;
+        let within = |time| wire::encode(&Task::FindPage(self.within(time)));
+        let take = |reply: Bytes| {
+            let piece: Page<Matched> = wire::decode(&reply)?;
+            complete_from = complete_from.max(piece.complete_from);
+            piece.matches.into_iter().for_each(|span| newest.offer(span.0));
+            Ok(newest.threshold().is_some())
+        };
+        shard.search((self.time, true), compute, within, take).await?;
+        let page = newest.into_page();
+        Ok(Page { complete_from: page.complete_from.max(complete_from), ..page })
+    }
+
+    pub async fn page(&self, shard: &Shard) -> Result<Page<Matched>> {
         let limit = self.limit_in(shard);
         let program = Program::matching(&self.pipeline)?;
         // A kept result may be cut at any time, so it needs a trace's older matches too.
@@ -278,13 +289,13 @@ impl Find {
         };
         let mut newest = Newest::new(limit);
         scan(shard, program, self.time, digest, &mut newest).await?;
-        Ok(newest)
+        Ok(newest.into_page())
     }
 }
 
 /// A matching span's start and trace.
-#[derive(Clone)]
-struct Matched(Ranked);
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Matched(Ranked);
 
 impl Weigh for Matched {
     fn weight_bytes(&self) -> usize {

@@ -186,7 +186,7 @@ impl Ask<'_> {
     async fn after_past(&self, entry: &Arc<Entry>) -> Result<Option<HotPart>> {
         let selector @ &Selector { time, .. } = self.selector;
         let until = *entry.copied_until.lock();
-        let Some(mut past) = Past::survey(selector, until).await? else { return Ok(None) };
+        let Some(survey) = past::survey(selector, until).await? else { return Ok(None) };
         let snapshots_from = async |start| {
             Selector { time: TimeRange::new(start, time.end), ..selector.clone() }
                 .snapshots(Detail::All)
@@ -196,7 +196,7 @@ impl Ask<'_> {
         let Some(mut held) = entry.hold().await else { return Ok(None) };
         let is_kept = match &mut *held {
             Some((view, Some(read))) if view.covers(&snapshots, time) => {
-                read.catch_up(&past, selector, view).await
+                read.catch_up(&survey, selector, view).await
             }
             _ => Ok(false),
         };
@@ -206,14 +206,14 @@ impl Ask<'_> {
             if !entry.asks.is_nearly_hot() {
                 return Ok(None);
             }
-            snapshots = snapshots_from(past.time.start).await?;
-            past.note_read(&snapshots);
+            snapshots = snapshots_from(survey.time.start).await?;
         }
         let is_elsewhere =
             |snapshot: &Snapshot| snapshot.bounds.time.end > until && has_copy(snapshot);
         if has_erasures(&snapshots) || snapshots.iter().any(is_elsewhere) {
             return Ok(None);
         }
+        let past = Past::new(&survey, &snapshots);
         Ok(self
             .read(entry, held, (&snapshots, Some(past)), Millis::within(time), entry.asks.is_hot())
             .await)
@@ -266,7 +266,7 @@ impl Ask<'_> {
         let most_bytes = cache.largest_entry_bytes().min(query.limits().memory_bytes / 2) as usize;
         let (done, built) = oneshot::channel();
         let build = async move {
-            let from = past.as_ref().map_or(Timestamp::MIN, |past| past.time.end);
+            let from = past.as_ref().map_or(Timestamp::MIN, |past| past.until);
             let build = View::build(&selector, (&snapshots, from), labels.as_deref(), most_bytes);
             let view = selector.shard.query.until_deadline(build).await.ok().and_then(Result::ok);
             count_build("view", selector.shard.query.used_by_now());

@@ -16,7 +16,7 @@ use itertools::Itertools;
 use tokio::sync::{Mutex, OwnedMutexGuard};
 use treering_core::{Result, Signal, Survey};
 use treering_engine::{
-    Scope, Shard,
+    Shard,
     results::{Known, Results, Stepped, count_build, count_hit},
 };
 use treering_eval::{Grid, Move};
@@ -69,12 +69,6 @@ pub struct Reading<'a> {
     pub by_second: Columns,
 }
 
-/// The writes that a task must see, and how far around its time they were looked for.
-struct Surveyed {
-    survey: Survey,
-    margin_nanos: i64,
-}
-
 impl Reading<'_> {
     /// The task's aggregate, or `None` if its seconds cannot be kept.
     ///
@@ -84,9 +78,7 @@ impl Reading<'_> {
         let ends = self.task.ends();
         let mut numbers =
             ends.start / SECOND_MS / BLOCK_SECONDS..ends.end() / SECOND_MS / BLOCK_SECONDS + 1;
-        let Some(surveyed) = self.survey(numbers.start * BLOCK_SECONDS).await? else {
-            return Ok(None);
-        };
+        let Some(mut survey) = self.survey().await? else { return Ok(None) };
         let is_pass = self.shape.take_pass();
         let mut sums = self.task.reduce.clone();
         let mut round_blocks = FIRST_ROUND_BLOCKS;
@@ -94,7 +86,7 @@ impl Reading<'_> {
         while !numbers.is_empty() {
             let mut round = Vec::new();
             for number in numbers.by_ref().rev().take(round_blocks) {
-                round.push(self.hold(number, &surveyed).await);
+                round.push(self.hold(number, &mut survey).await?);
             }
             round.reverse();
             let is_filled = |held: &Held| held.seconds.filled_from <= self.first_second(held);
@@ -120,32 +112,26 @@ impl Reading<'_> {
         Ok(Some(sums))
     }
 
-    /// The first second of a block that a graph of this length could ask for now, in any phase.
-    fn first_second(&self, held: &Held) -> i64 {
+    /// The seconds that a graph of this length could ask for now, in any phase. Before a cutover, they end with it.
+    fn seconds(&self) -> Range<i64> {
         let ends = self.task.ends();
         let first_ms = ends.start - ends.start % ends.step;
-        held.seconds.known.steps().start.max(first_ms / SECOND_MS)
+        first_ms / SECOND_MS..(ends.end() / ends.step + 1) * ends.step / SECOND_MS
     }
 
-    /// The second after the last that such a graph could ask for. Before a cutover, that is the cutover.
-    fn end_second(&self) -> i64 {
-        let ends = self.task.ends();
-        (ends.end() / ends.step + 1) * ends.step / SECOND_MS
+    /// The first of those in a block.
+    fn first_second(&self, held: &Held) -> i64 {
+        held.seconds.known.steps().start.max(self.seconds().start)
     }
 
-    async fn survey(&self, first_second: i64) -> Result<Option<Surveyed>> {
-        let Shard { query, keys, databases } = self.shard;
-        let margin_nanos = self.shape.margin_nanos(0);
-        // Later seconds may lie in an epoch that the task has no need to ask.
-        let last_second = self.task.ends().end() / SECOND_MS;
-        let time = self.by_second.at(first_second..last_second + 1).time().widened(margin_nanos);
-        let scope = Scope { signal: Signal::Metrics, keys: keys.clone(), time };
-        let survey = databases.changes(query, &scope).await?;
-        Ok(survey.map(|survey| Surveyed { survey, margin_nanos }))
+    /// Of all the seconds that it may use or compute.
+    async fn survey(&self) -> Result<Option<Survey>> {
+        let time = self.by_second.at(self.seconds()).time().widened(self.shape.margin_nanos(0));
+        self.shard.survey(Signal::Metrics, time).await
     }
 
     /// Waits for a block, and forgets the seconds of it that have changed.
-    async fn hold(&self, number: i64, surveyed: &Surveyed) -> Held {
+    async fn hold(&self, number: i64, survey: &mut Survey) -> Result<Held> {
         let first = number * BLOCK_SECONDS;
         let key = self.key ^ number as u128;
         let block = self.results.kept_or(key, || {
@@ -157,14 +143,16 @@ impl Reading<'_> {
             Block { seconds: Arc::new(seconds.into()), bytes: 0.into() }
         });
         let mut seconds = block.seconds.clone().lock_owned().await;
+        let known = &mut seconds.known;
+        let wanted = self.seconds();
+        let used = first.max(wanted.start)..known.steps().end.min(wanted.end);
         // Another task may have found HA pairs since the survey, whose seconds look further than it did.
-        let is_wide_enough = seconds.known.margin_nanos <= surveyed.margin_nanos;
-        seconds.known.update(
-            Some(&surveyed.survey).filter(|_| is_wide_enough),
-            self.by_second.at(first..first + 1).time(),
-            self.by_second.step_nanos(),
-        );
-        Held { key, block, seconds }
+        if !survey.time.covers(known.time_to_survey(&self.by_second.at(used.clone()))) {
+            self.shape.margin_nanos(known.margin_nanos);
+            *survey = self.survey().await?.expect("it has given a survey");
+        }
+        known.update(survey, &self.by_second, &used);
+        Ok(Held { key, block, seconds })
     }
 
     /// Computes the task's steps that some rising blocks lack, or `every_second` that they lack in its
@@ -172,7 +160,7 @@ impl Reading<'_> {
     async fn complete(&self, round: &mut [Held], every_second: bool) -> Result<bool> {
         let task = if every_second { &self.by_second } else { self.task };
         let wanted = match every_second {
-            true => grid_of(self.first_second(&round[0])..self.end_second()),
+            true => grid_of(self.first_second(&round[0])..self.seconds().end),
             false => task.ends(),
         };
         let unknown = round.iter().flat_map(|held| {
