@@ -4,6 +4,10 @@
 //! an object that the namespace chooses, and so puts the namespace's files in order. Any node that
 //! finds an intent carries it out, with the times of the first write. So a file is stored whole or not
 //! at all, and its rules begin just where those that they replace end.
+//!
+//! A lone group is written straight to its own object, and counts as coming after any file that it
+//! races with. A team may not replace every group that such a file has, so its lone groups are put in
+//! order with the files.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -62,16 +66,16 @@ pub struct Decided(Vec<Decision>);
 
 #[derive(Clone, Serialize, Deserialize)]
 struct Decision {
-    /// The id of the request's group or namespace.
+    /// The id of the request's group, or one of [`Request::ids`].
     id: u64,
     nonce: u64,
     at_ms: i64,
 }
 
 impl Decided {
-    fn note(&mut self, key: &GroupKey, &Intent { nonce, now_ms, .. }: &Intent) {
+    fn note(&mut self, id: u64, &Intent { nonce, now_ms, .. }: &Intent) {
         self.0.retain(|decision| now_ms <= decision.at_ms + DECIDED_FOR_MS);
-        self.0.push(Decision { id: key.id(), nonce, at_ms: now_ms });
+        self.0.push(Decision { id, nonce, at_ms: now_ms });
     }
 
     /// A write whose reply was lost must not be made again over a later one.
@@ -79,8 +83,7 @@ impl Decided {
         self.0.iter().any(|decision| decision.nonce == nonce)
     }
 
-    fn last_of(&self, key: &GroupKey) -> Option<u64> {
-        let id = key.id();
+    fn last_of(&self, id: u64) -> Option<u64> {
         Some(self.0.iter().rfind(|decision| decision.id == id)?.nonce)
     }
 }
@@ -94,6 +97,38 @@ pub struct Editor<'a> {
     pub now_ms: &'a (dyn Fn() -> i64 + Sync),
 }
 
+/// What is decided in a namespace's object.
+#[derive(Clone, Copy)]
+enum Request<'a> {
+    Several { namespace: &'a GroupKey, upload: &'a Upload },
+    Lone { key: &'a GroupKey, group: Option<&'a Group> },
+}
+
+impl Request<'_> {
+    fn namespace(self) -> GroupKey {
+        let (Self::Several { namespace: key, .. } | Self::Lone { key, .. }) = self;
+        key.beside("")
+    }
+
+    fn may_change(self, other: &GroupKey) -> bool {
+        match self {
+            Self::Several { namespace, .. } => other.is_beside(namespace),
+            Self::Lone { key, .. } => other == key,
+        }
+    }
+
+    /// The ids under which its decision is noted, and those of the decisions that it must have seen.
+    /// Lone groups of different names do not wait for each other.
+    fn ids(self) -> (Vec<u64>, [u64; 2]) {
+        let files = self.namespace().id();
+        let lone_groups = !files;
+        match self {
+            Self::Several { .. } => (vec![files], [files, lone_groups]),
+            Self::Lone { key, .. } => (vec![key.id(), lone_groups], [files, key.id()]),
+        }
+    }
+}
+
 impl Catalog {
     /// Stores or deletes one group.
     pub async fn change(
@@ -102,6 +137,9 @@ impl Catalog {
         group: Option<&Group>,
         editor: Editor<'_>,
     ) -> Result<()> {
+        if !editor.confinement.is_none() {
+            return self.change_in_order(Request::Lone { key, group }, editor).await;
+        }
         let shard = shard_of(key);
         let nonce = rand::random();
         let refusal = OnceLock::new();
@@ -112,7 +150,7 @@ impl Catalog {
             let planned = self.plan(nonce, vec![(key.clone(), group.cloned())], editor);
             let intent = planned.map_err(|error| refusal.set(error)).ok()?;
             intent.apply(shard, &mut next.groups);
-            next.decided.note(key, &intent);
+            next.decided.note(key.id(), &intent);
             Some(())
         };
         patiently(self.keep_swapping(shard, edit)).await.and(self.touch().await)?;
@@ -126,55 +164,56 @@ impl Catalog {
         upload: &Upload,
         editor: Editor<'_>,
     ) -> Result<()> {
+        self.change_in_order(Request::Several { namespace, upload }, editor).await
+    }
+
+    async fn change_in_order(&self, request: Request<'_>, editor: Editor<'_>) -> Result<()> {
         let write = async {
-            match patiently(self.decide(namespace, upload, editor)).await? {
-                Some(intent) => self.carry_out(&intent, shard_of(namespace)).await,
-                None => self.finish_changes(|key| key.is_beside(namespace)).await,
+            match patiently(self.decide(request, editor)).await? {
+                Some(intent) => self.carry_out(&intent, shard_of(&request.namespace())).await,
+                None => self.finish_changes(|key| request.may_change(key)).await,
             }
         };
         write.await.and(self.touch().await)
     }
 
-    /// Makes a file's first write, once the namespace's last file is stored whole and this node has read it.
-    /// Returns `None` if it finds that an attempt with no reply has made it.
+    /// Makes a request's first write, once the earlier ones for its groups are stored whole and this node
+    /// has read them. Returns `None` if it finds that an attempt with no reply has made it.
     async fn decide(
         &self,
-        namespace: &GroupKey,
-        upload: &Upload,
+        request: Request<'_>,
         editor: Editor<'_>,
     ) -> Result<Option<Arc<Intent>>> {
-        let home = shard_of(namespace);
+        let home = shard_of(&request.namespace());
         let nonce = rand::random();
-        let last_file = |shard: &Shard| {
-            let nonce = shard.decided.last_of(namespace)?;
-            Some((nonce, shard.intents.iter().any(|intent| intent.nonce == nonce)))
+        let (noted_ids, awaited_ids) = request.ids();
+        // `None` while one of them is not stored whole.
+        let last_earlier = |shard: &Shard| {
+            let is_earlier =
+                |intent: &Arc<Intent>| intent.changes_any(|key| request.may_change(key));
+            let last = awaited_ids.map(|id| shard.decided.last_of(id));
+            (!shard.intents.iter().any(is_earlier)).then_some(last)
         };
         while !self.shard(home).decided.has(nonce) {
-            let last = last_file(&self.shard(home));
-            self.refresh().await?;
-            self.finish_changes(|key| key.is_beside(namespace)).await?;
+            let last = last_earlier(&self.shard(home));
+            match request {
+                Request::Several { .. } => self.refresh().await?,
+                Request::Lone { key, .. } => self.refresh_one(shard_of(key)).await?,
+            }
+            self.finish_changes(|key| request.may_change(key)).await?;
             let refusal = OnceLock::new();
             let edit = |next: &mut Shard| {
-                if last_file(next) != last || matches!(last, Some((_, true))) {
+                if last.is_none() || last_earlier(next) != last {
                     return None;
                 }
-                let old = self.groups(|stored| upload.is_file && stored.key.is_beside(namespace));
-                let mut changes =
-                    BTreeMap::from_iter(old.iter().map(|stored| (stored.key.clone(), None)));
-                changes.extend(
-                    upload
-                        .groups
-                        .iter()
-                        .map(|group| (namespace.beside(&group.name), Some(group.clone()))),
-                );
-                let planned = self.plan(nonce, changes.into_iter().collect(), editor);
+                let planned = self.plan(nonce, self.changes_of(request), editor);
                 let intent = Arc::new(planned.map_err(|error| refusal.set(error)).ok()?);
                 intent.apply(home, &mut next.groups);
                 let others = intent.by_shard.iter().filter(|entry| *entry.0 != home);
                 if others.flat_map(|entry| entry.1).any(|change| self.is_altered_by(change)) {
                     next.intents.push(intent.clone());
                 }
-                next.decided.note(namespace, &intent);
+                noted_ids.iter().for_each(|&id| next.decided.note(id, &intent));
                 Some(intent)
             };
             if let Some(intent) = self.keep_swapping(home, edit).await? {
@@ -183,6 +222,19 @@ impl Catalog {
             refusal.into_inner().map_or(Ok(()), Err)?;
         }
         Ok(None)
+    }
+
+    fn changes_of(&self, request: Request<'_>) -> Vec<(GroupKey, Option<Group>)> {
+        let (namespace, upload) = match request {
+            Request::Several { namespace, upload } => (namespace, upload),
+            Request::Lone { key, group } => return vec![(key.clone(), group.cloned())],
+        };
+        let old = self.groups(|stored| upload.is_file && stored.key.is_beside(namespace));
+        let mut changes = BTreeMap::from_iter(old.iter().map(|stored| (stored.key.clone(), None)));
+        let new =
+            upload.groups.iter().map(|group| (namespace.beside(&group.name), Some(group.clone())));
+        changes.extend(new);
+        changes.into_iter().collect()
     }
 
     /// Dates some changes to this node's copy. Each attempt does so anew, since it may follow a pause,
@@ -248,7 +300,7 @@ impl Catalog {
         let mut outcome = Ok(());
         for (home, shard) in shards.iter().enumerate() {
             for intent in &shard.intents {
-                if intent.by_shard.values().flatten().any(|change| is_meant(&change.key)) {
+                if intent.changes_any(&is_meant) {
                     outcome = outcome.and(match self.carry_out(intent, home).await {
                         Ok(()) => self.touch().await,
                         failure => failure,
@@ -331,6 +383,10 @@ impl Catalog {
 impl Intent {
     pub fn shards(&self) -> impl Iterator<Item = usize> {
         self.by_shard.keys().copied()
+    }
+
+    fn changes_any(&self, is_meant: impl Fn(&GroupKey) -> bool) -> bool {
+        self.by_shard.values().flatten().any(|change| is_meant(&change.key))
     }
 
     pub fn apply(&self, shard: usize, groups: &mut Groups) {

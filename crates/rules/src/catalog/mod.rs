@@ -302,8 +302,7 @@ impl Catalog {
                 _ => false,
             };
             if !is_current || listed.is_none() || self.known.lock().unconfirmed.contains(&shard) {
-                let _turn = self.turns[shard].lock().await;
-                patiently(self.reload(shard)).await?;
+                self.refresh_one(shard).await?;
             }
             self.known.lock().confirm(shard);
             if found.is_some() && mark.is_none() {
@@ -313,6 +312,11 @@ impl Catalog {
         });
         let failures = join_all(reloads).await.into_iter().filter_map(Result::err);
         failures.min_by_key(|error| matches!(error, Error::Corrupt(_))).map_or(Ok(()), Err)
+    }
+
+    async fn refresh_one(&self, shard: usize) -> Result<()> {
+        let _turn = self.turns[shard].lock().await;
+        patiently(self.reload(shard)).await
     }
 
     /// If it fails, the next listing shows that.
