@@ -58,15 +58,16 @@ impl Exemplar {
 
     /// The stream matchers that find the exemplars of a series selector.
     pub fn matchers(selector: &[Matcher]) -> Result<Vec<Matcher>> {
-        let on_stream = |matcher: &Matcher| {
-            let name = match matcher.name() {
-                METRIC_NAME => SERVICE_NAME,
-                SERVICE_NAME => OWN_SERVICE,
-                other => other,
-            };
-            Matcher::new(name, matcher.op(), matcher.value())
+        selector.iter().map(Self::on_stream).collect()
+    }
+
+    pub(crate) fn on_stream(matcher: &Matcher) -> Result<Matcher> {
+        let name = match matcher.name() {
+            METRIC_NAME => SERVICE_NAME,
+            SERVICE_NAME => OWN_SERVICE,
+            other => other,
         };
-        selector.iter().map(on_stream).collect()
+        Matcher::new(name, matcher.op(), matcher.value())
     }
 }
 

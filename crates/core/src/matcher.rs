@@ -74,7 +74,7 @@ pub(crate) type Parts = (String, MatchOp, String);
 impl Matcher {
     /// A regular expression must match the whole value, and its `.` matches newlines.
     pub fn new(name: impl Into<String>, op: MatchOp, value: impl Into<String>) -> Result<Self> {
-        Self::stored((name.into(), op, value.into())).compile()
+        Self::uncompiled(name, op, value).compile()
     }
 
     /// One that has been compiled before, and takes no more memory than its text until it is
@@ -83,7 +83,13 @@ impl Matcher {
         Self { test: Test::of(op, &value), name, op, value }
     }
 
-    fn compile(mut self) -> Result<Self> {
+    /// One whose pattern is not yet known to be valid, so that it can be counted first. Only
+    /// [`crate::Selectors`] may be given it, since trying a faulty one panics.
+    pub fn uncompiled(name: impl Into<String>, op: MatchOp, value: impl Into<String>) -> Self {
+        Self::stored((name.into(), op, value.into()))
+    }
+
+    pub(crate) fn compile(mut self) -> Result<Self> {
         if self.is_deferred() {
             self.test = Test::Regex(re2::compile_test(&self.value)?);
         }
@@ -133,7 +139,7 @@ impl Matcher {
             Test::Regex(regex) => regex.is_match(value),
             Test::Deferred => return self.compiled().matches(value),
         };
-        found == matches!(self.op, MatchOp::Equal | MatchOp::Regex)
+        found == self.is_positive()
     }
 
     /// See [`Regex::is_match_checked`].
@@ -155,14 +161,72 @@ impl Matcher {
         }
     }
 
+    /// The only values that pass, if they can be listed.
+    pub fn allowed_values(&self) -> Option<Vec<&str>> {
+        self.is_positive().then(|| self.literals())?
+    }
+
+    fn is_positive(&self) -> bool {
+        matches!(self.op, MatchOp::Equal | MatchOp::Regex)
+    }
+
+    /// Whether all that passes it passes `other`. It may fail to see that of two different patterns.
+    pub fn implies(&self, other: &Self) -> bool {
+        let all_pass = |values: Vec<&str>| values.iter().all(|value| other.matches(value));
+        self.name == other.name && (self == other || self.allowed_values().is_some_and(all_pass))
+    }
+
+    /// Whether nothing passes both. Two patterns are told apart by how their texts begin.
+    pub fn excludes(&self, other: &Self) -> bool {
+        if self.name != other.name {
+            return false;
+        }
+        for (listing, testing) in [(self, other), (other, self)] {
+            if let Some(values) = listing.allowed_values() {
+                return !values.iter().any(|value| testing.matches(value));
+            }
+        }
+        match (self.op, other.op) {
+            (MatchOp::Regex, MatchOp::Regex) => {
+                let Some((ours, theirs)) = self.prefixes().zip(other.prefixes()) else {
+                    return false;
+                };
+                !ours.iter().any(|a| theirs.iter().any(|b| a.starts_with(b) || b.starts_with(a)))
+            }
+            (MatchOp::Regex, MatchOp::NotRegex) | (MatchOp::NotRegex, MatchOp::Regex) => {
+                self.value == other.value
+            }
+            _ => false,
+        }
+    }
+
+    /// See [`Regex::prefixes`].
+    fn prefixes(&self) -> Option<Vec<Vec<u8>>> {
+        match &self.test {
+            Test::Prefix(prefix) => Some(vec![prefix.clone().into()]),
+            Test::Regex(regex) => regex.prefixes().map(<[_]>::to_vec),
+            Test::Deferred => self.compiled().prefixes(),
+            _ => None,
+        }
+    }
+
+    /// About the length of its text.
+    pub(crate) fn text_bytes(&self) -> usize {
+        self.name.len() + self.value.len() + r#"="","#.len()
+    }
+
     /// See [`Regex::width`].
     pub fn width(&self) -> usize {
         if let Test::Regex(regex) = &self.test { regex.width() } else { 1 }
     }
 
-    /// Counts its pattern, if that had to be compiled.
+    /// Counts its pattern, if that needs a regex.
     pub fn count_in(&self, tally: &mut re2::Tally) -> Result<(), String> {
-        if matches!(self.test, Test::Regex(_)) { tally.add(&self.value) } else { Ok(()) }
+        if matches!(self.test, Test::Regex(_) | Test::Deferred) {
+            tally.add(&self.value)
+        } else {
+            Ok(())
+        }
     }
 }
 
@@ -212,6 +276,28 @@ impl fmt::Display for Matcher {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn matchers_exclude_each_other_only_if_no_value_passes_both() {
+        let patterns =
+            ["", "a", "a|b", "a.*", "ab?", "b.+", ".+", "(a|b)-.*", "c-[ab]", "(?i)A", "a*b"];
+        let ops = [MatchOp::Equal, MatchOp::NotEqual, MatchOp::Regex, MatchOp::NotRegex];
+        let all = patterns.map(|pattern| ops.map(|op| Matcher::uncompiled("x", op, pattern)));
+        let values = ["", "a", "b", "ab", "A", "a-", "b-", "bb", "c-a", "aab"];
+        for first in all.as_flattened() {
+            for second in all.as_flattened().iter().filter(|second| first.excludes(second)) {
+                let passes = |value: &&str| first.matches(value) && second.matches(value);
+                assert_eq!(
+                    values.into_iter().chain(patterns).find(passes),
+                    None,
+                    "{first} {second}"
+                );
+            }
+        }
+        let pattern = |text| Matcher::uncompiled("x", MatchOp::Regex, text);
+        assert!(pattern("(a|b)-.*").excludes(&pattern("c-[ab]")));
+        assert!(pattern("a.*").excludes(&pattern("b.+")));
+    }
 
     #[test]
     fn every_short_pattern_matches_as_its_regex_does() {

@@ -15,8 +15,8 @@ use serde::{Deserialize, Serialize};
 use treering_budget::{Account, Rank, Task, Topic};
 
 use crate::{
-    Confinement, DatabaseId, Error, KeyScheme, KeySet, Labels, Matcher, Result, Selectors,
-    TENANT_LABEL, Tenant, Timestamp,
+    Confinement, DatabaseId, Error, KeyScheme, KeySet, Labels, Matcher, Result, TENANT_LABEL,
+    Tenant, Timestamp,
 };
 
 const DISPLACED: &str = "original_";
@@ -319,8 +319,11 @@ impl Query {
     #[must_use]
     pub fn confined_by(&self, matchers: &mut Vec<Matcher>) -> Self {
         let visible = self.confinement.visible(&self.tenant);
-        let Some([only]) = visible.as_deref().map(Selectors::each) else { return self.clone() };
-        matchers.extend_from_slice(only);
+        let Some(visible) = visible.filter(|visible| visible.lists().all(|list| list.len() == 1))
+        else {
+            return self.clone();
+        };
+        matchers.extend(visible.lists().flatten().flatten().cloned());
         self.confined(Confinement::default())
     }
 

@@ -103,6 +103,12 @@ fn may_give(expr: &Expr, name: &str) -> bool {
     }
 }
 
+/// A selector for [`treering_core::Selectors::new`], which counts its patterns before it compiles them.
+pub fn uncompiled_selector(text: &str) -> Result<Vec<Matcher>> {
+    syntax::parse_uncompiled_selector(text, &QueryLimits::default())
+        .map_err(|error| Error::Invalid(error.to_string()))
+}
+
 /// The matchers of a series selector.
 pub fn selector(text: &str, limits: &QueryLimits) -> Result<Vec<Matcher>> {
     syntax::parse_selector(text, limits).map_err(|error| Error::Invalid(error.to_string()))

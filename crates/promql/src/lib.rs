@@ -22,6 +22,7 @@ pub use engine::{Answer, Data, Points, evaluate};
 pub use histogram::Histogram;
 pub use inspect::{
     MayHave, labels_given, may_select, metrics_read, selector, selectors, subquery_steps_ms,
+    uncompiled_selector,
 };
 pub use replica_list::hide as hide_replica_lists;
 pub use scan::{

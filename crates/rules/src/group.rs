@@ -12,6 +12,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{
     rule::Rule,
+    team::GroupSelectors,
     text::{Texts, nullable, shared},
 };
 
@@ -72,8 +73,8 @@ pub struct Group {
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     source_tenants: Vec<String>,
     /// If there are any, its rules read and give only what matches one: see [`crate::team`].
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub selectors: Vec<String>,
+    #[serde(default, skip_serializing_if = "GroupSelectors::is_empty")]
+    pub selectors: GroupSelectors,
     /// Thanos's. No answer here is ever partial.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     partial_response_strategy: Option<String>,
@@ -175,7 +176,9 @@ impl Group {
     pub fn fingerprint(&self, rule: &Definition) -> u64 {
         let parts = (&rule.record, &rule.alert, &rule.labels, &rule.expr, &self.labels);
         let text = serde_json::to_string(&parts).expect("strings are JSON");
-        xxh3_64((text + &self.source_tenants.join("|") + &self.selectors.concat()).as_bytes())
+        xxh3_64(
+            (text + &self.source_tenants.join("|") + &self.selectors.texts().concat()).as_bytes(),
+        )
     }
 
     /// Tells apart all that decides a recording rule's samples and their times. Part of the storage format.
@@ -294,22 +297,26 @@ impl Group {
                 + periods([&rule.hold, &rule.keep_firing_for])
         };
         let settings = periods([&self.interval, &self.query_offset])
-            + self.source_tenants.iter().chain(&self.selectors).map(String::len).sum::<usize>()
+            + self.source_tenants.iter().map(String::len).sum::<usize>()
+            + self.selectors.bytes()
             + self.partial_response_strategy.as_ref().map_or(0, String::len);
         let labels = self.labels.bytes() * self.rules.len().max(1);
         settings + labels + self.rules.iter().map(rule_bytes).sum::<usize>()
     }
 
-    pub fn check(&self, language: Language) -> Result<(), String> {
+    /// Checks all but its rules.
+    pub fn check_settings(&self) -> Result<(), String> {
         check_name(&self.name)?;
         if self.interval_ms() < MIN_INTERVAL_MS {
             return Err("the least interval is 1s".into());
         }
-        self.visible().map_err(|error| format!("selectors: {error}"))?;
-        (1..).zip(&self.rules).try_for_each(|(number, rule)| {
-            let compiled = Rule::new(language, self, rule).map(drop);
-            compiled.map_err(|cause| format!("rule {number} ({:?}): {cause}", rule.name()))
-        })
+        self.visible().map(drop).map_err(|error| error.to_string())
+    }
+
+    pub fn check_rule(&self, language: Language, place: usize) -> Result<(), String> {
+        let rule = &self.rules[place];
+        let compiled = Rule::new(language, self, rule).map(drop);
+        compiled.map_err(|cause| format!("rule {} ({:?}): {cause}", place + 1, rule.name()))
     }
 }
 

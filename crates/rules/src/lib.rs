@@ -31,6 +31,7 @@ mod unseen;
 mod upload;
 mod watermark;
 mod yaml;
+mod yields;
 
 use std::sync::{
     Arc,
@@ -91,6 +92,12 @@ pub struct Author {
     /// Stands for this request's very password or token, and is never stored.
     pub presented: String,
 }
+
+/// Among the extensions of a request that stores rules, it tells why they may not read some tenants.
+#[derive(Clone)]
+pub struct SourceCheck(pub Arc<CheckSources>);
+
+type CheckSources = dyn Fn(&Tenant) -> Result<(), String> + Send + Sync;
 
 pub struct Config {
     pub host: Arc<dyn Host>,
@@ -198,7 +205,9 @@ impl Ruler {
 /// Checks a rule file as a node would, and returns the namespace that it states.
 pub fn check_file(text: &str, is_logql: bool) -> Result<Option<String>> {
     let language = if is_logql { group::Language::Logql } else { group::Language::Promql };
-    Ok(upload::Upload::parse(text, language)?.namespace)
+    let upload = upload::Upload::parse(text)?;
+    upload.parts().into_iter().try_for_each(|part| upload.check(language, part))?;
+    Ok(upload.namespace)
 }
 
 fn rfc3339(millis: i64) -> String {

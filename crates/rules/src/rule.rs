@@ -21,7 +21,9 @@ use crate::{
     alerts::NAME_LABEL,
     group::{Definition, Group, Language, millis},
     span_metrics::SpanMetrics,
+    team::GroupSelectors,
     text::Texts,
+    yields::Yield,
 };
 
 /// Whatever its group's limit. Each alert is in every checkpoint.
@@ -38,11 +40,12 @@ pub struct Rule {
     pub language: Language,
     /// Present if it is an alerting rule.
     pub alerting: Option<Alerting>,
-    reads: Option<Vec<String>>,
+    metrics_read: Option<Vec<String>>,
     labels_given: OnceLock<MayHave>,
     span_metrics: SpanMetrics,
     sources: Option<Tenant>,
-    /// What it may read and give.
+    pub group_selectors: GroupSelectors,
+    /// What those let it read and give, uncompiled.
     pub visible: Selectors,
     /// A template's `query` may read anything.
     pub may_query: bool,
@@ -84,13 +87,13 @@ impl Rule {
             return Err("`record` is a metric's name, and its labels go in `labels`".into());
         }
         let limits = &QueryLimits::default();
-        let reads = match language {
+        let metrics_read = match language {
             Language::Promql => treering_promql::metrics_read(&rule.expr, limits),
             Language::Logql => {
                 treering_logql::check_metric_query(&rule.expr, limits).map(|()| Some(Vec::new()))
             }
         };
-        let reads = reads.map_err(|error| format!("in {language:?}, {error}"))?;
+        let metrics_read = metrics_read.map_err(|error| format!("in {language:?}, {error}"))?;
         let labels = [group.labels.clone(), rule.labels.clone()];
         let mut may_query = false;
         for (name, text) in merged(&labels).into_iter().chain(rule.annotations.iter()) {
@@ -115,11 +118,12 @@ impl Rule {
             expr: rule.expr.clone(),
             language,
             alerting: is_alerting.then_some(Alerting { hold_ms, keep_firing_ms }),
-            reads,
+            metrics_read,
             labels_given: OnceLock::new(),
             span_metrics,
             sources: group.sources().map_err(|error| format!("source_tenants: {error}"))?,
-            visible: group.visible().map_err(|error| format!("selectors: {error}"))?,
+            visible: group.visible().map_err(|error| error.to_string())?,
+            group_selectors: group.selectors.clone(),
             may_query,
             labels,
             annotations: rule.annotations.clone(),
@@ -129,20 +133,11 @@ impl Rule {
 
     /// The metrics that its expression reads, or `None` if that may be any.
     pub fn metrics_read(&self) -> Option<&[String]> {
-        self.reads.as_deref()
+        self.metrics_read.as_deref()
     }
 
     pub fn names_span_metrics(&self) -> bool {
         !self.span_metrics.is_empty()
-    }
-
-    /// The query by which it reads its input.
-    pub fn reading(&self, query: &Query) -> Query {
-        let query = (self.sources.clone())
-            .map_or_else(|| query.clone(), |sources| query.reading(sources, false));
-        query.confined(
-            query.tenant().members().map(|tenant| (tenant, self.visible.clone())).collect(),
-        )
     }
 
     /// The tenants that it reads, given its group's.
@@ -162,18 +157,22 @@ impl Rule {
         verdict.map_err(|cause| Error::Invalid(format!("source_tenants: {cause}")))
     }
 
+    /// Rules out most other rules quickly. Only [`Self::reads`] tells of the rest.
     pub fn may_read(&self, metric: &str) -> bool {
-        self.may_query
-            || self.reads.as_ref().is_none_or(|names| names.iter().any(|name| name == metric))
+        self.may_query || self.may_name(metric)
     }
 
-    /// The labels that all series of a recording rule have.
-    pub fn output(&self) -> Labels {
-        output(&self.name, [&self.labels[0], &self.labels[1]])
+    fn may_name(&self, metric: &str) -> bool {
+        self.metrics_read().is_none_or(|names| names.iter().any(|name| name == metric))
+    }
+
+    /// The series of a recording rule.
+    pub fn yields(&self) -> Yield {
+        Yield::of_metric(&self.name, &[&self.labels[0], &self.labels[1]], self.visible.clone())
     }
 
     /// The matchers of each selector in its expression.
-    pub fn selectors(&self) -> Vec<Vec<Matcher>> {
+    fn selectors(&self) -> Vec<Vec<Matcher>> {
         let find = match self.language {
             Language::Promql => treering_promql::selectors,
             Language::Logql => treering_logql::selectors,
@@ -181,26 +180,31 @@ impl Rule {
         find(&self.expr, &QueryLimits::default()).expect("it has been parsed before")
     }
 
-    /// Tells whether its expression may select series of the rule that has an [`output`].
-    pub fn may_select(&self) -> impl Fn(&Labels) -> bool {
-        let may_select = self.may_select_having();
-        move |output| may_select(output, &|_| true)
+    /// What its expression may read, within its group's selectors.
+    pub fn selection(&self) -> Selection {
+        Selection { selectors: self.selectors(), visible: self.visible.clone() }
     }
 
-    /// A test of whether the rule may select series with some fixed labels, given which others they may have.
-    pub fn may_select_having(&self) -> impl Fn(&Labels, &dyn Fn(&str) -> bool) -> bool {
+    /// Tells whether its expression may read what another rule gives.
+    pub fn reads(&self) -> impl Fn(&Yield) -> bool {
+        let reads = self.reads_having();
+        move |given| reads(given, &|_| true)
+    }
+
+    /// The same, given which labels those series may have beside their fixed ones.
+    pub fn reads_having(&self) -> impl Fn(&Yield, &dyn Fn(&str) -> bool) -> bool {
         let selectors = LazyCell::new(|| self.selectors());
-        move |output, may_have| {
+        move |given, may_have| {
             let finds = |matcher: &Matcher| {
-                output.get(matcher.name()).is_some()
+                given.labels.get(matcher.name()).is_some()
                     || matcher.matches("")
                     || may_have(matcher.name())
             };
-            let metric = output.get(METRIC_NAME).unwrap_or_default();
-            self.reads.as_ref().is_none_or(|names| names.iter().any(|name| name == metric))
+            self.may_name(given.labels.get(METRIC_NAME).unwrap_or_default())
+                && given.may_show_in(&self.visible)
                 && selectors
                     .iter()
-                    .any(|selector| may_pass(selector, output) && selector.iter().all(finds))
+                    .any(|selector| given.may_pass(selector) && selector.iter().all(finds))
         }
     }
 
@@ -242,12 +246,18 @@ impl Rule {
         query: &Query,
         times: Grid,
     ) -> Result<Vec<Found>> {
+        let visible = self.visible.compiled();
+        let sources = self.sources.as_ref().unwrap_or(query.tenant());
+        let query = &confined_to(&query.reading(sources.clone(), false), &visible)?;
         // The expression runs first, so that a recording rule watches its input even if the check fails.
         let steps = self.ask_steps(backend, query, &self.expr, times).await?;
-        self.span_metrics.check(config, &self.reading(query)).await?;
+        self.span_metrics.check(config, query).await?;
         let mut all = Vec::new();
         for (step, series) in (0..).zip(steps) {
-            all.push(self.outcomes(config, query, series, times.start + step * times.step).await?);
+            all.push(
+                self.outcomes(config, query, &visible, series, times.start + step * times.step)
+                    .await?,
+            );
         }
         Ok(all)
     }
@@ -256,6 +266,7 @@ impl Rule {
         &self,
         config: &Config,
         query: &Query,
+        visible: &Selectors,
         mut series: Vec<(Labels, Value)>,
         millis: i64,
     ) -> Result<Found> {
@@ -295,10 +306,9 @@ impl Rule {
                 let cause = format!("the rule's labels make two {kind} into {labels}");
                 return Err(Error::Execution(cause));
             }
-            if !crate::team::may_give(&self.visible, &labels, self.alerting.is_some()) {
-                let visible = &self.visible;
+            if !crate::team::may_give(visible, &labels, self.alerting.is_some()) {
                 return Err(Error::Execution(format!(
-                    "{labels} lies outside the group's selectors, {visible}: keep or set their labels"
+                    "{labels} lies outside the group's selectors: keep or set their labels"
                 )));
             }
             let annotations = Labels::from_pairs(annotations);
@@ -331,7 +341,6 @@ impl Rule {
         text: &str,
         Grid { start, step, len }: Grid,
     ) -> Result<Vec<Vec<(Labels, Value)>>> {
-        let query = &self.reading(query);
         if self.language == Language::Logql {
             let [start, step] = [start, step].map(|millis| Timestamp::from_millis(millis).0);
             let all =
@@ -363,15 +372,28 @@ impl Rule {
     }
 }
 
-/// A recording rule's metric, with its group's labels and then its own.
-pub fn output(metric: &str, labels: [&Texts; 2]) -> Labels {
-    let set = labels.into_iter().flat_map(Texts::iter).map(|(name, value)| (name, &**value));
-    Labels::from_pairs(set.chain([(METRIC_NAME, metric)]))
+/// What a rule may read: the records that pass a selector of its expression, and those of its group.
+pub struct Selection {
+    pub selectors: Vec<Vec<Matcher>>,
+    visible: Selectors,
 }
 
-/// Whether a selector may select series that all have the labels of an [`output`].
-pub fn may_pass(selector: &[Matcher], output: &Labels) -> bool {
-    selector.iter().all(|matcher| output.get(matcher.name()).is_none_or(|set| matcher.matches(set)))
+impl Selection {
+    /// Whether it may have records of some kind, given a test of whether those may pass a selector.
+    pub fn may_have(&self, may_pass: impl Fn(&[Matcher]) -> bool) -> bool {
+        self.selectors.iter().any(|selector| may_pass(selector)) && self.visible.have_any(&may_pass)
+    }
+
+    /// The query by which [`Self::selectors`] find just these records.
+    pub fn confine(&self, query: &Query) -> Result<Query> {
+        confined_to(query, &self.visible.compiled())
+    }
+}
+
+/// The query is charged for the compiled patterns.
+fn confined_to(query: &Query, visible: &Selectors) -> Result<Query> {
+    query.charge(visible.compiled_bytes())?;
+    Ok(query.confined(query.tenant().members().map(|tenant| (tenant, visible.clone())).collect()))
 }
 
 fn merged(labels: &[Texts; 2]) -> BTreeMap<&str, &Arc<str>> {

@@ -24,14 +24,20 @@ const RUN_ENTRIES: u64 = 32;
 
 type Entry = (Arc<str>, Arc<str>);
 
-static TEXTS: LazyLock<Pool<str>> = LazyLock::new(|| Pool(Mutex::default()));
-static RUNS: LazyLock<Pool<[Entry]>> = LazyLock::new(|| Pool(Mutex::default()));
+static TEXTS: LazyLock<Pool<str>> = LazyLock::new(Pool::default);
+static RUNS: LazyLock<Pool<[Entry]>> = LazyLock::new(Pool::default);
 
 /// With the bytes that are new since the last sweep.
-struct Pool<T: ?Sized>(Mutex<(HashSet<Arc<T>>, usize)>);
+pub struct Pool<T: ?Sized>(Mutex<(HashSet<Arc<T>>, usize)>);
+
+impl<T: ?Sized> Default for Pool<T> {
+    fn default() -> Self {
+        Self(Mutex::default())
+    }
+}
 
 impl<T: ?Sized + Eq + Hash> Pool<T> {
-    fn share(&self, value: Arc<T>, bytes: usize) -> Arc<T> {
+    pub fn share(&self, value: Arc<T>, bytes: usize) -> Arc<T> {
         if bytes < MIN_SHARED_BYTES {
             return value;
         }

@@ -11,7 +11,7 @@ use treering_core::{Labels, Query, Result};
 use treering_engine::{Backend, Scope};
 use treering_metrics::unseen_from;
 
-use crate::rule::may_pass;
+use crate::yields::may_pass;
 
 /// The series of a rule that does not come before their reader.
 #[derive(Clone)]

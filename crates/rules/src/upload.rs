@@ -1,7 +1,6 @@
 //! What a client sends for a namespace: a group, rule files, or `PrometheusRule` resources.
 
-use std::collections::BTreeSet;
-
+use itertools::Itertools;
 use serde::Deserialize;
 use treering_core::{Error, Result};
 
@@ -19,19 +18,39 @@ pub struct Upload {
     pub namespace: Option<String>,
 }
 
+/// The places of a group, and of one of its rules. The patterns of one part can take a second to compile.
+#[derive(Clone, Copy)]
+pub struct Part {
+    pub group: usize,
+    pub rule: Option<usize>,
+}
+
 impl Upload {
-    /// Reads and checks a group, or the documents of a rule file.
-    pub fn parse(text: &str, language: Language) -> Result<Self> {
+    /// Reads a group, or the documents of a rule file. Nothing is compiled before [`Self::check`].
+    pub fn parse(text: &str) -> Result<Self> {
         let upload = Self::read(text.trim_start_matches('\u{feff}'))
             .map_err(|cause| Error::Invalid(format!("the rules cannot be read: {cause}")))?;
         check_tenant_bytes(&upload.groups)?;
-        let mut names = BTreeSet::new();
-        for group in &upload.groups {
-            let unique = names.insert(&group.name).then_some(()).ok_or("it is there twice".into());
-            (unique.and_then(|()| group.check(language)))
-                .map_err(|cause| Error::Invalid(format!("group {:?}: {cause}", group.name)))?;
+        match upload.groups.iter().map(|group| &group.name).duplicates().next() {
+            Some(name) => Err(Error::Invalid(format!("group {name:?}: it is there twice"))),
+            None => Ok(upload),
         }
-        Ok(upload)
+    }
+
+    /// Each group's settings, and then each of its rules.
+    pub fn parts(&self) -> Vec<Part> {
+        let of_group = |(group, Group { rules, .. }): (usize, &Group)| {
+            let rules = (0..rules.len()).map(Some);
+            [None].into_iter().chain(rules).map(move |rule| Part { group, rule })
+        };
+        self.groups.iter().enumerate().flat_map(of_group).collect()
+    }
+
+    pub fn check(&self, language: Language, Part { group, rule }: Part) -> Result<()> {
+        let group = &self.groups[group];
+        let verdict =
+            rule.map_or_else(|| group.check_settings(), |at| group.check_rule(language, at));
+        verdict.map_err(|cause| Error::Invalid(format!("group {:?}: {cause}", group.name)))
     }
 
     fn read(text: &str) -> Result<Self, Box<dyn std::error::Error>> {

@@ -18,7 +18,7 @@ use regex_automata::{
     nfa::thompson::{self, WhichCaptures},
     util::{captures::Captures, iter::Searcher},
 };
-use regex_syntax::hir::{Hir, HirKind};
+use regex_syntax::hir::{Hir, HirKind, literal::Extractor};
 
 use super::{invalid, translate};
 use crate::Result;
@@ -55,6 +55,7 @@ struct Compiled {
     width: usize,
     /// For the few searches that go a byte at a time.
     stepper: OnceLock<Option<Box<hybrid::dfa::DFA>>>,
+    prefixes: OnceLock<Option<Vec<Vec<u8>>>>,
 }
 
 #[derive(Clone)]
@@ -116,12 +117,22 @@ impl Regex {
         let id = COUNT.fetch_add(1, Ordering::Relaxed);
         let width = width(&hir);
         let stepper = OnceLock::new();
-        Ok(Self(Arc::new(Compiled { id, translated, engine, width, stepper })))
+        let prefixes = OnceLock::new();
+        Ok(Self(Arc::new(Compiled { id, translated, engine, width, stepper, prefixes })))
     }
 
     /// The pattern in the syntax of `regex_syntax`.
     pub fn translated(&self) -> &str {
         &self.0.translated
+    }
+
+    /// Every match begins with one of these, if there are few enough to list.
+    pub(crate) fn prefixes(&self) -> Option<&[Vec<u8>]> {
+        let find = || {
+            let found = Extractor::new().extract(&regex_syntax::parse(self.translated()).ok()?);
+            Some(found.literals()?.iter().map(|literal| literal.as_bytes().into()).collect())
+        };
+        self.0.prefixes.get_or_init(find).as_deref()
     }
 
     pub fn memory_bytes(&self) -> usize {

@@ -23,6 +23,10 @@ impl Tally {
         Self { max_patterns, patterns: 0, costly_patterns: 0, wide_classes: 0 }
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.patterns == 0
+    }
+
     /// Counts a pattern, and says which limit it passes.
     pub fn add(&mut self, pattern: &str) -> Result<(), String> {
         self.patterns += 1;

@@ -69,6 +69,14 @@ pub fn parse_selector(query: &str, limits: &QueryLimits) -> Result<Vec<Matcher>>
     run(query, Timing::instant(0), limits, |parser| Ok(parser.selector()?.matchers))
 }
 
+/// Parses a lone selector, and leaves its matchers [uncompiled](Matcher::uncompiled).
+pub fn parse_uncompiled_selector(query: &str, limits: &QueryLimits) -> Result<Vec<Matcher>> {
+    run(query, Timing::instant(0), limits, |parser| {
+        parser.compiles = false;
+        Ok(parser.selector()?.matchers)
+    })
+}
+
 fn run<T>(
     query: &str,
     timing: Timing,
@@ -83,8 +91,16 @@ fn run<T>(
         )));
     }
     let parsed = lexer::tokens(query).and_then(|tokens| {
-        let mut parser =
-            Parser { query, tokens, next: 0, depth: 0, patterns: Tally::default(), limits, timing };
+        let mut parser = Parser {
+            query,
+            tokens,
+            next: 0,
+            depth: 0,
+            patterns: Tally::default(),
+            compiles: true,
+            limits,
+            timing,
+        };
         let parsed = parse(&mut parser)?;
         if parser.peek().class == Class::End { Ok(parsed) } else { parser.unexpected("") }
     });
@@ -99,6 +115,7 @@ pub(super) struct Parser<'a> {
     next: usize,
     depth: usize,
     patterns: Tally,
+    compiles: bool,
     limits: &'a QueryLimits,
     pub timing: Timing,
 }
@@ -389,6 +406,9 @@ impl<'a> Parser<'a> {
         match operators.into_iter().find(|(symbol, _)| self.eat(symbol)) {
             Some((_, op)) => {
                 let value = self.string(" in label matching, expected string")?;
+                if !self.compiles {
+                    return Ok(Matcher::uncompiled(name, op, value));
+                }
                 let matcher = Matcher::new(name, op, value)
                     .or_else(|error| fault(position, error.to_string()))?;
                 matcher.count_in(&mut self.patterns).or_else(|cause| fault(position, cause))?;

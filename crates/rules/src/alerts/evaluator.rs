@@ -18,7 +18,7 @@ use treering_eval::Grid;
 use super::{
     alert::reads_alerts,
     family::Member,
-    inputs::{Inputs, Progress, series_of, unseen},
+    inputs::{Inputs, Progress, unseen},
     nap,
     shared::Shared,
     state::RuleState,
@@ -32,6 +32,7 @@ use crate::{
     rule::{Alerting, Found, Outcome, Rule},
     settings::DatedTimes,
     unseen::{Hiding, Unseen},
+    yields::Yield,
 };
 
 const TIMES_PER_QUERY: i64 = 60;
@@ -343,8 +344,13 @@ impl Evaluator {
             self.is_changing = true;
             return true;
         }
-        let is_rewound =
-            self.inputs(true).may_be_rewound(&self.ruler, &self.member, last.time_ms, time);
+        let is_rewound = self.inputs(true).may_be_rewound(
+            &self.ruler,
+            &self.member,
+            &self.rule,
+            last.time_ms,
+            time,
+        );
         if is_rewound {
             self.skip(unsettled, time);
         }
@@ -479,7 +485,9 @@ impl Evaluator {
     fn times_per_query(&self) -> i64 {
         let reads_itself = || {
             reads_alerts(&self.rule.expr)
-                && series_of(&self.member.definition().alert).iter().any(self.rule.may_select())
+                && Yield::of_alerts(&self.rule.name, &self.rule.visible)
+                    .iter()
+                    .any(self.rule.reads())
         };
         let is_alone = !self.unseen.is_empty() || self.rule.needs_instants() || reads_itself();
         if is_alone { 1 } else { TIMES_PER_QUERY }

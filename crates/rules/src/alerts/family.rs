@@ -4,7 +4,7 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use foldhash::HashMap;
-use treering_core::{Selectors, Tenant};
+use treering_core::Tenant;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::alert::reads_alerts;
@@ -12,6 +12,7 @@ use crate::{
     catalog::Stored,
     group::{DEFAULT_INTERVAL_MS, Definition, Group, millis},
     lines::{OUTAGE_TOLERANCE_MS, Stream, to_json},
+    team::Holder,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -57,6 +58,8 @@ pub struct Family {
     pub losses: BTreeMap<u64, i64>,
     /// The groups that lost them.
     former_groups: Vec<Arc<Stored>>,
+    /// The same groups as they were then, by those rules' ids.
+    pub former_holders: BTreeMap<u64, Holder>,
 }
 
 impl Family {
@@ -89,7 +92,9 @@ impl Family {
                 for rule in &former.group.rules {
                     let Some(name) = name_of(rule) else { continue };
                     let family = families.entry(name).or_default();
-                    let until_ms = family.losses.entry(first_id(&former.group, rule)).or_default();
+                    let id = first_id(&former.group, rule);
+                    family.former_holders.insert(id, Holder::of_former(stored, former));
+                    let until_ms = family.losses.entry(id).or_default();
                     *until_ms = former.until_ms.max(*until_ms);
                     family.former_groups.push(stored.clone());
                 }
@@ -105,17 +110,6 @@ impl Family {
     /// The groups that have or had its rules. One may come more than once.
     pub fn groups(&self) -> impl Iterator<Item = &Arc<Stored>> {
         self.members.iter().map(|member| &member.stored).chain(&self.former_groups)
-    }
-
-    /// Whether the group that lost a rule read only what is `visible`. Otherwise that rule's alerts may
-    /// be another team's.
-    pub fn was_within(&self, id: u64, visible: &Selectors) -> bool {
-        let is_within = |group: &Group| {
-            group.rules.iter().any(|rule| first_id(group, rule) == id)
-                && group.visible().is_ok_and(|read| read.lies_within(visible))
-        };
-        let mut formers = self.former_groups.iter().flat_map(|stored| &stored.former);
-        visible.is_everything() || formers.any(|former| is_within(&former.group))
     }
 
     pub fn longest_interval_ms(&self) -> i64 {

@@ -6,11 +6,11 @@ use std::{
     sync::Arc,
 };
 
-use treering_core::{Labels, METRIC_NAME, Query, Result};
+use treering_core::{Query, Result};
 use treering_metrics::RECORDED_BY;
 
 use super::{
-    alert::{ALERT_METRICS, NAME_LABEL, reads_alerts},
+    alert::{NAME_LABEL, reads_alerts},
     checkpoint::Checkpoint,
     family::{Family, Member, Name},
     state::RuleState,
@@ -21,8 +21,9 @@ use crate::{
     group::Definition,
     lines::Stream,
     recorder::{self, Beginning, LOOKBACK_MS, recorders},
-    rule::{Rule, output},
+    rule::Rule,
     unseen::Unseen,
+    yields::Yield,
 };
 
 /// The last times at which a reader has its inputs.
@@ -100,7 +101,7 @@ impl Inputs {
         rule: &Rule,
         groups: impl IntoIterator<Item = (&'a Arc<Stored>, &'a [Definition])>,
     ) -> Self {
-        let may_select = rule.may_select();
+        let reads = rule.reads();
         let mut producers = vec![];
         let mut alerts = BTreeMap::new();
         let reads_alerts = reads_alerts(&rule.expr);
@@ -112,12 +113,12 @@ impl Inputs {
             for (place, other) in others.iter().enumerate() {
                 if other.record.is_empty() {
                     let is_other = reads_alerts && other.alert != rule.name;
-                    if is_other && series_of(&other.alert).iter().any(&may_select) {
+                    let visible = || stored.group.visible().unwrap_or_default();
+                    if is_other && Yield::of_alerts(&other.alert, &visible()).iter().any(&reads) {
                         alerts.insert((&stored.key, place), (&*other.alert, place < earlier));
                     }
                 } else if rule.may_read(&other.record) {
-                    let labels = [&stored.group.labels, &other.labels];
-                    let is_read = may_select(&output(&other.record, labels));
+                    let is_read = reads(&Yield::of_record(&stored.group, other));
                     if is_read || place < earlier && rule.may_query {
                         records.push((place, Beginning::of(stored, other)));
                         is_earlier |= place < earlier;
@@ -183,7 +184,7 @@ impl Inputs {
         rule: &Rule,
         time: i64,
     ) -> Option<i64> {
-        let may_select = rule.may_select();
+        let reads = rule.reads();
         let Stored { key, changed_ms, .. } = &*reader.stored;
         let known =
             LazyCell::new(|| ruler.catalog.with_deleted(|stored| stored.key.tenant == key.tenant));
@@ -191,8 +192,7 @@ impl Inputs {
             let mut former = known.iter().flat_map(|stored| &stored.former);
             former.any(|Former { group, until_ms, .. }| {
                 let gives = |definition: &Definition| {
-                    definition.record == metric
-                        && may_select(&output(metric, [&group.labels, &definition.labels]))
+                    definition.record == metric && reads(&Yield::of_record(group, definition))
                 };
                 time < until_ms + LOOKBACK_MS
                     && group.interval_ms() <= LOOKBACK_MS
@@ -219,7 +219,15 @@ impl Inputs {
     ///
     /// A former rule records until its evaluator learns of the edit, and those samples are then
     /// withdrawn. Nothing as new replaces them until the present rule's next time.
-    pub fn may_be_rewound(&self, ruler: &Ruler, reader: &Member, read_ms: i64, time: i64) -> bool {
+    pub fn may_be_rewound(
+        &self,
+        ruler: &Ruler,
+        reader: &Member,
+        rule: &Rule,
+        read_ms: i64,
+        time: i64,
+    ) -> bool {
+        let reads = rule.reads();
         self.0.iter().filter(|producer| producer.is_selected).any(|producer| {
             let Stored { key, group, .. } = &*producer.stored;
             let behind_ms =
@@ -229,14 +237,15 @@ impl Inputs {
             if group.time_at(key.id(), time) >= read_ms {
                 return false;
             }
-            let is_input = |rule: &Definition| {
+            let is_input = |former: &Former, rule: &Definition| {
                 producer.records.iter().any(|(place, _)| group.rules[*place].record == rule.record)
+                    && reads(&Yield::of_record(&former.group, rule))
             };
             let known = ruler.catalog.with_deleted(|stored| stored.key.tenant == key.tenant);
             known.iter().flat_map(|stored| &stored.former).any(|former| {
                 former.until_ms <= read_ms
                     && time < former.until_ms + LOOKBACK_MS
-                    && former.group.rules.iter().any(is_input)
+                    && former.group.rules.iter().any(|rule| is_input(former, rule))
             })
         })
     }
@@ -281,15 +290,15 @@ impl Inputs {
 
 /// What a rule may select of its own alerts, and of the rules after it in its group.
 pub fn unseen(Member { stored, place, .. }: &Member, rule: &Rule) -> Arc<[Unseen]> {
-    let may_select = rule.may_select();
+    let reads = rule.reads();
     let mut all = unseen_alerts(stored.group.alerts_from(*place), rule);
     for other in &stored.group.rules[*place..] {
         if !other.record.is_empty() && rule.may_read(&other.record) {
-            let output = output(&other.record, [&stored.group.labels, &other.labels]);
-            if may_select(&output) {
+            let given = Yield::of_record(&stored.group, other);
+            if reads(&given) {
                 let labels =
                     recorders(stored, other).map(|recorder| (RECORDED_BY, recorder.to_string()));
-                all.extend(labels.map(|label| Unseen { output: output.clone(), label }));
+                all.extend(labels.map(|label| Unseen { output: given.labels.clone(), label }));
             }
         }
     }
@@ -301,11 +310,12 @@ pub fn unseen_alerts<'a>(later: impl Iterator<Item = &'a String>, rule: &Rule) -
     if !reads_alerts(&rule.expr) {
         return Vec::new();
     }
-    let may_select = rule.may_select();
-    let unseen = |name: &String| {
-        series_of(name).map(|output| Unseen { output, label: (NAME_LABEL, name.clone()) })
+    let reads = rule.reads();
+    let unseen = |name: &'a String| {
+        let read = Yield::of_alerts(name, &rule.visible).into_iter().filter(&reads);
+        read.map(|given| Unseen { output: given.labels, label: (NAME_LABEL, name.clone()) })
     };
-    later.flat_map(unseen).filter(|unseen| may_select(&unseen.output)).collect()
+    later.flat_map(unseen).collect()
 }
 
 /// The reader's group, and those of the tenants that it reads.
@@ -313,10 +323,4 @@ fn source_groups(ruler: &Ruler, reader: &Member, rule: &Rule) -> Vec<Arc<Stored>
     let reader_key = &reader.stored.key;
     let tenants = rule.tenants(&reader.stored.key.tenant);
     ruler.catalog.groups(|other| tenants.contains(&other.key.tenant) || other.key == *reader_key)
-}
-
-/// The labels that all series of an alerting rule have.
-pub fn series_of(alert: &str) -> [Labels; 2] {
-    let series = |metric| Labels::from_pairs([(METRIC_NAME, metric), (NAME_LABEL, alert)]);
-    ALERT_METRICS.map(series)
 }

@@ -28,7 +28,7 @@ pub use self::{
     inputs::{Inputs, unseen_alerts},
 };
 pub use self::{
-    alert::{Alert, Alerts, NAME_LABEL, bytes},
+    alert::{ALERT_METRICS, Alert, Alerts, NAME_LABEL, bytes},
     checkpoint::Checkpoint,
     evaluator::Turns,
     family::{Family, Member, Name},
@@ -161,10 +161,10 @@ async fn end_removed_rules(shared: &Shared) {
 }
 
 async fn end_series(shared: &Shared) -> Result<()> {
-    let (ended, millis) = shared.take_ended();
+    let ended = shared.take_ended();
     let mut output = Output::new(&shared.name.tenant, &*shared.ruler.config.sink);
     let ungiven = ended.iter().filter(|(series, labels)| !shared.is_given(None, labels, series));
-    ungiven.for_each(|(series, _)| output.end(series, millis));
+    ungiven.for_each(|(series, labels)| output.end(series, shared.after_samples_ms(labels)));
     let stored = output.store(&*shared.ruler.config.sink).await;
     stored.map(drop).inspect_err(|_| shared.return_ended(ended))
 }

@@ -24,7 +24,8 @@ use crate::{
     health::is_overdue,
     lines::{OUTAGE_TOLERANCE_MS, Stream},
     notifier::Source,
-    rule::{Outcome, Rule, may_give},
+    rule::{Alerting, Outcome, Rule, may_give},
+    team::{self, Holder},
 };
 
 /// Tools move a group by deleting it and then storing it.
@@ -68,6 +69,8 @@ struct Inner {
     removed: BTreeSet<u64>,
     /// The rules that this node has seen in a group.
     sources: HashMap<u64, Arc<Source>>,
+    /// Whose each present or lately removed rule is. That of a removed one may not be known.
+    holders: HashMap<u64, Holder>,
     announcer: Announcer,
     /// When the announcer took ends from a checkpoint, until every rule has been evaluated since.
     restored_ms: Option<i64>,
@@ -83,6 +86,42 @@ struct Inner {
     urgent_version: u64,
     stored_version: u64,
     stored_ms: i64,
+}
+
+impl Inner {
+    /// A rule whose holder is not known may be any team's.
+    fn relates(&self, heir: u64, from: u64, test: impl Fn(&Holder, &Holder) -> bool) -> bool {
+        self.holders.get(&heir).is_none_or(|heir| {
+            heir.visible.is_everything()
+                || self.holders.get(&from).is_some_and(|from| test(heir, from))
+        })
+    }
+
+    fn may_inherit(&self, heir: u64, from: u64) -> bool {
+        self.relates(heir, from, Holder::may_inherit)
+    }
+
+    /// Whether a rule may learn since when another's alert has held. A team reads that in `ALERTS`, of
+    /// any alert within its selectors.
+    fn may_continue(&self, heir: u64, from: u64, alert: &Labels) -> bool {
+        self.holders.get(&heir).is_some_and(|heir| heir.visible.has(&alert.iter()))
+            || from == STRAYS
+            || self.may_inherit(heir, from)
+    }
+
+    /// The removed rules that a rule may have replaced.
+    fn replaced_by(&self, id: u64) -> impl Iterator<Item = &RuleState> {
+        let removed = self.removed.iter().filter(move |&&other| self.may_inherit(id, other));
+        removed.map(|other| &self.rules[other])
+    }
+
+    /// Whether another rule than this one may have given an alert's last samples.
+    fn may_share(&self, id: u64, alert: &Labels) -> bool {
+        let may_give = |holder: &Holder| team::may_give(&holder.visible, alert, true);
+        self.removed.contains(&id)
+            || self.holders.get(&id).is_none_or(|holder| holder.visible.is_everything())
+            || self.holders.iter().any(|(&other, holder)| other != id && may_give(holder))
+    }
 }
 
 /// A checkpoint on its way to the store.
@@ -136,9 +175,13 @@ impl Shared {
         let mut is_news =
             inner.stream.as_ref().is_some_and(|known| known.interval_ms != stream.interval_ms);
         family.members.iter().for_each(|member| _ = inner.removed.remove(&member.id));
-        let done = |id| inner.rules[id].settled_ms.max(inner.rules[id].skipped_ms);
-        let replaced_ms = inner.removed.iter().filter_map(done).max();
+        inner.holders.retain(|id, _| inner.removed.contains(id));
+        inner.holders.extend(family.former_holders.clone());
+        let present = family.members.iter().map(|member| (member.id, Holder::of(&member.stored)));
+        inner.holders.extend(present);
         for member in &family.members {
+            let done = |state: &RuleState| state.settled_ms.max(state.skipped_ms);
+            let replaced_ms = inner.replaced_by(member.id).filter_map(done).max();
             inner.sources.insert(member.id, self.source(member));
             let state = inner.rules.entry(member.id).or_default();
             let interval_ms = member.stored.group.interval_ms();
@@ -182,8 +225,8 @@ impl Shared {
     pub fn last_reading(&self, id: u64) -> Option<Reading> {
         let inner = self.inner.lock();
         let state = inner.rules.get(&id)?;
-        let replaced = inner.removed.iter().filter(|_| state.evaluated_ms.is_none());
-        let states = Vec::from_iter(replaced.map(|id| &inner.rules[id]).chain([state]));
+        let replaced = inner.replaced_by(id).filter(|_| state.evaluated_ms.is_none());
+        let states = Vec::from_iter(replaced.chain([state]));
         let time_ms = states.iter().filter_map(|state| state.evaluated_ms).max()?;
         let held = states.iter().flat_map(|state| {
             let last_ms = state.evaluated_ms.unwrap_or(time_ms);
@@ -199,7 +242,8 @@ impl Shared {
         let now = self.ruler.now_millis();
         let Some(mut state) = inner.rules.get(&id).cloned() else { return };
         let is_new = state.added_ms.is_some();
-        let keeps = is_new && rule.alerting.is_some_and(|alerting| alerting.keep_firing_ms > 0);
+        let Some(alerting) = rule.alerting else { return };
+        let keeps = is_new && alerting.keep_firing_ms > 0;
         let others = match is_new && !outcomes.is_empty() {
             true => Vec::from_iter(inner.rules.keys().copied().filter(|&other_id| other_id != id)),
             false => Vec::from_iter(inner.removed.iter().copied()),
@@ -211,18 +255,18 @@ impl Shared {
             if !is_removed && outcomes.iter().all(|outcome| state.get(&outcome.labels).is_some()) {
                 continue;
             }
-            let found = outcomes
-                .iter()
-                .map(|outcome| &outcome.labels)
-                .filter(|labels| other.get(labels).is_some());
+            let found = outcomes.iter().map(|outcome| &outcome.labels).filter(|labels| {
+                other.get(labels).is_some() && inner.may_continue(id, other_id, labels)
+            });
             let is_kept =
                 |entry: &(&Labels, &Alert)| entry.1.fired_at.is_some() && rule.may_give(entry.0);
-            let may_keep = keeps && is_removed && inner.family.was_within(other_id, &rule.visible);
-            let kept = may_keep.then(|| other.alerts().filter(is_kept));
+            let sees_all = inner.relates(id, other_id, Holder::sees_all_of);
+            let kept = (keeps && is_removed && sees_all).then(|| other.alerts().filter(is_kept));
             let taken =
                 Vec::from_iter(found.chain(kept.into_iter().flatten().map(|entry| entry.0)));
-            taken.iter().for_each(|labels| state.adopt(labels, other));
             if !taken.is_empty() {
+                let shown = if sees_all { other } else { &restated(other, alerting, outcomes) };
+                taken.iter().for_each(|labels| state.adopt(labels, shown));
                 let mut left = other.clone();
                 taken.iter().filter(|_| is_removed).for_each(|labels| left.remove(labels));
                 donors.push((other_id, left));
@@ -300,7 +344,8 @@ impl Shared {
                 .settled
                 .iter()
                 .filter(|entry| new(entry.0).map(Alert::state) != Some(entry.1.state()));
-            for (labels, alert) in changed {
+            let shared = Vec::from_iter(changed.filter(|entry| inner.may_share(id, entry.0)));
+            for (labels, alert) in shared {
                 inner.ended.extend(alert.samples(labels).map(|sample| (sample.0, labels.clone())));
             }
         }
@@ -369,11 +414,18 @@ impl Shared {
         alerts.any(|alert| alert.samples(labels).iter().any(|sample| sample.0 == *series))
     }
 
-    /// Takes the series that rules have stopped giving, each with its alert, and a time after their samples.
-    pub fn take_ended(&self) -> (BTreeMap<Labels, Labels>, i64) {
-        let inner = &mut *self.inner.lock();
-        let offsets = inner.family.groups().map(|stored| stored.group.query_offset_ms());
-        (std::mem::take(&mut inner.ended), self.ruler.now_millis() - offsets.min().unwrap_or(0))
+    /// Takes the series that rules have stopped giving, each with its alert.
+    pub fn take_ended(&self) -> BTreeMap<Labels, Labels> {
+        std::mem::take(&mut self.inner.lock().ended)
+    }
+
+    /// A time after all samples that an alert's series have so far.
+    pub fn after_samples_ms(&self, alert: &Labels) -> i64 {
+        let inner = self.inner.lock();
+        let givers = inner.family.groups().map(|stored| &stored.group).filter(|group| {
+            group.visible().is_ok_and(|visible| team::may_give(&visible, alert, true))
+        });
+        self.ruler.now_millis() - givers.map(|group| group.query_offset_ms()).min().unwrap_or(0)
     }
 
     pub fn return_ended(&self, mut ended: BTreeMap<Labels, Labels>) {
@@ -398,16 +450,20 @@ impl Shared {
         );
         // A replacement may be on the move itself, before this node has even seen it.
         let is_gone = |id| inner.rules.get(id).is_none_or(|state| state.removed_ms.is_some());
-        let last_loss_ms =
-            inner.family.losses.iter().filter(|loss| is_gone(loss.0)).map(|loss| *loss.1).max();
+        let mut losses = Vec::from_iter(inner.family.losses.iter().filter(|loss| is_gone(loss.0)));
+        losses.sort_by_key(|loss| loss.1);
         let expiry = |&id: &u64| {
             let state = &inner.rules[&id];
             let removed_ms = state.removed_ms?;
-            let due_ms = last_loss_ms.unwrap_or(0).clamp(removed_ms, removed_ms + LONGEST_MOVE_MS)
-                + MOVE_GRACE_MS;
+            let last_loss = losses.iter().rfind(|loss| inner.may_inherit(*loss.0, id));
+            let due_ms =
+                last_loss.map_or(0, |loss| *loss.1).clamp(removed_ms, removed_ms + LONGEST_MOVE_MS)
+                    + MOVE_GRACE_MS;
             let is_awaited = new.iter().any(|member| {
                 let labels = [&member.stored.group.labels, &member.definition().labels];
-                state.alerts().any(|entry| may_give(labels, entry.0))
+                state.alerts().any(|(alert, _)| {
+                    may_give(labels, alert) && inner.may_continue(member.id, id, alert)
+                })
             });
             let is_known = inner.sources.contains_key(&id) || inner.family.losses.contains_key(&id);
             let is_due = due_ms <= self.ruler.watermark().min(now) && (is_whole || is_known);
@@ -502,6 +558,24 @@ impl Shared {
     pub fn is_finished(&self) -> bool {
         let inner = self.inner.lock();
         inner.family.is_empty() && inner.rules.is_empty() && inner.stored_version == inner.version
+    }
+}
+
+/// Another rule's alerts, with the values and annotations of these outcomes. Its own may tell of
+/// records that the heir may not read.
+fn restated(other: &RuleState, rule: Alerting, outcomes: &[Outcome]) -> RuleState {
+    let restate = |alerts: &Alerts| {
+        let found = outcomes.iter().filter_map(|outcome| {
+            let old = alerts.get(&outcome.labels)?.clone();
+            let Alert { annotations, value, .. } = Alert::found(None, rule, outcome, old.found_at);
+            Some((outcome.labels.clone(), Alert { annotations, value, ..old }))
+        });
+        Arc::new(found.collect())
+    };
+    RuleState {
+        settled: restate(&other.settled),
+        previewed: restate(&other.previewed),
+        ..other.clone()
     }
 }
 

@@ -1,6 +1,10 @@
 //! Reading, storing and deleting rule groups, as YAML.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeMap,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use axum::{
     Extension, Json, Router,
@@ -22,9 +26,10 @@ use treering_eval::http::Change;
 
 use super::Failure;
 use crate::{
-    Author, Ruler,
+    Author, Ruler, SourceCheck,
     catalog::{Editor, Stored},
     group::{Group, GroupKey, Language, MAX_TENANT_RULES, check_name, check_tenant_bytes},
+    team::Claimant,
     upload::Upload,
 };
 
@@ -32,6 +37,7 @@ const MAX_BODY_BYTES: usize = 16 << 20;
 /// A connection's own buffers may take as much.
 const FREE_BODY_BYTES: usize = 64 << 10;
 const LOGGED_GROUPS: usize = 20;
+const CHECKING_TURN: Duration = Duration::from_millis(20);
 const READ_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// The bytes of the requests that are arriving, or wait to be read.
@@ -59,7 +65,7 @@ impl Ruler {
         self.under_each_prefix(&[("", get(read)), ("/{namespace}", get(read)), (GROUP, get(read))])
     }
 
-    /// The routes that change groups of rules.
+    /// The routes that change groups of rules. Each request must also carry a [`SourceCheck`].
     pub fn writing_routes(self: &Arc<Self>) -> Router {
         let routes = [("/{namespace}", post(store).delete(remove)), (GROUP, delete(remove))];
         self.under_each_prefix(&routes)
@@ -116,20 +122,20 @@ async fn read(
     Path(place): Path<Place>,
 ) -> Result<Response, Failure> {
     let mut found = api.find(&tenant, &place).await?;
-    found.retain(|stored| stored.group.is_shown_to(&caller, &tenant));
-    if found.is_empty() && place.namespace.is_some() {
-        return Err(absent(&place));
-    }
-    // Earlier releases stored any amount.
-    check_tenant_bytes(found.iter().map(|stored| &stored.group))?;
     apart(&api.0, move || {
+        found.retain(|stored| stored.group.is_shown_to(&caller, &tenant));
+        if found.is_empty() && place.namespace.is_some() {
+            return Err(absent(&place));
+        }
+        // Earlier releases stored any amount.
+        check_tenant_bytes(found.iter().map(|stored| &stored.group))?;
         let mut namespaces = BTreeMap::<_, Vec<_>>::new();
         for stored in &found {
             namespaces.entry(&stored.key.namespace).or_default().push(&stored.group);
         }
-        if place.group.is_some() { yaml(&found[0].group) } else { yaml(&namespaces) }
+        Ok(if place.group.is_some() { yaml(&found[0].group) } else { yaml(&namespaces) })
     })
-    .await
+    .await?
 }
 
 fn yaml(value: &impl Serialize) -> Response {
@@ -179,30 +185,55 @@ async fn receive(body: Body) -> Result<(String, SemaphorePermit<'static>), Failu
     Ok((text.map_err(|error| Error::Invalid(format!("the rules are not UTF-8: {error}")))?, place))
 }
 
+/// Gives up the node's turn between rules, so that no file keeps others waiting, or goes on for long
+/// once its client has left.
+async fn check_and_claim(api: &Api, upload: Upload, claimant: Claimant) -> Result<Upload, Failure> {
+    let language = api.1;
+    let mut work = (upload.parts().into_iter(), upload, claimant);
+    while work.0.len() > 0 {
+        let (mut parts, mut upload, claimant) = work;
+        let take_turn = move || {
+            let began = Instant::now();
+            while began.elapsed() < CHECKING_TURN
+                && let Some(part) = parts.next()
+            {
+                upload.check(language, part)?;
+                if part.rule.is_none() {
+                    let group = &mut upload.groups[part.group];
+                    claimant.claim(group).map_err(|cause| {
+                        Failure(StatusCode::FORBIDDEN, format!("group {:?}: {cause}", group.name))
+                    })?;
+                }
+            }
+            Ok::<_, Failure>((parts, upload, claimant))
+        };
+        work = apart(&api.0, take_turn).await??;
+    }
+    Ok(work.1)
+}
+
 async fn store(
     State(api): State<Api>,
     Extension(tenant): Extension<Tenant>,
     Extension(caller): Extension<Confinement>,
     author: Option<Extension<Author>>,
+    Extension(SourceCheck(check_sources)): Extension<SourceCheck>,
     Path(namespace): Path<String>,
     body: Body,
 ) -> Result<Response, Failure> {
     check_name(&namespace).map_err(|cause| Error::Invalid(format!("the namespace: {cause}")))?;
     let language = api.1;
     let (body, place) = receive(body).await?;
-    let mut upload = apart(&api.0, move || Upload::parse(&body, language)).await??;
-    for group in &mut upload.groups {
-        group.claim_for(&caller, &tenant).map_err(|cause| {
-            Failure(StatusCode::FORBIDDEN, format!("group {:?}: {cause}", group.name))
-        })?;
-    }
+    let upload = apart(&api.0, move || Upload::parse(&body)).await??;
+    let upload =
+        check_and_claim(&api, upload, Claimant::new(caller.clone(), tenant.clone())).await?;
     let &Upload { ref groups, is_file, .. } = &upload;
     drop(place);
     let presented = author.as_ref().map(|author| author.presented.as_str());
     for group in groups {
         if let Some(sources) = group.sources()? {
             let verdict = api.0.config.host.may_read(presented, &tenant, &sources);
-            verdict.map_err(|cause| {
+            verdict.and_then(|()| check_sources(&sources)).map_err(|cause| {
                 Failure(StatusCode::FORBIDDEN, format!("source_tenants: {cause}"))
             })?;
         }

@@ -230,7 +230,8 @@ async fn rules(
                 })
             };
             let (mut state, node) = state.unwrap_or_default();
-            state.error = state.error.take().or_else(|| expected.lag(&state));
+            let fault = group.visible().err().map(|error| error.to_string());
+            state.error = fault.or(state.error.take()).or_else(|| expected.lag(&state));
             last = last.max(state.evaluated_ms.max(state.failed_ms));
             seconds += if rule.record.is_empty() { f64::from(state.seconds) } else { 0.0 };
             rules.push(rule_json(rule, &state, &node, has_alerts));

@@ -189,7 +189,7 @@ impl Recording {
             )
         });
         let rules = self.tracks.iter().filter_map(|track| track.version.rule.as_deref());
-        self.watch.readers = rules.map(readers::reader_id).collect();
+        self.watch.readers = rules.flat_map(readers::reader_ids).collect();
         if period_ms(&stored) != period_ms(&self.stored) {
             self.pace = Pace::new(period_ms(&stored), now_ms);
         }

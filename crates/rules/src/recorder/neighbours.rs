@@ -11,10 +11,25 @@ use super::{
     reconcile::{KNOWN_WITHIN_MS, LOOKBACK_MS},
     stream,
 };
-use crate::{catalog::Stored, lines::Stream};
+use crate::{catalog::Stored, group::Group, lines::Stream, rule::Rule, yields::Yield};
 
 fn metrics_of(stored: &Stored) -> impl Iterator<Item = &str> {
     super::succession::metrics(&stored.group)
+}
+
+/// Whether a group's selectors may have series that another's present or former rules give.
+fn may_share_series(stored: &Stored, other: &Group) -> bool {
+    let theirs = other.visible().unwrap_or_default();
+    let mut editions = stored.former.iter().map(|former| &former.group).chain([&stored.group]);
+    editions
+        .any(|group| group.visible().is_ok_and(|ours| Yield::any_within(ours).may_show_in(&theirs)))
+}
+
+fn is_read(group: &Group, readers: &[&Arc<Rule>]) -> bool {
+    let records = group.rules.iter().filter(|rule| !rule.record.is_empty());
+    records.cartesian_product(readers).any(|(rule, reader)| {
+        reader.may_read(&rule.record) && reader.reads()(&Yield::of_record(group, rule))
+    })
 }
 
 impl Recording {
@@ -28,6 +43,9 @@ impl Recording {
         };
         let due = self.tracks.iter().filter(|track| is_due(track));
         let mut metrics = HashSet::from_iter(due.map(|track| track.version.metric.clone()));
+        let is_neighbour = |other: &Stored, group: &Group| {
+            other.key == this_group.key || may_share_series(&this_group, group)
+        };
         if !metrics.is_empty() {
             // Tools move a group by deleting it and then storing it.
             let is_moving = |other: &Stored| {
@@ -38,7 +56,9 @@ impl Recording {
             let moving = self.ruler.catalog.with_deleted(is_moving);
             let rules = moving
                 .iter()
-                .flat_map(|other| other.former.last())
+                .flat_map(|other| {
+                    other.former.last().filter(|last| is_neighbour(other, &last.group))
+                })
                 .flat_map(|former| &former.group.rules);
             rules.for_each(|rule| _ = metrics.remove(&rule.record));
         }
@@ -50,9 +70,10 @@ impl Recording {
             let time_ms = millis + this_group.group.query_offset_ms();
             this_group.group.time_at(this_group.key.id(), time_ms) == time_ms
         };
-        let groups = self.groups_recording(slice::from_ref(&this_group.key.tenant), |metric| {
+        let mut groups = self.groups_recording(slice::from_ref(&this_group.key.tenant), |metric| {
             metrics.contains(metric)
         });
+        groups.retain(|other| is_neighbour(other, &other.group));
         let mut namesakes = HashMap::<_, Vec<_>>::default();
         for (other, checkpoint) in groups.iter().zip(self.checkpoints(&groups).await) {
             let recorded_ms = checkpoint
@@ -94,7 +115,7 @@ impl Recording {
         let mut groups = self.groups_recording(&tenants, |metric| {
             named.contains(metric) || unnamed.iter().any(|rule| rule.may_read(metric))
         });
-        groups.retain(|other| other.key != self.stored.key);
+        groups.retain(|other| other.key != self.stored.key && is_read(&other.group, &rules));
         groups.iter().zip(self.checkpoints(&groups).await).all(|(other, checkpoint)| {
             let settled_ms =
                 checkpoint.and_then(|checkpoint| checkpoint.settled_ms).unwrap_or(other.created_ms);

@@ -18,7 +18,14 @@ use treering_core::{
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{WATCHED_FOR_MS, backfilled_for_ms, removals::may_share};
-use crate::{Ruler, catalog::Stored, group::Language, rule::Rule};
+use crate::{
+    Ruler,
+    catalog::Stored,
+    group::Language,
+    lines::to_json,
+    rule::{Rule, Selection},
+    yields::may_pass,
+};
 
 /// A deletion must go ahead even if queries fail.
 const PATIENCE: Duration = Duration::from_secs(5);
@@ -27,9 +34,14 @@ const MAX_IDS: usize = 200;
 const MAX_LISTED: usize = 1000;
 const LOOK_UPS_AT_ONCE: usize = 16;
 
-/// An id that all rules with one expression share. Part of the storage format.
-pub fn reader_id(rule: &Rule) -> u32 {
-    xxh3_64(rule.expr.as_bytes()) as u32
+/// An id that all rules with one expression and the same selectors share. Part of the storage format.
+fn reader_id(rule: &Rule) -> u32 {
+    xxh3_64(to_json(&(&rule.expr, &rule.group_selectors)).as_bytes()) as u32
+}
+
+/// The ids by which a deletion may name a rule. One of 0.6.0 names its expression alone.
+pub fn reader_ids(rule: &Rule) -> [u32; 2] {
+    [reader_id(rule), xxh3_64(rule.expr.as_bytes()) as u32]
 }
 
 /// The rules whose past a deletion freezes: those that read its records, or of which that is not known.
@@ -40,10 +52,10 @@ pub struct Readers {
     pub names: BTreeSet<String>,
 }
 
-/// The present and former rules with one expression, whose selectors do not rule out the deletion.
+/// The present and former rules with one [`reader_id`], whose selectors do not rule out the deletion.
 struct Candidate {
     rule: Rule,
-    selectors: Vec<Vec<Matcher>>,
+    selection: Selection,
     /// No earlier time is revised.
     first_ms: i64,
     names: BTreeSet<String>,
@@ -70,27 +82,30 @@ impl Ruler {
             let search = self.find_spared(tenant, &deletion, &candidates, &mut spared);
             _ = timeout_at(deadline, search).await;
         }
-        let mut frozen = Vec::from_iter(candidates.iter().map(|candidate| &**candidate));
-        let unspared = |candidate: &&Candidate| !spared.contains(&candidate.rule.expr);
-        let ids =
-            frozen.iter().copied().filter(unspared).map(|candidate| reader_id(&candidate.rule));
+        let mut frozen = Vec::from_iter(candidates.iter().enumerate());
+        let unspared = |(place, _): &(usize, _)| !spared.contains(place);
+        let ids = frozen
+            .iter()
+            .copied()
+            .filter(unspared)
+            .map(|(_, candidate)| reader_id(&candidate.rule));
         let ids = Some(BTreeSet::from_iter(ids)).filter(|ids| knows_all && ids.len() <= MAX_IDS);
         if ids.is_some() {
             frozen.retain(unspared);
         }
         Readers {
             ids,
-            names: frozen.iter().flat_map(|candidate| candidate.names.clone()).collect(),
+            names: frozen.iter().flat_map(|(_, candidate)| candidate.names.clone()).collect(),
         }
     }
 
-    /// Adds the expression of each candidate that is shown to read none of the records.
+    /// Adds the place of each candidate that is shown to read none of the records.
     async fn find_spared(
         self: &Arc<Self>,
         tenant: &Tenant,
         deletion: &Arc<Deletion>,
         candidates: &[Arc<Candidate>],
-        spared: &mut BTreeSet<Arc<str>>,
+        spared: &mut BTreeSet<usize>,
     ) {
         let listed = deletion.clone();
         let taken =
@@ -98,23 +113,26 @@ impl Ruler {
         let taken = taken.await.unwrap_or_else(|_| vec![Labels::default()]);
         let mut look_ups = Vec::new();
         // Across tenants, such a label is not the one that is stored.
-        for candidate in candidates.iter().filter(|other| !other.rule.expr.contains(TENANT_LABEL)) {
+        let is_plain = |(_, other): &(_, &Arc<Candidate>)| !other.rule.expr.contains(TENANT_LABEL);
+        for (place, candidate) in candidates.iter().enumerate().filter(is_plain) {
             tokio::task::yield_now().await;
-            if !taken.iter().any(|labels| candidate.may_select(labels)) {
-                spared.insert(candidate.rule.expr.clone());
+            // A label that is absent proves nothing, since a list hides some, such as those of replicas.
+            let may_read =
+                |labels| candidate.selection.may_have(|selector| may_pass(selector, labels));
+            if !taken.iter().any(may_read) {
+                spared.insert(place);
                 continue;
             }
-            let expr = candidate.rule.expr.clone();
             let candidate = candidate.clone();
             let deletion = deletion.clone();
             let look_up = self.query(tenant, async move |ruler, query| {
                 candidate.reads(&ruler, &query, &deletion).await
             });
-            look_ups.push(async { (look_up.await == Ok(false)).then_some(expr) });
+            look_ups.push(async move { (look_up.await == Ok(false)).then_some(place) });
         }
         let mut answers = stream::iter(look_ups).buffer_unordered(LOOK_UPS_AT_ONCE);
-        while let Some(expr) = answers.next().await {
-            spared.extend(expr);
+        while let Some(place) = answers.next().await {
+            spared.extend(place);
         }
     }
 }
@@ -130,7 +148,7 @@ fn candidates(
         Some(Signal::Logs) => Language::Logql,
         Some(Signal::Traces) | None => return Vec::new(),
     };
-    let mut by_expr = BTreeMap::new();
+    let mut by_input = BTreeMap::new();
     for stored in groups.iter().filter(|stored| stored.key.language == language) {
         let key = &stored.key;
         let revised_ms = WATCHED_FOR_MS.max(backfilled_for_ms(stored));
@@ -141,26 +159,23 @@ fn candidates(
             }
             for definition in group.rules.iter().filter(|rule| !rule.record.is_empty()) {
                 let Ok(rule) = Rule::new(language, group, definition) else { continue };
-                let selectors = rule.selectors();
-                let shares =
-                    |subject| selectors.iter().any(|selector| may_share(subject, selector));
+                let selection = rule.selection();
+                let shares = |subject| selection.may_have(|selector| may_share(subject, selector));
                 if !deletion.subjects.iter().any(|subject| shares(subject)) {
                     continue;
                 }
                 let name = format!("{}/{}/{}", key.namespace, key.name, rule.name);
-                let candidate = by_expr.entry(rule.expr.clone()).or_insert_with(|| Candidate {
-                    rule,
-                    selectors,
-                    first_ms: now_ms,
-                    names: BTreeSet::new(),
-                });
+                let candidate =
+                    by_input.entry((rule.expr.clone(), group.selectors.texts())).or_insert_with(
+                        || Candidate { rule, selection, first_ms: now_ms, names: BTreeSet::new() },
+                    );
                 candidate.first_ms =
                     candidate.first_ms.min(now_ms - revised_ms - group.query_offset_ms());
                 candidate.names.extend((key.tenant == *tenant).then_some(name));
             }
         }
     }
-    by_expr.into_values().map(Arc::new).collect()
+    by_input.into_values().map(Arc::new).collect()
 }
 
 /// Some labels of each series or stream that the deletion takes, which spare most rules a look-up.
@@ -184,17 +199,10 @@ async fn list(ruler: &Ruler, query: &Query, deletion: &Deletion) -> Result<Vec<L
 }
 
 impl Candidate {
-    /// A label that is absent proves nothing, since a list hides some, such as those of replicas.
-    fn may_select(&self, labels: &Labels) -> bool {
-        let may_pass = |matcher: &Matcher| {
-            labels.get(matcher.name()).is_none_or(|value| matcher.matches(value))
-        };
-        self.selectors.iter().any(|selector| selector.iter().all(may_pass))
-    }
-
     /// Asks for one record that passes both the rule and the deletion.
     async fn reads(&self, ruler: &Ruler, query: &Query, deletion: &Deletion) -> Result<bool> {
         let backend = &*ruler.config.backend;
+        let query = &self.selection.confine(query)?;
         if self.rule.language == Language::Logql {
             let first = Timestamp::from_millis(self.first_ms);
             let text = &self.rule.expr;
@@ -203,7 +211,7 @@ impl Candidate {
         let mut both = Vec::new();
         for subject in &deletion.subjects {
             let joined = |selector: &Vec<Matcher>| [&selector[..], &subject.matchers].concat();
-            both.extend(self.selectors.iter().map(joined));
+            both.extend(self.selection.selectors.iter().map(joined));
         }
         Ok(!treering_promql::series_of(backend, query, both, deletion.time, 1).await?.is_empty())
     }

@@ -12,12 +12,12 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 use treering_core::{
-    MatchOp, Matcher, Signal, Subject, Survey, Tenant, TimeRange, Timestamp,
+    Matcher, Signal, Subject, Survey, Tenant, TimeRange, Timestamp,
     policy::{Deletion, Policy},
 };
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{readers::reader_id, times::Times, watch::Reach};
+use super::{readers::reader_ids, times::Times, watch::Reach};
 use crate::{lines::to_json, rule::Rule};
 
 /// Each checkpoint dates so many of a tenant's deletions. An older one counts as noticed with the last removal.
@@ -176,15 +176,14 @@ impl Removals {
         verified: &Times,
         now_ms: i64,
     ) -> Times {
-        let selectors = LazyCell::new(|| rule.selectors());
+        let selection = LazyCell::new(|| rule.selection());
         let all = Subject::default();
         let before = |end| TimeRange::new(Timestamp::MIN, end);
         let mut ongoing = Times::default();
         let mut past = Times::default();
         for (source @ (tenant, signal), reach) in inputs {
             let add = |times: &mut Times, subject: &Subject, time: TimeRange| {
-                if !time.is_empty() && selectors.iter().any(|selector| may_share(subject, selector))
-                {
+                if !time.is_empty() && selection.may_have(|selector| may_share(subject, selector)) {
                     times.add(reach.touched_by(time));
                 }
             };
@@ -200,7 +199,10 @@ impl Removals {
             }
             for deletion in &terms.deletions {
                 if deletion.signal.is_none_or(|deleted| deleted == *signal)
-                    && deletion.readers.as_ref().is_none_or(|ids| ids.contains(&reader_id(rule)))
+                    && deletion
+                        .readers
+                        .as_ref()
+                        .is_none_or(|ids| reader_ids(rule).iter().any(|id| ids.contains(id)))
                 {
                     let mut times = Times::default();
                     deletion
@@ -221,16 +223,8 @@ impl Removals {
 
 /// Whether a series or stream may belong to a subject and pass a selector too.
 pub fn may_share(subject: &Subject, selector: &[Matcher]) -> bool {
-    /// Whether `known` lists the values of the label that `test` is on, and all give this outcome.
-    fn always(known: &[Matcher], test: &Matcher, outcome: bool) -> bool {
-        let lists = |matcher: &&Matcher| {
-            matcher.name() == test.name() && matches!(matcher.op(), MatchOp::Equal | MatchOp::Regex)
-        };
-        let mut lists = known.iter().filter(lists).filter_map(Matcher::literals);
-        lists.any(|values| values.iter().all(|value| test.matches(value) == outcome))
-    }
-    let is_implied = |matcher| selector.contains(matcher) || always(selector, matcher, true);
-    !subject.matchers.iter().any(|matcher| always(selector, matcher, false))
-        && !selector.iter().any(|matcher| always(&subject.matchers, matcher, false))
+    let is_excluded = |matcher: &Matcher| selector.iter().any(|other| other.excludes(matcher));
+    let is_implied = |matcher| selector.iter().any(|other| other.implies(matcher));
+    !subject.matchers.iter().any(is_excluded)
         && !subject.unless.iter().any(|exception| exception.iter().all(is_implied))
 }

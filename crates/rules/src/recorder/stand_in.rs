@@ -22,7 +22,8 @@ use crate::{
     alerts::reads_alerts,
     catalog::{Former, Stored},
     group::Group,
-    rule::{Rule, output},
+    rule::Rule,
+    yields::Yield,
 };
 
 /// A recording rule that the reader depends on.
@@ -149,7 +150,7 @@ async fn find_sources(
                 return Ok(None);
             };
             for version in versions(stored, checkpoint.upgrade.from_ms) {
-                let is_input = version.is_current() && reader.may_select()(&version.output());
+                let is_input = version.is_current() && reader.reads()(&version.yields());
                 if !is_input || !recorders.insert(version.recorder.id) {
                     continue;
                 }
@@ -167,10 +168,10 @@ async fn find_sources(
 
 /// Whether a rule may select what one of a group's rules records.
 fn is_read(group: &Group, reader: &Rule) -> bool {
-    let may_select = reader.may_select();
+    let reads = reader.reads();
     let mut records =
         group.rules.iter().filter(|rule| !rule.record.is_empty() && reader.may_read(&rule.record));
-    records.any(|rule| may_select(&output(&rule.record, [&group.labels, &rule.labels])))
+    records.any(|rule| reads(&Yield::of_record(group, rule)))
 }
 
 /// Gives `None` if the group's evaluator knew of a later edit than this node does.

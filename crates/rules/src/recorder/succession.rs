@@ -6,7 +6,7 @@
 
 use std::{collections::BTreeMap, ptr, sync::Arc};
 
-use foldhash::{HashMap, HashSet};
+use foldhash::HashMap;
 use itertools::Itertools;
 use treering_core::Labels;
 use treering_metrics::Recorder;
@@ -16,9 +16,10 @@ use super::{
     versions::{Spans, Starts, Version, edited_ms, recorder},
 };
 use crate::{
-    catalog::{Catalog, Stored},
+    catalog::{Catalog, Former, Stored},
     group::{Definition, Group, GroupKey},
-    rule::output,
+    team::Holder,
+    yields::Yield,
 };
 
 /// Each costs its successor a query. Any others end their series themselves.
@@ -33,6 +34,7 @@ struct Entry<'a> {
     recipe: u64,
     /// When its group lost it.
     until_ms: Option<i64>,
+    holder: Holder,
 }
 
 impl Entry<'_> {
@@ -49,8 +51,8 @@ impl Entry<'_> {
         self.spans.end_ms.is_none_or(|end_ms| self.recorder().first_ms < end_ms)
     }
 
-    fn output(&self) -> Labels {
-        output(&self.rule.record, [&self.group.labels, &self.rule.labels])
+    fn yields(&self) -> Yield {
+        Yield::of_record(self.group, self.rule)
     }
 
     /// What it shares with another rule, the most telling first.
@@ -67,8 +69,10 @@ impl Entry<'_> {
         let outlives = next.spans.end_ms.is_none_or(|end_ms| Some(end_ms) > self.spans.end_ms);
         // The very same rule goes on with the series, however long it has been there.
         let is_copy = has_expr && likeness[2];
-        (outlives && (is_same_edit || has_expr || has_group))
-            .then_some((is_same_edit || is_copy, likeness))
+        (outlives
+            && (is_same_edit || has_expr || has_group)
+            && next.holder.may_inherit(&self.holder))
+        .then_some((is_same_edit || is_copy, likeness))
     }
 }
 
@@ -80,9 +84,9 @@ pub fn metrics(group: &Group) -> impl Iterator<Item = &str> {
     records(group).map(|rule| &*rule.record)
 }
 
-fn editions(stored: &Stored) -> impl Iterator<Item = (&Group, &Spans, Option<i64>)> {
+fn editions(stored: &Stored) -> impl Iterator<Item = (&Group, &Spans, Option<&Former>)> {
     let former = stored.former.iter().filter(|former| former.spans.end_ms.is_some());
-    let former = former.map(|former| (&former.group, &former.spans, Some(former.until_ms)));
+    let former = former.map(|former| (&former.group, &former.spans, Some(former)));
     former.chain([(&stored.group, &stored.spans, None)])
 }
 
@@ -93,7 +97,7 @@ fn namesakes<'a>(
 ) -> HashMap<&'a str, Vec<Entry<'a>>> {
     let mut all = HashMap::from_iter(metrics.into_iter().map(|metric| (metric, Vec::new())));
     for stored in known {
-        for (group, spans, until_ms) in editions(stored) {
+        for (group, spans, former) in editions(stored) {
             for rule in records(group) {
                 if let Some(entries) = all.get_mut(&*rule.record) {
                     entries.push(Entry {
@@ -102,7 +106,11 @@ fn namesakes<'a>(
                         spans,
                         rule,
                         recipe: group.recipe(rule),
-                        until_ms,
+                        until_ms: former.map(|former| former.until_ms),
+                        holder: former.map_or_else(
+                            || Holder::of(stored),
+                            |former| Holder::of_former(stored, former),
+                        ),
                     });
                 }
             }
@@ -120,10 +128,10 @@ pub fn moved_starts(
     changes: &[(GroupKey, Option<Group>)],
     now: i64,
 ) -> Vec<Starts> {
-    let old = BTreeMap::from_iter(known.iter().map(|stored| (&stored.key, &stored.group)));
+    let old = BTreeMap::from_iter(known.iter().map(|stored| (&stored.key, &**stored)));
     let kept = BTreeMap::from_iter(changes.iter().map(|(key, group)| {
         let both = old.get(key).zip(group.as_ref());
-        (key, both.map(|(old, new)| old.recipes_kept_by(new)).unwrap_or_default())
+        (key, both.map(|(old, new)| old.group.recipes_kept_by(new)).unwrap_or_default())
     }));
     let candidate = |entry: &Entry| match entry.until_ms.zip(entry.spans.end_ms) {
         Some((until_ms, end_ms)) => {
@@ -143,6 +151,7 @@ pub fn moved_starts(
         )
     }));
     let start = |key: &GroupKey, group: &Group, rule: &Definition| {
+        let heir = Holder::of_next(key, group, old.get(key).copied(), now);
         let ranked =
             candidates[&*rule.record].iter().filter_map(|&(entry, (is_lost, start_ms))| {
                 let [has_expr, has_group, has_labels] = entry.likeness(key, group, rule);
@@ -155,7 +164,7 @@ pub fn moved_starts(
                     has_group,
                     has_labels,
                 );
-                (is_lost || has_expr).then_some((
+                ((is_lost || has_expr) && heir.may_inherit(&entry.holder)).then_some((
                     rank,
                     entry.until_ms.unwrap_or(now),
                     is_edit,
@@ -180,10 +189,18 @@ pub fn moved_starts(
 pub fn handed_over_ms(catalog: &Catalog, stored: &Stored, version: &Version) -> i64 {
     let known = catalog.with_deleted(|other| other.key.tenant == stored.key.tenant);
     let all = namesakes(&known, [&*version.metric]);
-    handed_over_among(&all[&*version.metric], &stored.key, version.span.end)
+    let all = &all[&*version.metric];
+    let is_version =
+        |entry: &&Entry| entry.stored.key == stored.key && entry.recorder() == version.recorder;
+    let holder = all
+        .iter()
+        .find(is_version)
+        .map_or_else(|| Holder::of(stored), |entry| entry.holder.clone());
+    handed_over_among(all, &stored.key, &holder, version.span.end)
 }
 
-fn handed_over_among(all: &[Entry], key: &GroupKey, mut end_ms: i64) -> i64 {
+fn handed_over_among(namesakes: &[Entry], key: &GroupKey, holder: &Holder, mut end_ms: i64) -> i64 {
+    let all = Vec::from_iter(namesakes.iter().filter(|entry| entry.holder.may_inherit(holder)));
     let timeless_end = |entry: &Entry, start_ms: i64| {
         let end_ms = entry
             .spans
@@ -207,24 +224,24 @@ pub struct Predecessor {
     pub recorder: Recorder,
     /// The predecessor's last time with samples.
     pub last_ms: i64,
-    /// The fixed labels of the other rules that are as likely to have replaced it.
-    rivals: Vec<Labels>,
+    /// The series of the other rules that are as likely to have replaced it.
+    rivals: Vec<Yield>,
 }
 
 impl Predecessor {
     pub fn may_pass_to_another(&self, series: &Labels) -> bool {
-        self.rivals
-            .iter()
-            .any(|rival| rival.iter().all(|(name, value)| series.get(name) == Some(value)))
+        self.rivals.iter().any(|rival| rival.may_include(series))
     }
 
     /// The predecessors whose series would otherwise show beside those of `next`.
     fn overlapping(next: &Entry, namesakes: &[Entry]) -> Vec<Self> {
         let first_ms = next.recorder().first_ms;
         let lost = namesakes.iter().filter(|entry| entry.until_ms.is_some());
-        let lost = HashSet::from_iter(lost.map(|entry| (entry.spans.end_ms, &entry.rule.expr)));
-        let has_only_moved =
-            |entry: &Entry| lost.contains(&(Some(entry.start_ms()), &entry.rule.expr));
+        let lost = lost.into_group_map_by(|entry| (entry.spans.end_ms, &entry.rule.expr));
+        let has_only_moved = |entry: &Entry| {
+            let same = lost.get(&(Some(entry.start_ms()), &entry.rule.expr));
+            same.into_iter().flatten().any(|old| entry.holder.may_inherit(&old.holder))
+        };
         let is_just_over = |entry: &&Entry| {
             entry.spans.end_ms.is_some_and(|end_ms| {
                 (end_ms..end_ms + entry.group.interval_ms()).contains(&first_ms)
@@ -250,7 +267,7 @@ impl Predecessor {
                     && (other.recorder().first_ms != first_ms
                         || entry.claim_of(other) > Some(claim))
             };
-            let rivals = namesakes.iter().filter(is_rival).map(Entry::output);
+            let rivals = namesakes.iter().filter(is_rival).map(Entry::yields);
             (first_ms < last_ms + recorder.interval_ms).then(|| Self {
                 recorder,
                 last_ms,
@@ -279,7 +296,13 @@ impl Predecessor {
         let likeliest = claims
             .k_largest_by_key(MAX_PREDECESSORS, |ranked| ranked.0)
             .filter(|ranked| {
-                start_ms <= handed_over_among(namesakes, &ranked.1.stored.key, ranked.2)
+                start_ms
+                    <= handed_over_among(
+                        namesakes,
+                        &ranked.1.stored.key,
+                        &ranked.1.holder,
+                        ranked.2,
+                    )
             })
             .max_set_by_key(|ranked| ranked.0);
         let predecessor = |(claim, entry, end_ms): ((bool, [bool; 3]), &Entry, i64)| {
@@ -307,7 +330,7 @@ impl Predecessor {
             Some(Self {
                 recorder,
                 last_ms,
-                rivals: rivals.into_iter().map(Entry::output).collect(),
+                rivals: rivals.into_iter().map(Entry::yields).collect(),
             })
         };
         likeliest.into_iter().filter_map(predecessor).collect()

@@ -9,7 +9,7 @@ use std::{collections::BTreeMap, iter::successors, ops::Range, sync::Arc};
 use foldhash::{HashMap, HashSet};
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
-use treering_core::{Labels, METRIC_NAME};
+use treering_core::Selectors;
 use treering_eval::Grid;
 use treering_metrics::{RECORDED_BY, Recorder};
 use xxhash_rust::xxh3::xxh3_64;
@@ -21,6 +21,7 @@ use crate::{
     lines::to_json,
     rule::Rule,
     unseen::Unseen,
+    yields::Yield,
 };
 
 /// Stands for the start of a rule that an earlier release stored.
@@ -188,10 +189,9 @@ impl Version {
             || self.rule.as_ref().is_some_and(|rule| rule.needs_instants())
     }
 
-    /// The labels that all its series have.
-    pub fn output(&self) -> Labels {
-        let name = || Labels::from_sorted([(METRIC_NAME, &self.metric)]);
-        self.rule.as_ref().map_or_else(name, |rule| rule.output())
+    pub fn yields(&self) -> Yield {
+        let by_name = || Yield::of_metric(&self.metric, &[], Selectors::everything());
+        self.rule.as_ref().map_or_else(by_name, |rule| rule.yields())
     }
 }
 
@@ -281,7 +281,7 @@ fn ranks(stored: &Stored) -> HashMap<(u64, i64), usize> {
 /// Finds what each rule reads of those that do not come before it, and the rules that so read their
 /// own samples.
 fn mark_inputs(all: &mut [Version], order: &[Option<usize>]) {
-    let outputs = Vec::from_iter(all.iter().map(Version::output));
+    let outputs = Vec::from_iter(all.iter().map(Version::yields));
     let mut by_metric = HashMap::<_, Vec<_>>::default();
     (0..all.len()).for_each(|at| by_metric.entry(&*all[at].metric).or_default().push(at));
     let selected = |reader: usize| {
@@ -292,12 +292,12 @@ fn mark_inputs(all: &mut [Version], order: &[Option<usize>]) {
             ),
             None => Vec::from_iter(0..all.len()),
         };
-        let may_select = rule.may_select_having();
+        let reads = rule.reads_having();
         inputs.retain(|&input| {
             let may_have = |name: &str| {
                 all[input].rule.as_ref().is_none_or(|producer| producer.may_have(name))
             };
-            may_select(&outputs[input], &may_have)
+            reads(&outputs[input], &may_have)
         });
         inputs
     };
@@ -319,17 +319,18 @@ fn mark_inputs(all: &mut [Version], order: &[Option<usize>]) {
         let mut labelled = HashMap::default();
         for input in selected.iter().copied().filter(is_beside) {
             *metrics.entry(&all[input].metric).or_insert(true) &= is_later(input);
-            *labelled.entry(&outputs[input]).or_insert(true) &= is_later(input);
+            *labelled.entry(&outputs[input].labels).or_insert(true) &= is_later(input);
         }
         // A version from before the reader's own ends its series in the turn of what has replaced it.
         let is_unseen = |input: &usize| match is_beside(input) {
             true => is_later(*input),
             false => {
-                labelled.get(&outputs[*input]).or(metrics.get(&all[*input].metric)) == Some(&true)
+                labelled.get(&outputs[*input].labels).or(metrics.get(&all[*input].metric))
+                    == Some(&true)
             }
         };
         let records = selected.into_iter().filter(is_unseen).unique().map(|input| Unseen {
-            output: outputs[input].clone(),
+            output: outputs[input].labels.clone(),
             label: (RECORDED_BY, all[input].recorder.to_string()),
         });
         Arc::from_iter(records.chain(all[reader].unseen.iter().cloned()))

@@ -20,8 +20,8 @@ use serde_json::Value;
 use tokio::{task::JoinHandle, time::Instant};
 use tower::ServiceExt;
 use treering_core::{
-    Batch, Error, KeyScheme, Labels, Query, QueryLimits, Reason, Refusals, Result, Signal, Sink,
-    Survey, Tenant, Timestamp,
+    Batch, Confinement, Error, KeyScheme, Labels, Query, QueryLimits, Reason, Refusals, Result,
+    Signal, Sink, Survey, Tenant, Timestamp,
     policy::{Deletion, Policy, Terms},
 };
 use treering_engine::{Backend, Databases, Scope, local::Local};
@@ -46,6 +46,8 @@ pub struct Faults {
     pub stored_failures: AtomicBool,
     /// Reads of samples time out after 100 s.
     pub slow_samples: AtomicBool,
+    /// Reads of samples take 20 s for a confined reader that may see these labels.
+    pub slow_reader: Mutex<Option<Labels>>,
     /// Reads of samples take 3 s.
     pub late_samples: AtomicBool,
     /// Reads of samples take 200 ms, as from a store.
@@ -259,6 +261,11 @@ impl Backend for World {
             return Err(Error::Timeout("the query ran for too long".into()));
         }
         if scope.signal == Signal::Metrics {
+            let visible = query.confinement().visible(query.tenant());
+            let slow_reader = self.faults.slow_reader.lock().clone();
+            if visible.zip(slow_reader).is_some_and(|(visible, slow)| visible.has(&slow.iter())) {
+                tokio::time::sleep(Duration::from_secs(20)).await;
+            }
             if self.faults.late_samples.load(Relaxed) {
                 tokio::time::sleep(Duration::from_secs(3)).await;
             }
@@ -461,17 +468,30 @@ impl Cluster {
     }
 
     pub async fn send(&self, method: &str, path: &str, body: Body) -> (u16, String) {
+        self.send_as(&Confinement::default(), method, path, body).await
+    }
+
+    pub async fn send_as(
+        &self,
+        caller: &Confinement,
+        method: &str,
+        path: &str,
+        body: Body,
+    ) -> (u16, String) {
         let ruler = &self.nodes[self.calls.fetch_add(1, Relaxed) % self.nodes.len()].1;
         let routes =
             ruler.reading_routes().merge(ruler.writing_routes()).merge(ruler.status_routes(false));
         let routes = routes
             .layer(Extension(self.tenant.clone()))
-            .layer(Extension(treering_core::Confinement::default()))
+            .layer(Extension(caller.clone()))
+            .layer(Extension(treering_rules::SourceCheck(Arc::new(|_| Ok(())))))
             .layer(Extension(treering_rules::Author {
                 name: self.author.into(),
                 presented: self.author.into(),
             }))
-            .layer(Extension(self.world.limited_query(self.tenant.clone())));
+            .layer(Extension(
+                self.world.limited_query(self.tenant.clone()).confined(caller.clone()),
+            ));
         let request = Request::builder().method(method).uri(path).body(body);
         let (head, body) = routes.oneshot(request.unwrap()).await.unwrap().into_parts();
         let body = axum::body::to_bytes(body, usize::MAX).await.unwrap();
@@ -536,6 +556,11 @@ impl Cluster {
 
     /// Makes the objects of groups as release 0.4.0 would have, and returns their groups.
     pub async fn date_back_rules(&self) -> Vec<Value> {
+        self.rewrite_rules(|group| _ = group.as_object_mut().unwrap().remove("spans")).await
+    }
+
+    /// Changes each group where it is stored, and returns them all.
+    pub async fn rewrite_rules(&self, edit: impl Fn(&mut Value)) -> Vec<Value> {
         let listed = self.store.list_with_delimiter(Some(&"rules/groups".into())).await;
         let mut all = Vec::new();
         for object in listed.unwrap().objects {
@@ -543,7 +568,7 @@ impl Cluster {
             let mut contents: Value =
                 serde_json::from_slice(&zstd::decode_all(&*bytes).unwrap()).unwrap();
             for group in contents["groups"].as_array_mut().unwrap() {
-                group.as_object_mut().unwrap().remove("spans");
+                edit(group);
                 all.push(group.clone());
             }
             let bytes = zstd::encode_all(contents.to_string().as_bytes(), 1).unwrap();

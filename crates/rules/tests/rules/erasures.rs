@@ -56,6 +56,13 @@ fn remove(cluster: &Cluster, removal: Removal, label: (&str, &str)) {
     }
 }
 
+/// Deletes the samples that have a label, and stores which rules read them, as a node does.
+pub async fn delete(cluster: &Cluster, label: (&str, &str)) {
+    let readers = cluster.readers_of(&deletion(cluster, label)).await;
+    remove(cluster, Removal::Deletion, label);
+    cluster.change_terms(|terms| terms.deletions.last_mut().unwrap().readers = readers.ids);
+}
+
 /// Deletes only the millisecond at which [`send`] wrote for this second.
 fn delete_raw_at(cluster: &Cluster, second: i64) {
     let start = Timestamp::from_millis(START_MS + 1000 * second);
@@ -371,16 +378,11 @@ async fn a_later_deletion_freezes_no_time_that_was_recorded_after_the_one_that_a
     send(&cluster, "a", -1).await;
     send(&cluster, "z", -1).await;
     cluster.store("ns", &group("g", "2s", json!([record("total", "sum(raw)")])).to_string()).await;
-    let delete = async |cluster: &Cluster, pod| {
-        let readers = cluster.readers_of(&deletion(cluster, ("pod", pod))).await;
-        remove(cluster, Removal::Deletion, ("pod", pod));
-        cluster.change_terms(|terms| terms.deletions.last_mut().unwrap().readers = readers.ids);
-    };
     cluster.wait_until(20).await;
-    delete(&cluster, "z").await;
+    delete(&cluster, ("pod", "z")).await;
     cluster.wait_until(60).await;
     cluster.restart("a", 0).await;
-    delete(&cluster, "unread").await;
+    delete(&cluster, ("pod", "unread")).await;
     send(&cluster, "b", 40).await;
     send(&cluster, "c", 40).await;
     cluster.wait(120).await;

@@ -20,6 +20,7 @@ mod rewinds;
 mod rows;
 mod series;
 mod stand_ins;
+mod teams;
 mod totals;
 
 use cluster::{Cluster, START_MS};

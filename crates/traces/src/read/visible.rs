@@ -11,7 +11,8 @@ const MAX_MIXED_UNDERSCORES: usize = 5;
 pub(super) fn visible_to(query: &Query) -> Filter {
     let Some(visible) = query.confinement().visible(query.tenant()) else { return Filter::All };
     let all_pass = |selector: &Vec<Matcher>| Filter::And(selector.iter().map(passing).collect());
-    Filter::Or(visible.each().iter().map(all_pass).collect())
+    let any_passes = |list: &[Vec<Matcher>]| Filter::Or(list.iter().map(all_pass).collect());
+    Filter::And(visible.lists().map(any_passes).collect())
 }
 
 /// A value that is not text passes no matcher.

@@ -301,7 +301,9 @@ async fn check_confined(local: &Local, tenant: &Tenant, model: &Model, random: &
     visible.retain(|_, single| {
         selectors.iter().any(|selector| selector.iter().all(|matcher| allows(single, matcher)))
     });
-    let confinement = [(tenant.clone(), Selectors::new(selectors).unwrap())].into_iter().collect();
+    let confinement = [(tenant.clone(), Selectors::new(selectors.into_iter().map(Ok)).unwrap())]
+        .into_iter()
+        .collect();
     check_as(local, &query(tenant).confined(confinement), &visible, random).await;
 }
 

@@ -109,7 +109,7 @@ async fn run_node(args: &Args, shares: &Shares, threads: &Threads, port: Port) -
     let stop = crate::stop_requested()?;
     tokio::pin!(stop);
     let telemetry = Telemetry::install()?;
-    let access = Access::load(args.credentials.as_deref())?;
+    let access = Access::load(args.credentials.as_deref(), threads.budget.clone())?;
     let overrides = Overrides::default();
     let ledger = Ledger::default();
     args.tenant_limits.iter().try_for_each(|path| tenants::load_limits(path, &overrides))?;

@@ -476,7 +476,7 @@ fn a_policy_header_that_cannot_be_applied_is_refused() {
         ("shared:", "parse error"),
         ("shared:{a=\"b\",c=\"d\"}", "commas percent-encoded"),
         ("shard:{a=\"b\"}", "no selector for tenant shared"),
-        ("shared:{a=~\"(\"}", "parse error"),
+        ("shared:{a=~\"(\"}", "error parsing regexp: missing closing )"),
         ("shared:{__replica__=\"a\"}", "cannot confine"),
     ] {
         let request = HTTP.get(format!("{}/api/v1/labels", cluster.url(0)));
@@ -484,6 +484,23 @@ fn a_policy_header_that_cannot_be_applied_is_refused() {
             deliver(as_reader("all", "shared", request).header(POLICY_HEADER, policy));
         assert!(status == 400 && reply.contains(cause), "{policy}: {status} {reply}");
     }
+}
+
+#[test]
+fn a_policy_header_is_counted_before_it_is_compiled_and_confines_the_sources_of_rules() {
+    let cluster = start(1, &[]);
+    let rules = format!("{}/config/v1/rules", cluster.url(0));
+    let send = |request: RequestBuilder, policy: &str| {
+        deliver(as_reader("all", "shared", request).header(POLICY_HEADER, policy))
+    };
+    let costly = Vec::from_iter((0..64).map(|n| format!("shared:{{x=~`\\pL{{20}}{n}`}}")));
+    let (status, reply) = send(HTTP.get(&rules), &costly.join(","));
+    assert!(status == 400 && reply.contains("bytes of compiled patterns"), "{status} {reply}");
+    assert_eq!(send(HTTP.get(&rules), &costly[0]).0, 200);
+
+    let across = || HTTP.post(format!("{rules}/ns")).body("{name: g, source_tenants: [second]}");
+    let policies = ["shared:{}", r#"shared:{},second:{a="b"}"#, "shared:{},second:{}"];
+    assert_eq!(policies.map(|policy| send(across(), policy).0), [403, 403, 202]);
 }
 
 #[test]

@@ -63,7 +63,7 @@ impl Grant {
                 .with_context(|| format!("the selector {text}"))
         };
         let selectors = texts.iter().map(parse).collect::<Result<Vec<_>>>()?;
-        Selectors::new(selectors.clone())?;
+        Selectors::new(selectors.iter().cloned().map(Ok))?;
         Ok(Self { tenants, rights, selectors })
     }
 
@@ -118,9 +118,8 @@ impl Identity {
         }
         let part = rights.iter().try_fold(Selectors::everything(), |part, &right| {
             let allowing = self.grants.iter().filter(|grant| grant.allows(right, tenant));
-            let allowed =
-                Selectors::new(allowing.flat_map(|grant| grant.selectors.clone()).collect())?;
-            part.intersect(&allowed)
+            let allowed = allowing.flat_map(|grant| &grant.selectors).cloned().map(Ok);
+            Selectors::new(allowed).map(|allowed| part.intersect(&allowed))
         });
         part.map_err(|error| (StatusCode::FORBIDDEN, format!("these credentials: {error}")))
     }

@@ -22,10 +22,10 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use parking_lot::RwLock;
-use treering_core::{Confinement, Selectors, Tenant};
+use treering_core::{Confinement, Selectors, Tenant, budget::Budget};
 use treering_eval::{Unapplied, http::Params};
 use treering_logql::Permission;
-use treering_rules::Author;
+use treering_rules::{Author, SourceCheck};
 
 pub use self::grants::Right;
 use self::{
@@ -42,7 +42,11 @@ pub type Denial = (StatusCode, String);
 
 /// Without a credentials file, everyone may do everything.
 #[derive(Clone)]
-pub struct Access(Option<Arc<RwLock<Arc<Known>>>>);
+pub struct Access {
+    known: Option<Arc<RwLock<Arc<Known>>>>,
+    /// For the patterns in a request's headers.
+    budget: Budget,
+}
 
 /// What some routes ask of a caller.
 #[derive(Clone, Copy)]
@@ -64,13 +68,13 @@ enum Reach {
 }
 
 impl Access {
-    pub fn load(path: Option<&Path>) -> Result<Self> {
+    pub fn load(path: Option<&Path>, budget: Budget) -> Result<Self> {
         let known = path.map(|path| Known::read(path, None)).transpose()?;
-        Ok(Self(known.map(|known| Arc::new(RwLock::new(known.into())))))
+        Ok(Self { known: known.map(|known| Arc::new(RwLock::new(known.into()))), budget })
     }
 
     pub fn reload(&self, path: &Path) -> Result<()> {
-        if let Some(known) = &self.0 {
+        if let Some(known) = &self.known {
             let next = Known::read(path, self.known().as_deref())?;
             *known.write() = next.into();
         }
@@ -78,7 +82,7 @@ impl Access {
     }
 
     fn known(&self) -> Option<Arc<Known>> {
-        self.0.as_ref().map(|known| known.read().clone())
+        self.known.as_ref().map(|known| known.read().clone())
     }
 
     /// Guards the routes, and gives each request that passes the [`Tenant`] for all of which it has
@@ -122,6 +126,8 @@ impl Access {
             async move {
                 let (mut head, body) = request.into_parts();
                 let verdict = access.admit(need, &mut head).await;
+                // A route may drop the request long before its selectors, which this pays for.
+                let _policy = head.extensions.remove::<Arc<LabelPolicy>>();
                 let request = Request::from_parts(head, body);
                 match verdict {
                     Ok(Caller(author)) if need.may_change(request.method()) => {
@@ -154,7 +160,7 @@ impl Access {
             Reach::AllTenants => rights.try_for_each(|&right| caller.needs(right, None))?,
             Reach::CallersTenants => rights.try_for_each(|&right| caller.needs_for_any(right))?,
             Reach::OneTenant | Reach::NamedTenants => {
-                self.admit_to_tenant(need, &caller, presented, head)?;
+                self.admit_to_tenant(need, &caller, presented, head).await?;
             }
         }
         refuse_unapplied(need, head)?;
@@ -164,7 +170,7 @@ impl Access {
         Ok(caller)
     }
 
-    fn admit_to_tenant(
+    async fn admit_to_tenant(
         &self,
         need: Need,
         caller: &Caller,
@@ -181,9 +187,17 @@ impl Access {
         if !need.admits_confined {
             return caller.needs_whole(rights, &tenant);
         }
-        let policy = LabelPolicy::of(&head.headers)?;
-        let confinement = caller.confinement(rights, &tenant, policy.as_ref())?;
+        // Nothing is compiled for a caller who has no right to the tenant.
+        let mut confinement = caller.confinement(rights, &tenant, None)?;
+        let policy = LabelPolicy::of(&head.headers, &self.budget, &tenant).await?.map(Arc::new);
+        if let Some(policy) = &policy {
+            confinement = caller.confinement(rights, &tenant, Some(policy))?;
+            head.extensions.insert(policy.clone());
+        }
         head.extensions.insert(confinement.clone());
+        if rights.contains(&Right::Rules) {
+            head.extensions.insert(caller.source_check(policy.clone()));
+        }
         if let (Some(identity), Some(presented)) = (&caller.0, &presented)
             && rights.contains(&Right::Rules)
         {
@@ -194,7 +208,7 @@ impl Access {
             let access = self.clone();
             head.extensions.insert(Permission::new(move || {
                 let present = (access.caller(presented.as_ref()))
-                    .and_then(|caller| caller.confinement(rights, &tenant, policy.as_ref()));
+                    .and_then(|caller| caller.confinement(rights, &tenant, policy.as_deref()));
                 let is_same = present.map_err(|(_, message)| message)? == confinement;
                 is_same
                     .then_some(())
@@ -273,6 +287,21 @@ impl Caller {
             }
         }
         Ok(())
+    }
+
+    /// Rules may read a tenant only if a query with the same headers could read all of it.
+    fn source_check(&self, policy: Option<Arc<LabelPolicy>>) -> SourceCheck {
+        let caller = self.clone();
+        SourceCheck(Arc::new(move |sources| {
+            let confinement = caller.confinement(&[Right::Read], sources, policy.as_deref());
+            let confinement = confinement.map_err(|(_, message)| message)?;
+            sources.members().try_for_each(|tenant| match confinement.visible(&tenant) {
+                Some(part) => {
+                    Err(format!("this needs all of tenant {tenant}, and not only {part}"))
+                }
+                None => Ok(()),
+            })
+        }))
     }
 
     /// A policy header can only narrow what the credentials allow.
