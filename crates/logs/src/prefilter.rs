@@ -211,9 +211,15 @@ impl Node {
             }
             _ => None,
         };
-        let number = match &whole_number {
-            Some((_, may_follow_point)) => SoughtNumber::new(&text, *may_follow_point),
-            None => SoughtNumber::inside(&text).filter(|_| may_skip_blocks),
+        let number = match prefilter {
+            Prefilter::Number { may_follow_point, .. } => {
+                SoughtNumber::new(&text, *may_follow_point)
+            }
+            // Of a stream's label, the index has only the numbers in the value.
+            Prefilter::Label { name, .. } => {
+                SoughtNumber::inside(&text[1 + name.len()..]).filter(|_| may_skip_blocks)
+            }
+            _ => SoughtNumber::inside(&text),
         };
         leaves.push(Leaf {
             needle: Needle::new(&text, stop),

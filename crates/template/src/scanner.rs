@@ -5,6 +5,7 @@
 //! control characters in strings, and keeps numbers as they were written.
 
 use bumpalo::{Bump, collections::String as ArenaString};
+use hex::FromHex;
 
 const BAD_OBJECT: &str = "Value looks like object, but can't find closing '}' symbol";
 const BAD_ARRAY: &str = "Value is array, but can't find closing ']' symbol";
@@ -76,7 +77,9 @@ impl<'a> Quoted<'a> {
 
 fn unescape<'a>(mut rest: &str, for_half_pair: char, arena: &'a Bump) -> Option<&'a str> {
     let mut out = ArenaString::with_capacity_in(rest.len(), arena);
-    let unit = |text: &str| u16::from_str_radix(text.strip_prefix('u')?.get(..4)?, 16).ok();
+    let unit = |text: &str| {
+        <[u8; 2]>::from_hex(text.strip_prefix('u')?.get(..4)?).ok().map(u16::from_be_bytes)
+    };
     while let Some((plain, escaped)) = rest.split_once('\\') {
         out.push_str(plain);
         if let Some(first) = unit(escaped) {

@@ -17,7 +17,7 @@ pub enum Positional {
     /// The line starts with `lead`, and each capture ends before the next occurrence of its closing text.
     Pattern { lead: Vec<u8>, captures: Vec<Capture> },
     /// A match is `lead`, and then at most `most_bytes` of those that are in `alphabet`. Beyond a match, the
-    /// parser sees only whether a letter or digit comes next.
+    /// parser sees only what comes next: which fixed byte, or a letter or digit, or the line's end.
     Expression {
         is_anchored: bool,
         lead: Vec<u8>,
@@ -200,13 +200,15 @@ impl<'a> Line<'a> {
                 let end =
                     most_bytes.map_or(usize::MAX, |bytes| (rest.end - 1).saturating_add(bytes));
                 reach = reach.max(rest.end - 1);
-                while reach < end
-                    && self.atom(reach).is_some_and(|atom| match atom {
+                // The atom after a match is read too, since `$` and `\b` look at it.
+                while let Some(atom) = self.atom(reach)
+                    && reach < end
+                    && match atom {
                         Atom::Byte(byte) => alphabet[usize::from(byte)],
                         Atom::Variable(_, kind) => {
                             (0..0x80).any(|byte| alphabet[usize::from(byte)] && kind.may_hold(byte))
                         }
-                    })
+                    }
                 {
                     self.mark(reach..reach + 1);
                     reach += 1;

@@ -5,6 +5,8 @@ mod failures;
 mod generate;
 mod generated;
 mod grafana;
+mod grammar;
+mod indexes;
 mod kept;
 mod limits;
 mod logcli;
