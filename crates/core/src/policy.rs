@@ -53,6 +53,12 @@ pub struct Policy {
     pub version: u64,
     /// The version that followed the last `accept-loss`.
     pub lost_by: u64,
+    /// The version that last loaded a file of limits, even if that changed nothing.
+    #[serde(default)]
+    pub loaded_by: u64,
+    /// The version that last loaded one which changed something.
+    #[serde(default)]
+    pub limits_changed_by: u64,
     /// The file of limits, as it was given.
     pub text: String,
     /// For the tenants that are not named.

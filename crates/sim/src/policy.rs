@@ -1,6 +1,6 @@
 //! The tenants' policy under contention, after a restore of the map, and while the map stands still.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use futures::future::join_all;
 use tokio::time::sleep;
@@ -10,7 +10,7 @@ use treering_map::layout;
 use treering_node::{Draft, Node};
 
 use super::{
-    cluster::{Cluster, seconds},
+    cluster::{Cluster, SEEDS, seconds},
     erasure::{keep_for, spans},
     settings::retention,
     simulate,
@@ -126,6 +126,61 @@ fn records_expire_while_the_store_takes_no_writes() {
             cluster.world.store.faults.lock().is_read_only = true;
             sleep(seconds(30)).await;
             assert_eq!(spans(node, true).await.unwrap().len(), 5, "{is_tenants}");
+        });
+    }
+}
+
+/// Loads limits that differ only in their text.
+async fn load(node: Node, text: &'static str) -> Result<()> {
+    node.change_limits(move |Draft { policy, .. }| {
+        policy.text = text.into();
+        Ok(())
+    })
+    .await
+}
+
+async fn text_in_force(node: Node) -> String {
+    node.current_policy().await.unwrap().0.text.clone()
+}
+
+/// The first load is held at any point: before its proposal, or after that has taken effect.
+#[test]
+fn limits_that_are_held_up_undo_no_later_ones_even_if_those_change_nothing() {
+    let mut had_taken_effect = BTreeSet::new();
+    for seed in 0..SEEDS {
+        simulate(async {
+            let cluster = Cluster::start(seed, 3, Config::new("")).await;
+            let world = &cluster.world;
+            let coordinator = cluster.node(world.coordinator().unwrap().machine);
+            load(coordinator.clone(), "right").await.unwrap();
+            let held = cluster.other_than_coordinator();
+            let mistake = held.run(load(held.node().unwrap(), "mistaken"));
+            world.firewalled.lock().insert(held.machine);
+            sleep(Duration::from_millis(seed * 900 / SEEDS)).await;
+            held.pause();
+            sleep(seconds(3)).await;
+            had_taken_effect.insert(text_in_force(coordinator.clone()).await == "mistaken");
+            load(coordinator.clone(), "right").await.unwrap();
+            world.firewalled.lock().clear();
+            held.resume();
+            let outcome = mistake.await;
+            sleep(seconds(5)).await;
+            assert_eq!(text_in_force(coordinator).await, "right", "seed {seed}: {outcome:?}");
+        });
+    }
+    assert_eq!(had_taken_effect.len(), 2);
+}
+
+#[test]
+fn of_loads_at_once_those_succeed_whose_limits_are_in_force() {
+    for texts in [["a", "a", "a"], ["a", "b", "c"]] {
+        simulate(async {
+            let cluster = Cluster::start(1, 3, Config::new("")).await;
+            let outcomes = join_all((0..3).map(|at| load(cluster.node(at), texts[at]))).await;
+            let in_force = text_in_force(cluster.node(0)).await;
+            for (text, outcome) in texts.into_iter().zip(outcomes) {
+                assert_eq!(outcome.is_ok(), text == in_force, "{text}: {outcome:?}");
+            }
         });
     }
 }

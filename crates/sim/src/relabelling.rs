@@ -20,6 +20,7 @@ use super::{
     chaos::{hurried, strike},
     clients::selection,
     cluster::{Cluster, DAY, SEEDS, seconds},
+    settings::retention,
     simulate,
     toy::{self, Record, ToyBatch},
     world::World,
@@ -294,4 +295,32 @@ fn a_resend_counts_once_although_the_map_is_lost_before_its_backup_has_the_new_r
             assert_eq!(copies, BTreeMap::from([(0, 1), (1, 1)]), "seed {seed}, {lost_version}");
         });
     }
+}
+
+#[test]
+fn samples_that_a_longer_retention_brings_back_have_the_rules_of_their_time() {
+    simulate(async {
+        let cluster = Cluster::start(1, 1, Config::new("")).await;
+        let node = cluster.node(0);
+        let brief = seconds(40);
+        node.configure(retention(brief, Some(cluster.ago(brief)))).await.unwrap();
+        let samples = vec![Sample { number: 1, time: cluster.world.now() }];
+        send(node.clone(), samples.clone()).await.unwrap();
+        drop_label(node.clone(), "pod").await.unwrap();
+        let start = start_of_rules(node.clone()).await;
+        while node.map().floor <= start {
+            cluster.send_now(Signal::Logs, 1).await;
+            sleep(seconds(1)).await;
+        }
+        let unrelated = |Draft { policy, .. }: Draft<'_>| {
+            policy.terms_mut(&Tenant::new("other")?);
+            Ok(())
+        };
+        node.change_policy(unrelated).await.unwrap();
+        node.configure(retention(DAY, None)).await.unwrap();
+        sleep(seconds(10)).await;
+        assert_eq!(copies(node.clone(), Signal::Metrics).await, [(1, 1)].into());
+        send(node.clone(), samples).await.unwrap();
+        assert_eq!(copies(node, Signal::Metrics).await, [(1, 1)].into());
+    });
 }

@@ -148,14 +148,16 @@ fn edited(
 
 /// Drops what concerns only records below the cluster's floor.
 fn forget_what_has_expired(policy: &mut Policy, map: &Map) {
+    // A longer retention brings records back, and their resends must still be known.
+    let gone_below = map.epochs.first().map_or(Timestamp::MIN, |oldest| oldest.start);
     for terms in policy.tenants.values_mut().chain([&mut policy.defaults]) {
         terms.deletions.retain(|deletion| {
             deletion.time.end > map.floor || !map.policy.is_done(deletion.version)
         });
-        terms.relabel.forget_before(map.floor);
+        terms.relabel.forget_before(gone_below);
         terms.expiries.retain(|expiry| expiry.cutoff(Timestamp::MAX) > map.floor);
-        terms.former_span_metrics.retain(|former| former.until > map.floor);
-        terms.imports.forget_below(map.floor);
+        terms.former_span_metrics.retain(|former| former.until > gone_below);
+        terms.imports.forget_below(gone_below);
     }
 }
 

@@ -33,6 +33,29 @@ pub struct Draft<'a> {
     pub erases: &'a mut TimeRange,
 }
 
+/// Makes the `edit` of a load of limits that was given while the policy had the version `given_on`.
+fn load_unless_overtaken(
+    draft: Draft<'_>,
+    given_on: u64,
+    edit: impl Fn(Draft<'_>) -> Result<()>,
+) -> Result<()> {
+    let Draft { policy, map, until, reach, erases } = draft;
+    let former = policy.clone();
+    edit(Draft { policy, map, until, reach, erases })?;
+    let is_change = *policy != former;
+    // The load since then may be this very one, whose edit then changes nothing.
+    if former.loaded_by > given_on {
+        let cause = "other limits were loaded meanwhile, and stay in force: load these again if \
+                     they are still wanted";
+        return if is_change { Err(Error::Invalid(cause.into())) } else { Ok(()) };
+    }
+    policy.loaded_by = policy.version;
+    if is_change {
+        policy.limits_changed_by = policy.version;
+    }
+    Ok(())
+}
+
 impl Node {
     /// The policy with every change that was made before this call, and the map that names it.
     pub async fn current_policy(&self) -> Result<(Arc<Policy>, Arc<Map>)> {
@@ -61,6 +84,8 @@ impl Node {
 
     /// Makes a change that may alter rules, or lengthen a retention. The former one goes on
     /// until [`Draft::until`], and would take records that were sent after an earlier return.
+    ///
+    /// It fails if other limits are loaded first, so that one which is held up undoes no later one.
     pub async fn change_limits(
         &self,
         edit: impl Fn(Draft<'_>) -> Result<()> + Send + Sync + 'static,
@@ -69,7 +94,7 @@ impl Node {
         let node = self.clone();
         // Samples wait for the second step, so it is taken even if the caller leaves.
         let change = async move {
-            node.change_policy(edit).await?;
+            node.change_policy(move |draft| load_unless_overtaken(draft, before, &edit)).await?;
             node.start_rules(before).await
         };
         let (done, outcome) = oneshot::channel();

@@ -52,12 +52,13 @@ pub(super) fn starts_rules(policy: &Policy) -> bool {
 }
 
 impl Node {
-    /// Waits until no owner takes records by rules that have changed since the policy of version
-    /// `before`, or in it, as when a load that failed here is repeated. New rules for labels then start as early as the stored samples allow.
+    /// Waits until no owner takes records by rules that have changed since the policy of version `before`.
+    /// So does the repeat of a load that failed here. New rules for labels then start as early as the stored samples allow.
     pub(super) async fn start_rules(&self, before: u64) -> Result<()> {
         let policy = self.policy().await?;
         let is_provisional = |terms: &Terms| terms.relabel.provisional().is_some();
-        let is_changed = |terms: &Terms| terms.rules_changed_by >= before.max(1);
+        let since = before.min(policy.limits_changed_by).max(1);
+        let is_changed = |terms: &Terms| terms.rules_changed_by >= since;
         let mut is_drained = !policy.all_terms().any(is_changed);
         if policy.all_terms().any(is_provisional) {
             let search = async {
