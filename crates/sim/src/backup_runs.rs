@@ -24,7 +24,7 @@ use super::{
     world::World,
 };
 
-type Objects = BTreeMap<Path, Bytes>;
+pub(super) type Objects = BTreeMap<Path, Bytes>;
 
 fn prefix(objects: &Objects) -> Arc<World> {
     let world = World::new(7, Config::new(""), 20..200);
@@ -32,7 +32,7 @@ fn prefix(objects: &Objects) -> Arc<World> {
     world
 }
 
-fn objects(world: &World) -> Objects {
+pub(super) fn objects(world: &World) -> Objects {
     world.store.find("").into_iter().collect()
 }
 
@@ -45,7 +45,7 @@ fn is_same(old: &[u8], new: &[u8]) -> bool {
     old == new
 }
 
-async fn copy(from: &Arc<World>, to: &Arc<World>) -> Result<Copied> {
+pub(super) async fn copy(from: &Arc<World>, to: &Arc<World>) -> Result<Copied> {
     let secret = Secret([to.pick(0..256) as u8; 32]);
     let checks = [("rules/groups", check_group as _)];
     let others = OtherObjects {
@@ -64,7 +64,7 @@ pub(super) async fn backup_of(from: &Arc<World>) -> Arc<World> {
     to
 }
 
-async fn sound_lines(world: &Arc<World>) -> u64 {
+pub(super) async fn sound_lines(world: &Arc<World>) -> u64 {
     let report =
         fsck(Client::new(world, None, false), &toy::engines(), &[], u64::MAX).await.unwrap();
     assert_eq!(report.problems, [""; 0]);
@@ -72,14 +72,14 @@ async fn sound_lines(world: &Arc<World>) -> u64 {
 }
 
 /// A cluster that has flushed 20 lines.
-async fn source() -> Cluster {
+pub(super) async fn source() -> Cluster {
     let config = Config { flush_interval: seconds(5), ..Config::new("") };
     let cluster = Cluster::start(1, 1, config).await;
     flush_lines(&cluster).await;
     cluster
 }
 
-async fn flush_lines(cluster: &Cluster) {
+pub(super) async fn flush_lines(cluster: &Cluster) {
     cluster.send_now(Signal::Logs, 4).await;
     sleep(seconds(15)).await;
 }
@@ -106,14 +106,14 @@ async fn copy_in_steps(from: &Arc<World>, to: &Arc<World>) -> (Copied, Vec<Objec
     (copied, states)
 }
 
-fn store_groups(world: &World, edition: u64) {
+pub(super) fn store_groups(world: &World, edition: u64) {
     for at in 0..32 {
         let bytes = format!("group {edition}").into();
         world.store.tamper(&format!("rules/groups/{at:02}").into(), Some(bytes));
     }
 }
 
-fn editions(world: &World) -> usize {
+pub(super) fn editions(world: &World) -> usize {
     BTreeSet::from_iter(world.store.find("rules/groups/").into_iter().map(|object| object.1)).len()
 }
 

@@ -59,6 +59,7 @@ mod slow_nodes;
 mod slow_store;
 mod staging;
 mod standby_memory;
+mod stopped_rounds;
 mod store;
 mod tail;
 mod toy;

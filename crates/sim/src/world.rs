@@ -250,6 +250,13 @@ impl World {
         })
     }
 
+    /// Another region, with the same time and settings, and neither machines nor objects.
+    pub fn another_region(&self) -> Arc<Self> {
+        let mut world = Self::new(self.pick(0..1 << 32), self.config.clone(), 20..200);
+        Arc::get_mut(&mut world).expect("nothing has it yet").began = self.began;
+        world
+    }
+
     pub fn elapsed(&self) -> Duration {
         self.began.elapsed()
     }

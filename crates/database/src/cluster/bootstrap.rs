@@ -18,7 +18,12 @@ use treering_context::{
 use treering_core::{DatabaseId, Error, KeyScheme, Result, Timestamp, nanos};
 use treering_map::{Epoch, Map, Token, check_ranges, layout, version};
 
-use crate::{Newcomer, cluster::upgrade, copy::is_unused_copy, manifest::Stored};
+use crate::{
+    Newcomer,
+    cluster::upgrade,
+    copy::{self, is_unused_copy, loose_files},
+    manifest::Stored,
+};
 
 /// A history may reach this far past the store's clock.
 const CLOCK_SLACK: Duration = Duration::from_secs(120);
@@ -79,19 +84,19 @@ impl Evidence {
         Ok(Self { newest_epoch, backups, newest_token })
     }
 
-    /// For those who only read. An interrupted run may have left files of later epochs in a copy.
-    pub fn check_for_reading(mut self, map: &Map) -> Result<()> {
+    /// For those who only read. An interrupted run of 0.6.0 may have left unmarked files of later epochs in a copy.
+    pub async fn check_for_reading(mut self, bucket: &Bucket, map: &Map) -> Result<()> {
         self.newest_epoch.take_if(|_| is_unused_copy(map));
-        self.check(map).map(drop)
+        self.check(bucket, map).await.map(drop)
     }
 
     /// Returns the backups of a later run over which a copy of the prefix has been put back.
-    pub fn check(&self, map: &Map) -> Result<Vec<Path>> {
+    pub async fn check(&self, bucket: &Bucket, map: &Map) -> Result<Vec<Path>> {
         if !map.is_upgraded() && self.backups.is_last_upgraded() {
             return Err(layout::map_from_before_upgrade());
         }
         // It would give that epoch's number to another, whose keys and times differ.
-        if self.newest_epoch > map.epochs.last().map(|last| last.id.into()) {
+        if self.has_epoch_after(bucket, map).await? {
             return Err(layout::outdated_map());
         }
         let later_backups = self.backups.check(map)?;
@@ -100,6 +105,25 @@ impl Evidence {
             return Err(layout::outdated_map());
         }
         Ok(later_backups)
+    }
+
+    /// Whether nodes have used an epoch that the map lacks. A stopped round of a copy also leaves folders of such.
+    pub(crate) async fn has_epoch_after(&self, bucket: &Bucket, map: &Map) -> Result<bool> {
+        let last = map.epochs.last().map(|last| last.id.into());
+        if self.newest_epoch <= last {
+            return Ok(false);
+        }
+        let folders = bucket.subfolders(&layout::databases()).await?;
+        for id in Vec::from_iter(folders.iter().filter_map(layout::parse_database)) {
+            let epoch = Some(id.epoch.into());
+            if (last < epoch && epoch <= self.newest_epoch)
+                && bucket.has_objects(&layout::database(id)).await?
+                && !loose_files::are_all_of(bucket, id).await?
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 }
 
@@ -138,7 +162,8 @@ async fn newest_token(bucket: &Bucket) -> Result<Token> {
     tokens.try_fold(Token::default(), async |newest, token| Ok(newest.max(token))).await
 }
 
-/// Reads the map, after creating it if the prefix is empty, or upgrading it if it is an old version's.
+/// Reads the map, after creating it if the prefix is empty, taking it over if it is a copy's, or
+/// upgrading it if it is an old version's.
 pub async fn load_map(
     bucket: &Bucket,
     node: Newcomer,
@@ -152,8 +177,12 @@ pub async fn load_map(
             continue;
         };
         let map = decode_map(bucket, &object.bytes, None).await?;
+        if is_unused_copy(&map) {
+            copy::take_over(bucket, random.random()).await?;
+            continue;
+        }
         // Or one of them would be taken for the cure, should this map be lost.
-        bucket.delete(evidence.check(&map)?).await;
+        bucket.delete(evidence.check(bucket, &map).await?).await;
         if !map.is_upgraded() {
             upgrade::step(bucket, (&object, &map), node, random.random()).await?;
         } else if map.start_of(version::LATEST) > Timestamp::MIN && !has_backup {
@@ -178,7 +207,7 @@ async fn create_map(
         return Ok(false);
     }
     if has_databases {
-        return Err(layout::damaged_map("it is missing, but the prefix holds databases"));
+        return Err(copy::explain_missing_map(bucket).await?);
     }
     let epochs = history.iter().zip(0..).map(|(&(start, ranges), id)| {
         let start = if id == 0 { Timestamp::MIN } else { start };

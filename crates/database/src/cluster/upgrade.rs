@@ -19,10 +19,7 @@ use treering_map::{
 };
 use treering_wal::{Scanner, Source, close_log};
 
-use crate::{
-    copy::{is_unused_copy, mark_losses},
-    manifest::{Manifest, Stored},
-};
+use crate::manifest::{Manifest, Stored};
 
 const AT_ONCE: usize = 256;
 /// The horizon moves in steps, and by a clock that may be ahead of the store's.
@@ -49,11 +46,7 @@ pub(crate) async fn step(
     node: Newcomer,
     nonce: u64,
 ) -> Result<()> {
-    mark_losses(bucket, map).await?;
     let mut next = Map { nonce, ..map.without_members() };
-    if is_unused_copy(map) {
-        next.restored_below = Some(map.horizon);
-    }
     if Map::is_in_old_format(&object.bytes) {
         if !may_convert(bucket, (object, map), node.roles).await? {
             return Ok(());

@@ -1,9 +1,12 @@
 //! Copies a running cluster's flushed records into another prefix, as a cluster at rest.
 //!
 //! The target's map defines the copy. A run first checks everything and adds the files, which that map
-//! does not name. Only then does it replace anything, and it deletes after the new map is stored.
+//! does not name. All else that it changes is one [`Round`], which no node sees in part.
 
+mod first_node;
+pub(crate) mod loose_files;
 mod moment;
+mod round;
 mod source;
 mod target;
 mod unmarked;
@@ -14,15 +17,17 @@ use std::{
     time::Duration,
 };
 
+use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
-use object_store::ObjectStore;
+use object_store::{ObjectStore, path::Path};
 use treering_bucket::Bucket;
 use treering_context::backup;
 use treering_core::{DatabaseId, Error, Result};
-use treering_map::{Dormant, Holding, Map, Secret};
+use treering_map::{Dormant, Holding, Map, Secret, layout};
 
-pub(crate) use self::unmarked::mark_losses;
+pub(crate) use self::first_node::{explain_missing_map, take_over};
 use self::{
+    round::{NUMBER_SHIFT, Round, UNUSED_NONCE},
     source::{Copier, read_map},
     target::Target,
 };
@@ -30,8 +35,8 @@ use crate::{cluster::bootstrap::Evidence, manifest::Manifest, repair::Check};
 
 const STORE_TIMEOUT: Duration = Duration::from_secs(60);
 const AT_ONCE: usize = 8;
-/// The first node to run on a copy replaces this.
-const UNUSED_NONCE: u64 = u64::from_le_bytes(*b"a backup");
+
+type Objects = Vec<(Path, Bytes)>;
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Copied {
@@ -57,7 +62,7 @@ pub struct OtherObjects<'a> {
 
 /// Whether this is the map of a copy on which no node has run.
 pub(crate) fn is_unused_copy(map: &Map) -> bool {
-    map.nonce == UNUSED_NONCE
+    (map.nonce ^ UNUSED_NONCE).trailing_zeros() >= NUMBER_SHIFT
 }
 
 /// Whether all that a database's folder may hold was left by an interrupted run.
@@ -77,7 +82,7 @@ pub async fn copy_cluster(
     let [from, to] = [from, to].map(|store| Bucket::data(store).giving_up_after(STORE_TIMEOUT));
     let evidence = Evidence::gather(&from).await?;
     let first = read_map(&from).await?;
-    evidence.check_for_reading(&first)?;
+    evidence.check_for_reading(&from, &first).await?;
     let target = Target::open(to, &first).await?;
     let copier = Copier::new(&from, &target, others.lost.clone());
 
@@ -98,8 +103,6 @@ pub async fn copy_cluster(
         return Err(damaged("the target keeps its earlier copy"));
     }
 
-    moment::write(&target, &small, &others.linked.into()).await?;
-    let mut kept = BTreeSet::from_iter(small.into_iter().flatten().map(|(path, _)| path));
     let manifests = all.iter().filter_map(|(&id, manifest)| Some((id, manifest.as_ref()?)));
     let manifests = BTreeMap::from_iter(manifests.filter(|(_, manifest)| manifest.version > 0));
     // Queries of a database without a manifest must fail, and not find it empty.
@@ -109,8 +112,9 @@ pub async fn copy_cluster(
             manifest.as_ref().map_or(lost, Manifest::dormant)
         })
     };
-    if let Some(earlier) = &target.earlier {
-        // This one accepts both the earlier manifests and the new ones.
+    let map = at_rest(last.clone(), dormant);
+    // This one accepts both the earlier manifests and the new ones.
+    let between = target.earlier.as_ref().map_or(map.clone(), |earlier| {
         let of_both = |id| {
             let expires = earlier.holding(id).and_then(|holding| holding.dormant()?.expires);
             Dormant::tidy(
@@ -118,19 +122,25 @@ pub async fn copy_cluster(
                 expires.into_iter().chain(dormant(id).expires).min(),
             )
         };
-        let between = Map { policy: earlier.policy.clone(), ..last.clone() };
-        target.commit(&at_rest(between, of_both)).await?;
+        at_rest(Map { policy: earlier.policy.clone(), ..last }, of_both)
+    });
+
+    let mut stages = Vec::from(small);
+    let in_order = each(&manifests, async |(&id, manifest)| target.in_order(id, manifest).await);
+    for objects in in_order.await? {
+        stages.iter_mut().zip(objects).for_each(|(stage, object)| stage.push(object));
     }
-    let stored =
-        each(&manifests, async |(&id, manifest)| target.store_manifest(id, manifest).await).await?;
-    kept.extend(stored.into_iter().flatten());
-    let map = at_rest(last, dormant);
-    // The spare that is there may have the same name. It goes first, so that no map is without one.
-    let (spare, bytes) = backup::encode(&map);
-    target.replace(&spare, bytes).await?;
-    kept.insert(spare);
-    target.commit(&map).await?;
-    target.finish(&kept).await?;
+    // The spare that is there may have the same name. It goes before the map, so that none is without one.
+    stages.push(vec![backup::encode(&map)]);
+    let mut kept = BTreeSet::from_iter(stages.iter().flatten().map(|(path, _)| path.clone()));
+    for (&id, manifest) in &manifests {
+        kept.extend(manifest.needed_files().map(|name| layout::segments(id).join(name)));
+    }
+    let mut changes = Vec::new();
+    for stage in stages {
+        changes.push(round::changed(&target.bucket, stage).await?);
+    }
+    target.commit(Round::new(changes, &map, target.unneeded(&kept)), &between).await?;
 
     if !damage.is_empty() {
         return Err(damaged("the target has everything but what depends on these"));
@@ -139,11 +149,11 @@ pub async fn copy_cluster(
     Ok(Copied { files, ..copied })
 }
 
-async fn each<I, T>(
+async fn each<I, T, F: Future<Output = Result<T>>>(
     items: impl IntoIterator<Item = I>,
-    work: impl AsyncFn(I) -> Result<T>,
+    work: impl Fn(I) -> F,
 ) -> Result<Vec<T>> {
-    stream::iter(items).map(|item| work(item)).buffer_unordered(AT_ONCE).try_collect().await
+    stream::iter(items).map(work).buffer_unordered(AT_ONCE).try_collect().await
 }
 
 /// The map with no members and no archive, in which every database is dormant.

@@ -1,4 +1,4 @@
-//! Reads and writes small objects that belong together, as they all were at one moment.
+//! Reads small objects that belong together, as they all were at one moment.
 //!
 //! A rule that moves between two of them would otherwise be in both, or in neither.
 
@@ -8,19 +8,10 @@ use bytes::Bytes;
 use object_store::path::Path;
 use treering_bucket::Bucket;
 use treering_core::{Error, Result};
-use treering_map::layout;
 
-use super::{OtherObjects, Target, each};
+use super::{OtherObjects, each};
 
-pub type Objects = Vec<(Path, Bytes)>;
-
-const MAGIC: &layout::Magic = b"TRPEND\x01\x00";
 const MOST_LISTINGS: usize = 200;
-
-/// Holds what a run is about to write, until it has written it all.
-fn pending_path() -> Path {
-    layout::scratch().join("backup-pending")
-}
 
 /// Some `folders` and `paths`. The linked folder is read until a listing shows no change since.
 pub async fn read(
@@ -56,32 +47,4 @@ pub async fn read(
     paths.retain(|path| !all.contains_key(path));
     all.extend(each(paths, get).await?);
     Ok(all)
-}
-
-/// Writes one stage after another. If it stops, [`unfinished`] has all of the `linked` folder.
-pub async fn write(target: &Target, stages: &[Objects], linked: &Path) -> Result<()> {
-    let all = stages.iter().flatten().filter(|object| object.0.prefix_matches(linked));
-    let all = Vec::from_iter(all.map(|object| (object.0.as_ref(), &object.1)));
-    let replaces = target.has_a_copy && !all.is_empty();
-    if replaces {
-        target.replace(&pending_path(), layout::encode(MAGIC, &all)).await?;
-    }
-    for objects in stages {
-        each(objects, async |(path, bytes)| target.replace(path, bytes.clone()).await).await?;
-    }
-    if replaces && let [path] = &target.bucket.delete(vec![pending_path()]).await[..] {
-        return Err(Error::Unavailable(format!("{path} cannot be deleted")));
-    }
-    Ok(())
-}
-
-/// The objects that stand in place of those in a copy whose last run stopped as it wrote them.
-pub async fn unfinished(bucket: &Bucket) -> Result<Objects> {
-    let Some(found) = bucket.get(&pending_path()).await? else { return Ok(Vec::new()) };
-    let all: Vec<(String, Bytes)> = layout::decode(MAGIC, &found.bytes, &pending_path())?;
-    let parse = |(path, bytes)| match Path::parse(path) {
-        Ok(path) => Ok((path, bytes)),
-        Err(error) => Err(Error::Corrupt(error.to_string()).in_object(pending_path())),
-    };
-    all.into_iter().map(parse).collect()
 }

@@ -6,15 +6,12 @@ use object_store::path::Path;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use treering_bucket::Bucket;
-use treering_context::archive::{decode_map, read_either};
+use treering_context::archive::read_either;
 use treering_core::{DatabaseId, Error, FileMeta, Result};
 use treering_map::{Map, Token, layout, policy, version::UNVERSIONED};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{
-    AT_ONCE, Copied, OtherObjects, Target, each, is_unused_copy,
-    moment::{self, Objects},
-};
+use super::{AT_ONCE, Copied, Objects, OtherObjects, Target, each, is_unused_copy, moment, round};
 use crate::manifest::{Manifest, Stored, check_base};
 
 pub(super) struct Copier<'a> {
@@ -55,12 +52,10 @@ impl<'a> Copier<'a> {
         let paths = copied.chain([layout::upgrade_marker()]).collect();
         let mut all = moment::read(self.from, &folders, others, paths).await?;
         if is_unused_copy(map) {
-            all.extend(
-                moment::unfinished(self.from)
-                    .await?
-                    .into_iter()
-                    .map(|object| (object.0, Some(object.1))),
-            );
+            let unfinished = round::unfinished(self.from, map).await?.into_iter();
+            let is_other = |path: &Path| folders.iter().any(|folder| path.prefix_matches(folder));
+            let unfinished = unfinished.filter(|(path, _)| is_other(path));
+            all.extend(unfinished.map(|(path, bytes)| (path, Some(bytes))));
         }
         for (path, found) in all {
             let check = others.checks.iter().find(|checker| path.prefix_matches(&checker.0.into()));
@@ -198,8 +193,7 @@ fn as_damage(error: Error) -> Result<String> {
 
 pub(super) async fn read_map(bucket: &Bucket) -> Result<Map> {
     let none = || Error::Invalid("the source has no map: check the bucket and prefix".into());
-    let object = bucket.get(&layout::map()).await?.ok_or_else(none)?;
-    let map = decode_map(bucket, &object.bytes, None).await?;
+    let (_, map) = round::read_map(bucket).await?.ok_or_else(none)?;
     let old = || Error::Invalid("the source is from before 0.5.0: upgrade it first".into());
     (map.version() > UNVERSIONED).then_some(map).ok_or_else(old)
 }

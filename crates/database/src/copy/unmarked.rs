@@ -7,7 +7,6 @@ use treering_bucket::Bucket;
 use treering_core::{DatabaseId, Error, Result, nanos};
 use treering_map::{Map, layout, version::RELEASE_0_5_0};
 
-use super::is_unused_copy;
 use crate::{
     cluster::bootstrap::MANIFESTS_AT_ONCE,
     manifest::{Manifest, Stored},
@@ -16,10 +15,10 @@ use crate::{
 /// Rules revise nothing older, and a mark in one database holds for all that are read with it.
 const REVISED_FOR: Duration = Duration::from_secs(86_400);
 
-/// Marks the recent databases as a copy now does those that were open. The upgrade begins with this,
-/// so no node reads an unmarked manifest.
-pub(crate) async fn mark_losses(bucket: &Bucket, map: &Map) -> Result<()> {
-    if !is_unused_copy(map) || map.version() != RELEASE_0_5_0 {
+/// Marks the recent databases as a copy now does those that were open. The first node begins with this,
+/// so none reads an unmarked manifest.
+pub async fn mark_losses(bucket: &Bucket, map: &Map) -> Result<()> {
+    if map.version() != RELEASE_0_5_0 {
         return Ok(());
     }
     let since = map.time.plus_nanos(-nanos(REVISED_FOR));

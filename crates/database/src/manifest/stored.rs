@@ -17,6 +17,7 @@ use treering_map::{
 use treering_wal::Source;
 
 use super::{LogEntry, Manifest, TableEntry};
+use crate::copy::loose_files;
 
 /// A manifest, and the versions of the objects that were last seen to hold it and its backup.
 #[derive(Clone, Default)]
@@ -132,7 +133,9 @@ impl Stored {
 
     async fn has_trace(bucket: &Bucket, id: DatabaseId) -> Result<bool> {
         let folder = layout::database(id);
-        Ok(!bucket.subfolders(&folder).await?.is_empty() && bucket.has_objects(&folder).await?)
+        Ok(!bucket.subfolders(&folder).await?.is_empty()
+            && bucket.has_objects(&folder).await?
+            && !loose_files::are_all_of(bucket, id).await?)
     }
 
     /// The newer of the two copies, however old that is, or an empty manifest if there is neither.

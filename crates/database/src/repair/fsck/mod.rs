@@ -135,7 +135,7 @@ pub async fn fsck(
     let map = decode_map(&bucket, &object.bytes, None).await;
     let Some(map) = report.note(map)? else { return Ok(report) };
     report.generation = map.generation;
-    report.note(evidence.check_for_reading(&map))?;
+    report.note(evidence.check_for_reading(&bucket, &map).await)?;
     report.check_backup_map(&bucket, &map).await?;
 
     let built_in: [(Path, Check); 4] = [
