@@ -1,6 +1,7 @@
 //! `treering export`: writes a tenant's records as Parquet, one file for each window.
 
 mod earlier_rows;
+mod same_scrapes;
 mod scans;
 
 use std::{fs, path::PathBuf, pin::pin};
@@ -77,7 +78,7 @@ pub async fn run(Args { mut folder, scope, target }: Args) -> Result<()> {
             if signal == Signal::Metrics && earlier.has_due() {
                 let replicas = format!(r#"{{{METRIC_NAME}=~".+", {REPLICA_LIST_LABEL}=~".*"}}"#);
                 scans.download(window, Some(&replicas), &spare).await?;
-                earlier.dismiss_replicas(&spare)?;
+                earlier.find_repeated_scrapes(&spare, &unfinished)?;
                 fs::remove_file(&spare)?;
             }
             if earlier.has_due() {

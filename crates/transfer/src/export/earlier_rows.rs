@@ -1,6 +1,7 @@
 //! The rows of a file that an export is about to replace. The cluster may no longer have them.
 
 use std::{
+    collections::HashSet,
     fs::File,
     num::Wrapping,
     path::{Path, PathBuf},
@@ -17,6 +18,8 @@ use treering_core::{Query, Signal};
 use treering_scan::{Columns, Joiner, Page};
 use treering_segments::replica::{REPLICA_LIST_LABEL, ReplicaLabels};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use super::same_scrapes::{SameScrapes, SeriesHash};
 
 /// The lowest bit of a row's hash. Clearing it in the first of equal hashes keeps them sorted.
 const IS_DUE: u64 = 1;
@@ -40,12 +43,19 @@ pub struct EarlierRows {
     sorted_hashes: Vec<u64>,
     /// The sum of the new rows' hashes, less that of the earlier ones.
     difference: Wrapping<u64>,
+    /// The new file's samples that are left out, since an earlier row has the same scrape.
+    repeats: HashSet<(SeriesHash, i64)>,
 }
 
 impl EarlierRows {
     pub fn read(path: &Path, signal: Signal) -> Result<Self> {
-        let mut earlier =
-            Self { path: path.into(), signal, sorted_hashes: Vec::new(), difference: Wrapping(0) };
+        let mut earlier = Self {
+            path: path.into(),
+            signal,
+            sorted_hashes: Vec::new(),
+            difference: Wrapping(0),
+            repeats: HashSet::new(),
+        };
         let mut batches = Batches::open(path)?;
         while let Some(batch) = batches.next()? {
             for row in batch {
@@ -74,25 +84,40 @@ impl EarlierRows {
         self.sorted_hashes.iter().any(|hash| hash & IS_DUE != 0)
     }
 
-    /// Takes samples with their replicas apart. An earlier row that one of them still has was only left
-    /// out of the new file because another replica has since sent that time.
-    pub fn dismiss_replicas(&mut self, apart: &Path) -> Result<()> {
+    /// Takes the window's samples with their replicas `apart`. An earlier row that one of them still has
+    /// is missing from the `new` file because that has another replica's.
+    pub fn find_repeated_scrapes(&mut self, apart: &Path, new: &Path) -> Result<()> {
+        let mut scrapes = SameScrapes::default();
+        // The replica whose rows are being read, and its pair's labels.
+        let mut replica = (None, None);
+        let mut pair = 0;
+        let mut samples = Vec::new();
         let mut batches = Batches::open(apart)?;
-        let mut last: Option<(ByteArray, Option<ByteArray>)> = None;
         while let Some(batch) = batches.next()? {
             for mut row in batch {
-                let Some(Cell::Text(labels)) = row.get_mut(LABELS) else {
-                    bail!("a row lacks labels")
-                };
-                if last.as_ref().is_none_or(|(known, _)| known != labels) {
-                    last = Some((labels.clone(), without_replica(labels.data())?));
+                let (series, millis) = sample_of(&row)?;
+                let Cell::Text(labels) = &mut row[LABELS] else { bail!("a row lacks labels") };
+                if replica.0 != Some(series) {
+                    scrapes.add_replica(pair, std::mem::take(&mut samples));
+                    replica = (Some(series), without_replica(labels.data())?);
                 }
-                if let Some((_, Some(merged))) = &last {
+                if let Some(merged) = &replica.1 {
                     labels.clone_from(merged);
-                    self.take(&row);
+                    pair = sample_of(&row)?.0;
+                    samples.push((millis, self.is_due(&row)));
                 }
             }
         }
+        scrapes.add_replica(pair, samples);
+
+        let mut batches = Batches::open(new)?;
+        while let Some(batch) = batches.next()? {
+            for row in batch.iter().filter(|row| !self.has(row)) {
+                let (series, millis) = sample_of(row)?;
+                scrapes.add_new(series, millis);
+            }
+        }
+        self.repeats = scrapes.repeats();
         Ok(())
     }
 
@@ -100,22 +125,27 @@ impl EarlierRows {
     pub async fn complete(&mut self, new: &Path, out: &Path) -> Result<u64> {
         let columns = Columns::all(self.signal);
         let mut file = Joiner::new(File::create(out)?, columns)?;
-        file.append(&File::open(new)?)?;
-        let new_page = || Page::new(&Query::default(), columns);
-        let mut page = new_page();
-        let mut batches = Batches::open(&self.path)?;
-        while let Some(batch) = batches.next()? {
-            for row in batch {
-                if self.take(&row) {
-                    self.difference += hash(&row);
-                    add_row(&mut page, &row)?;
+        if self.repeats.is_empty() {
+            file.append(&File::open(new)?)?;
+        } else {
+            let is_wanted = |row: &[Cell]| {
+                let is_repeat = self.repeats.contains(&sample_of(row)?);
+                if is_repeat {
+                    self.difference -= hash(row);
                 }
-            }
-            if page.memory_bytes() > GROUP_BYTES {
-                file.append(&std::mem::replace(&mut page, new_page()).finish().await?)?;
-            }
+                Ok(!is_repeat)
+            };
+            append_some(&mut file, columns, new, is_wanted).await?;
         }
-        file.append(&page.finish().await?)?;
+        let path = self.path.clone();
+        let is_wanted = |row: &[Cell]| {
+            let is_due = self.take(row);
+            if is_due {
+                self.difference += hash(row);
+            }
+            Ok(is_due)
+        };
+        append_some(&mut file, columns, &path, is_wanted).await?;
         let rows = file.rows();
         file.finish()?.sync_all()?;
         Ok(rows)
@@ -136,12 +166,53 @@ impl EarlierRows {
         hash(&row[..key_columns.min(row.len())])
     }
 
+    /// Whether an earlier row is of the same record.
+    fn has(&self, row: &[Cell]) -> bool {
+        let hash = self.key_hash(row);
+        self.sorted_hashes.binary_search_by_key(&hash, |held| held | IS_DUE).is_ok()
+    }
+
+    /// Whether such a row is still due.
+    fn is_due(&self, row: &[Cell]) -> bool {
+        self.sorted_hashes.binary_search(&self.key_hash(row)).is_ok()
+    }
+
     /// Whether an earlier row of the same record was still due.
     fn take(&mut self, row: &[Cell]) -> bool {
         let hash = self.key_hash(row);
         let first = self.sorted_hashes.partition_point(|&held| held < hash);
         let found = self.sorted_hashes.get_mut(first).filter(|held| **held == hash);
         found.map(|held| *held &= !IS_DUE).is_some()
+    }
+}
+
+async fn append_some(
+    file: &mut Joiner<File>,
+    columns: Columns,
+    from: &Path,
+    mut is_wanted: impl FnMut(&[Cell]) -> Result<bool>,
+) -> Result<()> {
+    let new_page = || Page::new(&Query::default(), columns);
+    let mut page = new_page();
+    let mut batches = Batches::open(from)?;
+    while let Some(batch) = batches.next()? {
+        for row in batch {
+            if is_wanted(&row)? {
+                add_row(&mut page, &row)?;
+            }
+        }
+        if page.memory_bytes() > GROUP_BYTES {
+            file.append(&std::mem::replace(&mut page, new_page()).finish().await?)?;
+        }
+    }
+    Ok(file.append(&page.finish().await?)?)
+}
+
+/// A sample's series and time.
+fn sample_of(row: &[Cell]) -> Result<(SeriesHash, i64)> {
+    match row {
+        [Cell::Integer(millis), _, _, ..] => Ok((hash(&row[1..=LABELS]), *millis)),
+        _ => bail!("a row has other columns than an export writes"),
     }
 }
 

@@ -1,7 +1,8 @@
 //! An export that is run again, after the cluster has dropped some of what it had exported.
 
-use std::{fs::File, process::Command};
+use std::{collections::BTreeSet, fs::File, process::Command};
 
+use parquet::{file::reader::SerializedFileReader, record::RowAccessor};
 use serde_json::json;
 
 use crate::{
@@ -65,6 +66,34 @@ fn a_repeated_export_has_one_replica_of_a_pair_whose_first_was_behind() {
         let said = transfer(&["export", &folder], "metrics", [start, start + 1_800_000], url);
         assert!(scrapes < 80 || said.contains(": 160 rows"), "{said}");
     }
+}
+
+/// The times of the rows in a folder's one file of samples.
+fn exported_millis(folder: &str) -> BTreeSet<i64> {
+    let file = std::fs::read_dir(format!("{folder}/metrics")).unwrap().next().unwrap().unwrap();
+    let rows = SerializedFileReader::new(File::open(file.path()).unwrap()).unwrap().into_iter();
+    rows.map(|row| row.unwrap().get_timestamp_millis(0).unwrap()).collect()
+}
+
+#[test]
+fn the_exported_rows_of_a_pair_stay_when_its_other_replica_sends_its_backlog() {
+    let cluster = Cluster::start(1, &[]);
+    let url = cluster.url(0);
+    let start = (now_millis() / 7_200_000 - 2) * 7_200_000;
+    let folder = cluster.dir.path().join("out").display().to_string();
+    let mut exports = Vec::new();
+    for (replica, phase, scrapes) in
+        [("b", 1000, 0..120), ("a", 0, 0..60), ("a", 0, 68..150), ("a", 0, 149..150)]
+    {
+        let samples =
+            Vec::from_iter(scrapes.map(|at| (start + phase + at * 15_000, (at * at % 11) as f64)));
+        let labels = [("__name__", "sessions_count"), ("__replica__", replica)];
+        assert_eq!(deliver(remote_write(url, vec![series(&labels, &samples)])).0, 204);
+        transfer(&["export", &folder], "metrics", [start, start + 3_600_000], url);
+        exports.push(exported_millis(&folder));
+    }
+    assert!(exports.is_sorted_by(|earlier, later| earlier.is_subset(later)));
+    assert_eq!(Vec::from_iter(exports.iter().map(BTreeSet::len)), [120, 120, 150, 150]);
 }
 
 #[test]
