@@ -274,6 +274,19 @@ fn known_issue_a_node_starts_although_a_volume_was_lost_while_none_ran() {
 }
 
 #[test]
+fn a_backup_has_the_volumes_with_which_its_source_can_be_repaired() {
+    simulate(async {
+        let cluster = with_history(5, 2, 0).await;
+        let safe = super::backup_runs::backup_of(&cluster.world).await;
+        let volumes = cluster.world.store.map().unwrap().volumes();
+        assert!(!volumes.is_empty());
+        for path in volumes.into_iter().flat_map(|volume| volume.paths()) {
+            assert_eq!(safe.store.find(path.as_ref()), cluster.world.store.find(path.as_ref()));
+        }
+    });
+}
+
+#[test]
 fn nor_on_a_map_and_backup_that_lack_the_newest_epoch() {
     simulate(async {
         let cluster = with_history(5, 2, 0).await;

@@ -201,3 +201,41 @@ fn a_node_says_that_a_first_round_has_not_ended_and_the_next_round_ends_it() {
         assert_eq!(start_nodes(&target).await, 45);
     });
 }
+
+#[test]
+fn nodes_on_a_copy_sweep_the_file_of_a_later_owner_that_a_stopped_round_left() {
+    simulate(async {
+        let cluster = source().await;
+        let target = region_with(&cluster.world, &objects(&*backup_of(&cluster.world).await));
+        let token = target.store.map().unwrap().generation + 100_000;
+        let stray = Path::from(format!("db/0-0/segments/{token}-1-0"));
+        target.store.tamper(&stray, Some("a line".into()));
+        assert_eq!(start_nodes(&target).await, 20);
+        flush_lines(&Cluster { clients: Clients::new(&target), world: target.clone() }).await;
+        sleep(3 * target.config.delete_after).await;
+        assert_eq!(target.store.find(stray.as_ref()), []);
+    });
+}
+
+#[test]
+fn a_round_has_the_policy_of_its_end_and_the_purges_of_its_start() {
+    simulate(async {
+        let cluster = source().await;
+        let target = cluster.world.another_region();
+        let mut round = pin!(copy(&cluster.world, &target));
+        while target.store.find("scratch/").is_empty() {
+            timeout(Duration::from_millis(1), &mut round).await.unwrap_err();
+        }
+        let node = cluster.node(0);
+        let edit = node.change_policy(|draft| {
+            draft.policy.defaults.erased_by = draft.policy.version;
+            Ok(())
+        });
+        edit.await.unwrap();
+        round.await.unwrap();
+        let [source, copy] = [&cluster.world, &target].map(|world| world.store.map().unwrap());
+        assert_eq!(copy.policy.id, source.policy.id);
+        assert!(!copy.policy.is_done(copy.policy.id.version));
+        assert_eq!(sound_lines(&target).await, 20);
+    });
+}

@@ -10,6 +10,10 @@ use super::{
 };
 use crate::{cluster::bootstrap::Evidence, manifest::Stored};
 
+/// An owner spares unlisted files whose token is above its own, and a stopped round may have left some that
+/// the source wrote after the copy's map. This is half a year of its maps, and far from a backup map's leap.
+const GENERATIONS_SKIPPED: u64 = 1 << 24;
+
 /// Several nodes may do this at once, while a round goes on.
 pub(crate) async fn take_over(bucket: &Bucket, nonce: u64) -> Result<()> {
     loop {
@@ -20,7 +24,8 @@ pub(crate) async fn take_over(bucket: &Bucket, nonce: u64) -> Result<()> {
         };
         // After the map is read: if this changes anything, or a round begins, the swap below is lost.
         round::finish(bucket).await?;
-        let mut next = Map { nonce, ..map.without_members() };
+        let ahead = Map { generation: map.generation + GENERATIONS_SKIPPED, nonce, ..map.clone() };
+        let mut next = ahead.without_members();
         next.restored_below = Some(map.horizon);
         let litter = settle_folders(bucket, &map, &mut next).await?;
         if round::read_map(bucket).await?.is_none_or(|(_, latest)| latest != map) {

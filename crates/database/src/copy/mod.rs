@@ -22,8 +22,8 @@ use futures::{StreamExt, TryStreamExt, stream};
 use object_store::{ObjectStore, path::Path};
 use treering_bucket::Bucket;
 use treering_context::backup;
-use treering_core::{DatabaseId, Error, Result};
-use treering_map::{Dormant, Holding, Map, Secret, layout};
+use treering_core::{DatabaseId, Error, Result, TimeRange, policy::Policy};
+use treering_map::{Dormant, Holding, Map, Secret, layout, policy::PolicyState};
 
 pub(crate) use self::first_node::{explain_missing_map, take_over};
 use self::{
@@ -92,8 +92,12 @@ pub async fn copy_cluster(
     let all = each(ids, async |id| Ok((id, copier.database(id, &first).await?))).await?;
     // A copy of this copy knows its source by the secret.
     let secret = target.earlier.as_ref().map_or(secret, |earlier| earlier.secret.clone());
-    // Only a later map has every token, and a horizon past every record. But its purges may be too new.
-    let last = Map { policy: first.policy.clone(), secret, ..read_map(&from).await? };
+    // Only a later map has every token, a horizon past every record, and the rules that gave each its identity.
+    let last = Map { secret, ..read_map(&from).await? };
+    let (policy, twins) = copier.twins(&last).await?;
+    // But its purges may be too new.
+    let purged_as =
+        |earlier: &Map| Map { policy: with_purges_of(earlier, &last, &policy), ..last.clone() };
     let all = BTreeMap::from_iter(all.into_iter().filter(|(id, _)| last.holding(*id).is_some()));
     let (copied, damage) = copier.finish();
     let damaged = |outcome| {
@@ -112,7 +116,7 @@ pub async fn copy_cluster(
             manifest.as_ref().map_or(lost, Manifest::dormant)
         })
     };
-    let map = at_rest(last.clone(), dormant);
+    let map = at_rest(purged_as(&first), dormant);
     // This one accepts both the earlier manifests and the new ones.
     let between = target.earlier.as_ref().map_or(map.clone(), |earlier| {
         let of_both = |id| {
@@ -122,7 +126,7 @@ pub async fn copy_cluster(
                 expires.into_iter().chain(dormant(id).expires).min(),
             )
         };
-        at_rest(Map { policy: earlier.policy.clone(), ..last }, of_both)
+        at_rest(purged_as(earlier), of_both)
     });
 
     let mut stages = Vec::from(small);
@@ -133,6 +137,7 @@ pub async fn copy_cluster(
     // The spare that is there may have the same name. It goes before the map, so that none is without one.
     stages.push(vec![backup::encode(&map)]);
     let mut kept = BTreeSet::from_iter(stages.iter().flatten().map(|(path, _)| path.clone()));
+    kept.extend(twins);
     for (&id, manifest) in &manifests {
         kept.extend(manifest.needed_files().map(|name| layout::segments(id).join(name)));
     }
@@ -154,6 +159,17 @@ async fn each<I, T, F: Future<Output = Result<T>>>(
     work: impl Fn(I) -> F,
 ) -> Result<Vec<T>> {
     stream::iter(items).map(work).buffer_unordered(AT_ONCE).try_collect().await
+}
+
+/// The state of the `later` map's `policy`, if databases have been purged only as far as the `earlier` says.
+fn with_purges_of(earlier: &Map, later: &Map, policy: &Policy) -> PolicyState {
+    let PolicyState { id, purged, mut unpurged, .. } = earlier.policy.clone();
+    let erasing = policy.all_terms().flat_map(|terms| {
+        terms.deletions.iter().map(|deletion| deletion.version).chain([terms.erased_by])
+    });
+    let since = erasing.filter(|&version| version > id.version);
+    unpurged.extend(since.map(|version| (version, TimeRange::ALL)));
+    PolicyState { purged, unpurged, ..later.policy.clone() }
 }
 
 /// The map with no members and no archive, in which every database is dormant.

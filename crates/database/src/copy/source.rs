@@ -7,8 +7,8 @@ use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use treering_bucket::Bucket;
 use treering_context::archive::read_either;
-use treering_core::{DatabaseId, Error, FileMeta, Result};
-use treering_map::{Map, Token, layout, policy, version::UNVERSIONED};
+use treering_core::{DatabaseId, Error, FileMeta, Result, policy::Policy};
+use treering_map::{Map, Token, archive, layout, policy, version::UNVERSIONED};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{AT_ONCE, Copied, Objects, OtherObjects, Target, each, is_unused_copy, moment, round};
@@ -35,6 +35,38 @@ impl<'a> Copier<'a> {
         (self.copied.into_inner(), self.damage.into_inner())
     }
 
+    /// Copies the policy and the volumes of the archive that `map` names. Returns the former, and all their paths.
+    ///
+    /// The copy's own map names no volume, but the source can be repaired from them.
+    pub async fn twins(&self, map: &Map) -> Result<(Policy, Vec<Path>)> {
+        let mut paths = Vec::new();
+        for volume in map.volumes() {
+            self.twin(volume.paths(), |bytes| {
+                archive::decode(bytes).map(|_| bytes.to_vec().into())
+            })
+            .await?;
+            paths.extend(volume.paths());
+        }
+        let id = map.policy.id;
+        if id.version == 0 {
+            return Ok((Policy::default(), paths));
+        }
+        paths.extend(id.paths());
+        let checked = |bytes: &[u8]| policy::decode(bytes).map(|_| bytes.to_vec().into());
+        Ok((policy::decode(&self.twin(id.paths(), checked).await?)?, paths))
+    }
+
+    /// Copies an object that never changes and is stored twice. Either copy gives both.
+    async fn twin(&self, paths: [Path; 2], checked: fn(&[u8]) -> Result<Bytes>) -> Result<Bytes> {
+        let bytes = read_either(self.from, paths.clone(), checked).await?;
+        for path in &paths {
+            if !self.to.has_file(path, 0, |found| found == bytes).await? {
+                self.to.put_file(path, 0, bytes.clone()).await?;
+            }
+        }
+        Ok(bytes)
+    }
+
     /// The objects to write first, and then the marks that say that those exist.
     pub async fn small_objects(
         &self,
@@ -42,11 +74,6 @@ impl<'a> Copier<'a> {
         others: &OtherObjects<'_>,
     ) -> Result<[Objects; 2]> {
         let [mut objects, mut marks] = <[Objects; 2]>::default();
-        if map.policy.id.version > 0 {
-            let checked = |bytes: &[u8]| policy::decode(bytes).map(|_| bytes.to_vec().into());
-            let bytes: Bytes = read_either(self.from, map.policy.id.paths(), checked).await?;
-            objects.extend(map.policy.id.paths().map(|path| (path, bytes.clone())));
-        }
         let folders = Vec::from_iter(others.folders.iter().map(|&folder| Path::from(folder)));
         let copied = folders.iter().flat_map(|folder| self.to.paths_in(folder));
         let paths = copied.chain([layout::upgrade_marker()]).collect();

@@ -186,8 +186,8 @@ fn receipt(path: &Path, checksum: u64, tag: &Option<String>) -> u64 {
     xxh3_64_with_seed(format!("{path} {tag}").as_bytes(), checksum)
 }
 
-/// Whether it has the very place and name of a manifest, a file, a policy, a backup map, a round
-/// or a mark of rules or of loose files.
+/// Whether it has the very place and name of a manifest, a file, a policy, a volume, a backup map,
+/// a round, or a mark of rules or of loose files.
 fn is_droppable(path: &Path) -> bool {
     let name = path.filename().unwrap_or_default();
     let is_in = |folder: Path| folder.join(name) == *path;
@@ -207,7 +207,9 @@ fn is_droppable(path: &Path) -> bool {
             is_in(layout::backups()) && generation.len() == 20 && is_number(generation)
         }
         (None, &[version, nonce, "a" | "b"]) => {
-            is_in(policy::FOLDER.into()) && is_number(version) && is_hex(nonce, 16)
+            (is_in(policy::FOLDER.into()) || is_in(layout::archive()))
+                && is_number(version)
+                && is_hex(nonce, 16)
         }
         (None, &[shard]) => is_in("rules/made".into()) && shard.len() == 2 && is_number(shard),
         (None, _) => round::is_pending(path),
