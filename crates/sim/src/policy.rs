@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use futures::future::join_all;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 use treering_context::Config;
 use treering_core::{Error, Reason, Result, Signal, Sink, Tenant, Timestamp};
 use treering_map::layout;
@@ -169,6 +169,21 @@ fn limits_that_are_held_up_undo_no_later_ones_even_if_those_change_nothing() {
         });
     }
     assert_eq!(had_taken_effect.len(), 2);
+}
+
+#[test]
+fn limits_whose_caller_leaves_while_there_is_no_coordinator_never_take_effect() {
+    simulate(async {
+        let cluster = Cluster::start(1, 3, Config::new("")).await;
+        let node = cluster.other_than_coordinator().node().unwrap();
+        load(node.clone(), "right").await.unwrap();
+        cluster.world.coordinator().unwrap().kill();
+        timeout(Duration::from_millis(500), load(node.clone(), "mistaken")).await.unwrap_err();
+        sleep(seconds(60)).await;
+        assert_eq!(text_in_force(node.clone()).await, "right");
+        load(node.clone(), "later").await.unwrap();
+        assert_eq!(text_in_force(node).await, "later");
+    });
 }
 
 #[test]

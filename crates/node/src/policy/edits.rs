@@ -3,7 +3,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
 use itertools::Itertools;
 use parking_lot::Mutex;
 use tokio::{sync::oneshot, time::sleep};
@@ -109,7 +109,13 @@ impl Edits {
             };
             let is_over =
                 |map: &Map| map.policy.id != from || map.time > until || map.horizon > horizon;
-            let map = cx.request_policy(request, is_over).await;
+            let all_have_left = join_all(batch.iter_mut().map(|edit| edit.done.closed()));
+            let map = tokio::select! {
+                biased;
+                map = cx.request_policy(request, is_over) => map,
+                // A command that was ended while there was no coordinator must not wait for the next.
+                _ = all_have_left => continue,
+            };
             if map.policy.id == to {
                 return Ok(Some(map));
             } else if map.policy.id.version == version {

@@ -92,13 +92,27 @@ impl Node {
     ) -> Result<()> {
         let before = self.map().policy.id.version;
         let node = self.clone();
-        // Samples wait for the second step, so it is taken even if the caller leaves.
-        let change = async move {
-            node.change_policy(move |draft| load_unless_overtaken(draft, before, &edit)).await?;
-            node.start_rules(before).await
-        };
-        let (done, outcome) = oneshot::channel();
-        self.0.cx.spawn(Lane::Ingest, async move { _ = done.send(change.await) });
+        let (mut done, outcome) = oneshot::channel();
+        self.0.cx.spawn(Lane::Ingest, async move {
+            let load = node.change_policy(move |draft| load_unless_overtaken(draft, before, &edit));
+            let loaded = tokio::select! {
+                biased;
+                loaded = load => Some(loaded),
+                () = done.closed() => None,
+            };
+            // Samples wait for the second step, so it is taken even if the caller has left.
+            let loaded = match loaded {
+                Some(loaded) => loaded,
+                None => {
+                    let later = node.0.cx.view.until(|map| map.policy.id.version > before);
+                    within(LAPSES_AFTER, "a load that was on its way", later).await.map(drop)
+                }
+            };
+            _ = done.send(match loaded {
+                Ok(()) => node.start_rules(before).await,
+                failure => failure,
+            });
+        });
         outcome.await.map_err(|_| Error::Unavailable("the node is stopping".into()))??;
         let policy = self.policy().await?;
         let expiries = policy.all_terms().flat_map(|terms| &terms.expiries);
