@@ -17,4 +17,3 @@ A write is refused only for what would add labels. A reader's filter on it is ig
 **Tests.** `rights::every_route_but_a_write_refuses_a_request_that_asks_to_be_confined` found 1,220 requests that were not refused by name, over all routes of the running node. `a_write_that_asks_for_more_labels_is_refused_and_one_with_a_readers_filter_is_stored` failed too.
 
 **Cost.** Each write's URL and two headers are looked at. An agent that sends `extra_label` now loses its writes, with a message and a count in `treering_denied_requests_total`, until it adds the label itself.
-Other products' ways to name a tenant, such as `AccountID`, are still ignored: the credentials decide the tenant then.

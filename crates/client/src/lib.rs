@@ -114,9 +114,11 @@ pub async fn stored(response: Response, expected: StatusCode) -> Result<()> {
 
 /// An HTTP client that trusts `authority`, or else the system's authorities.
 pub fn http_builder(authority: Option<&Path>) -> Result<ClientBuilder> {
-    let Some(path) = authority else { return Ok(ClientBuilder::new()) };
+    // Web firewalls refuse a request that names no agent.
+    let builder = ClientBuilder::new().user_agent(concat!("treering/", env!("CARGO_PKG_VERSION")));
+    let Some(path) = authority else { return Ok(builder) };
     let pem = std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
-    Ok(ClientBuilder::new().tls_certs_only(Certificate::from_pem_bundle(&pem)?))
+    Ok(builder.tls_certs_only(Certificate::from_pem_bundle(&pem)?))
 }
 
 /// Prints a line. A reader that has seen enough, such as `head`, is no failure.

@@ -4,7 +4,7 @@ use std::{cell::Cell, pin::pin, rc::Rc};
 
 use anyhow::{Context, Result, bail, ensure};
 use futures::{StreamExt, stream};
-use reqwest::{Client, RequestBuilder};
+use reqwest::RequestBuilder;
 use treering_client::{Target, parse_url, print};
 use url::Url;
 
@@ -38,7 +38,7 @@ pub async fn run(args: Args) -> Result<()> {
     let last = windows.clone().next_back().expect("the start is not after the end");
     let times = Window { first_ms: scope.start.millis(), ..last };
     let target = Rc::new(Destination::new(target, &scope, times)?);
-    let root = Client::builder().build()?.get(source);
+    let root = treering_client::http_builder(None)?.build()?.get(source);
     let mut source =
         Source::new(source_token.iter().fold(root, RequestBuilder::bearer_auth), &scope);
     match (target.is_readable().await?, signal) {

@@ -188,7 +188,8 @@ pub struct Certificate {
 
 impl Certificate {
     fn load(cert: &Path, key: &Path) -> Result<Self> {
-        let acceptor = load_tls(cert, key).with_context(|| {
+        let read = || load_tls(&std::fs::read(cert)?, &std::fs::read(key)?);
+        let acceptor = read().with_context(|| {
             let cert = cert.display();
             let key = key.display();
             format!("cannot load {cert} and {key} as a PEM certificate and its key")
@@ -196,16 +197,22 @@ impl Certificate {
         Ok(Self { files: [cert.into(), key.into()], acceptor: Arc::new(acceptor.into()) })
     }
 
-    pub fn reload(&self) -> Result<()> {
-        let fresh = Self::load(&self.files[0], &self.files[1])?;
-        *self.acceptor.lock() = fresh.acceptor.lock().clone();
+    /// The chain's file, and the key's.
+    pub fn files(&self) -> [PathBuf; 2] {
+        self.files.clone()
+    }
+
+    /// Takes new contents of [`Self::files`].
+    pub fn replace(&self, chain: &[u8], key: &[u8]) -> Result<()> {
+        let fresh = load_tls(chain, key)?;
+        *self.acceptor.lock() = fresh;
         Ok(())
     }
 }
 
-fn load_tls(cert: &Path, key: &Path) -> Result<TlsAcceptor> {
-    let chain = CertificateDer::pem_file_iter(cert)?.collect::<Result<_, _>>()?;
-    let key = PrivateKeyDer::from_pem_file(key)?;
+fn load_tls(chain: &[u8], key: &[u8]) -> Result<TlsAcceptor> {
+    let chain = CertificateDer::pem_slice_iter(chain).collect::<Result<_, _>>()?;
+    let key = PrivateKeyDer::from_pem_slice(key)?;
     let config = ServerConfig::builder_with_provider(aws_lc_rs::default_provider().into());
     let mut config = config
         .with_safe_default_protocol_versions()?

@@ -81,7 +81,7 @@ impl RuleArgs {
             cluster_id: u64::from_le_bytes(*digest.first_chunk().expect("a digest has 32 bytes")),
             external_url: external_url.trim_end_matches('/').into(),
             alertmanagers: self.alertmanager.clone(),
-            http: reqwest::Client::builder().build()?,
+            http: crate::client::http_builder(None)?.build()?,
             alert_bytes: shares.alerts as usize,
         }))
     }

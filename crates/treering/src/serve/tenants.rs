@@ -50,6 +50,13 @@ struct Entry {
 }
 
 pub fn load_limits(path: &Path, overrides: &Overrides) -> Result<()> {
+    let text = std::fs::read_to_string(path).map_err(Into::into);
+    text.and_then(|text| replace_limits(&text, overrides))
+        .with_context(|| format!("cannot use the limits in {}", path.display()))
+}
+
+/// Takes a new text of the file of `--tenant-limits`.
+pub fn replace_limits(text: &str, overrides: &Overrides) -> Result<()> {
     let limits = |(name, entry): (String, Entry)| {
         let Entry {
             rate: records_per_sec,
@@ -76,12 +83,8 @@ pub fn load_limits(path: &Path, overrides: &Overrides) -> Result<()> {
         };
         anyhow::Ok((Tenant::new(&name)?, limits))
     };
-    let read = || -> Result<Vec<_>> {
-        let File { tenant } = toml::from_str(&std::fs::read_to_string(path)?)?;
-        tenant.into_iter().map(limits).collect()
-    };
-    overrides
-        .replace(read().with_context(|| format!("cannot use the limits in {}", path.display()))?);
+    let File { tenant } = toml::from_str(text)?;
+    overrides.replace(tenant.into_iter().map(limits).collect::<Result<Vec<_>>>()?);
     Ok(())
 }
 

@@ -100,6 +100,75 @@ fn a_tenant_sees_only_its_own_records_and_each_right_is_needed() {
 }
 
 #[test]
+fn headers_that_may_mean_different_tenants_never_share_one() {
+    let cluster = Cluster::start(1, &[]);
+    let url = cluster.url(0);
+    let lines = json!([{"stream": {"app": "pay"}, "values": [[nanos(now_millis()), "paid"]]}]);
+    let labels = || HTTP.get(format!("{url}/loki/api/v1/labels"));
+    for request in [loki_push(url, lines), labels()] {
+        let with = |headers: &[(&str, &str)]| {
+            let add =
+                |request: RequestBuilder, &(name, value)| request.header::<&str, &str>(name, value);
+            deliver(headers.iter().fold(request.try_clone().unwrap(), add))
+        };
+        for name in ["AccountID", "ProjectID", "THANOS-TENANT", "X-Tenant"] {
+            let (status, reply) = with(&[(name, "7")]);
+            assert!(status == 400 && reply.contains(name), "{name}: {status} {reply}");
+            assert!(with(&[(name, "7"), ("X-Scope-OrgID", "7")]).0 < 300, "{name}");
+        }
+        assert!(with(&[("AccountID", "0"), ("ProjectID", "0")]).0 < 300);
+        assert_eq!(with(&[("X-Scope-OrgID", "red"), ("X-Scope-OrgID", "blue")]).0, 400);
+        assert!(with(&[("X-Scope-OrgID", "red"), ("X-Scope-OrgID", "red")]).0 < 300);
+    }
+}
+
+#[test]
+fn an_offer_of_http2_leaves_a_query_its_several_tenants() {
+    let cluster = Cluster::start(1, &[]);
+    let offering = |protocol| {
+        let request = HTTP.get(format!("{}/api/v1/labels", cluster.url(0)));
+        deliver(request.header("X-Scope-OrgID", "red|blue").header("Upgrade", protocol)).0
+    };
+    assert_eq!(["h2c", "WebSocket"].map(offering), [200, 400]);
+}
+
+#[test]
+fn a_token_is_revoked_although_a_tool_keeps_writing_the_files() {
+    let dir = tempfile::tempdir().unwrap();
+    let credentials = write_file(dir.path(), "credentials.toml", CREDENTIALS);
+    let limits = write_file(dir.path(), "limits.toml", "[tenant.red]");
+    let variables = [("TREERING_CREDENTIALS", &*credentials), ("TREERING_TENANT_LIMITS", &limits)];
+    let cluster = Cluster::start_in(dir, 1, &variables);
+    let labels = || HTTP.get(format!("{}/api/v1/labels", cluster.url(0)));
+    assert_eq!(deliver(labels().bearer_auth("red-token")).0, 200);
+    eventually("the revocation", || {
+        std::fs::write(&credentials, CREDENTIALS.replace("red-token", "new-token")).unwrap();
+        std::fs::write(&limits, format!("[tenant.red]\nrate = {}", now_millis())).unwrap();
+        (deliver(labels().bearer_auth("red-token")).0 == 401).then_some(())
+    });
+    assert_eq!(deliver(labels().bearer_auth("new-token")).0, 200);
+}
+
+#[test]
+fn a_change_is_in_the_audit_log_before_it_is_in_force() {
+    let cluster = Cluster::start(1, &[("RUST_LOG", "warn,treering::audit=info")]);
+    let url = cluster.url(0);
+    let deletion = HTTP.post(format!("{url}/api/v1/admin/tsdb/delete_series?match[]=up"));
+    assert_eq!(deliver(HTTP.get(format!("{url}/api/v1/deletions"))).0, 200);
+    // With no map to name it, the deletion can neither end nor come into force.
+    cluster.hold_map();
+    std::thread::spawn(|| deletion.send());
+    let line = eventually("the audit log", || {
+        let log = std::fs::read_to_string(cluster.dir.path().join("node-0.log")).unwrap();
+        log.lines().find(|line| line.contains("delete_series")).map(str::to_owned)
+    });
+    assert!(
+        line.contains("began") && line.contains("anonymous") && !line.contains("status"),
+        "{line}"
+    );
+}
+
+#[test]
 fn a_sender_of_an_unknown_protocol_is_counted_and_named_once() {
     let cluster = Cluster::start(1, &[]);
     for _ in 0..3 {

@@ -10,11 +10,16 @@ use std::{
 
 use axum::{Json, Router, http::StatusCode, routing::get};
 use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD as BASE64};
+use hyper_util::{rt::TokioIo, service::TowerToHyperService};
 use jsonwebtoken::{Algorithm, EncodingKey, Header};
 use parking_lot::Mutex;
 use rcgen::SigningKey;
 use rustix::process::Signal;
 use serde_json::{Value, json};
+use tokio_rustls::{
+    TlsAcceptor,
+    rustls::{ServerConfig, crypto::aws_lc_rs},
+};
 
 use crate::{
     harness::{Cluster, HTTP, TREERING, eventually, now_millis, signal, stand_in, write_file},
@@ -37,8 +42,11 @@ impl Signer {
     }
 
     fn sign(&self, claims: &Value) -> String {
-        let header = json!({"alg": "EdDSA", "kid": self.id});
-        let signed = [&header, claims].map(|part| BASE64.encode(part.to_string())).join(".");
+        self.sign_with(&json!({"alg": "EdDSA", "kid": self.id}), claims)
+    }
+
+    fn sign_with(&self, header: &Value, claims: &Value) -> String {
+        let signed = [header, claims].map(|part| BASE64.encode(part.to_string())).join(".");
         format!("{signed}.{}", BASE64.encode(self.pair.sign(signed.as_bytes()).unwrap()))
     }
 }
@@ -48,7 +56,7 @@ struct Provider {
     /// `None` while it is down.
     keys: Arc<Mutex<Option<Vec<Value>>>>,
     fetches: Arc<AtomicUsize>,
-    _runtime: tokio::runtime::Runtime,
+    runtime: tokio::runtime::Runtime,
 }
 
 impl Provider {
@@ -62,15 +70,17 @@ impl Provider {
         let list = {
             let keys = keys.clone();
             let fetches = fetches.clone();
-            async move || {
+            async move |headers: axum::http::HeaderMap| {
                 fetches.fetch_add(1, SeqCst);
+                // As a web firewall does.
+                headers.get("user-agent").ok_or(StatusCode::FORBIDDEN)?;
                 let keys = keys.lock().clone().ok_or(StatusCode::BAD_GATEWAY);
                 keys.map(|keys| Json(json!({"keys": keys})))
             }
         };
         let routes = Router::new().route("/.well-known/openid-configuration", get(discover));
-        let (_runtime, issuer) = stand_in(routes.route("/keys", get(list)));
-        Self { issuer, keys, fetches, _runtime }
+        let (runtime, issuer) = stand_in(routes.route("/keys", get(list)));
+        Self { issuer, keys, fetches, runtime }
     }
 
     fn credentials(&self) -> String {
@@ -147,7 +157,9 @@ fn a_tokens_claims_give_its_rights_and_a_bad_token_is_told_its_fault() {
         &provider.claims(&["sre"]),
         &EncodingKey::from_secret(b"secret"),
     );
+    let extended = json!({"alg": "EdDSA", "kid": "first", "crit": ["bound"], "bound": "a device"});
     for (token, status, cause) in [
+        (signer.sign_with(&extended, &provider.claims(&["sre"])), 401, "crit header"),
         (changed("exp", json!(now - 600)), 401, "has expired"),
         (changed("exp", Value::Null), 401, "lacks a valid exp"),
         (changed("exp", json!("never")), 401, "lacks a valid exp"),
@@ -234,6 +246,74 @@ fn a_key_may_change_under_its_old_name_or_under_none() {
         assert_ne!(teams_seen(&cluster, &token).0, 401);
         await_status(&cluster, &token, 200);
     }
+}
+
+#[test]
+fn a_keys_numbers_may_have_leading_zeros() {
+    let rsa = rcgen::KeyPair::generate_for(&rcgen::PKCS_RSA_SHA256).unwrap();
+    let curve = rcgen::KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256).unwrap();
+    // In DER, a modulus of 2,048 bits follows two headers of four bytes and the sign's byte.
+    let modulus = &rsa.public_key_raw()[9..][..256];
+    let (x, y) = curve.public_key_raw()[1..].split_at(32);
+    let [n, x, y] = [modulus, x, y].map(|number| BASE64.encode([&[0], number].concat()));
+    let provider = Provider::start(Some(vec![
+        json!({"kty": "RSA", "n": n, "e": "AAEAAQ=="}),
+        json!({"kty": "EC", "crv": "P-256", "x": x, "y": y}),
+    ]));
+    let cluster = provider.cluster();
+    let claims = provider.claims(&["sre"]);
+    let by_rsa = Signer { id: None, pair: rsa }.sign_with(&json!({"alg": "RS256"}), &claims);
+    let key = EncodingKey::from_ec_der(curve.serialized_der());
+    let by_curve = jsonwebtoken::encode(&Header::new(Algorithm::ES256), &claims, &key).unwrap();
+    for token in [by_rsa, by_curve] {
+        assert_ne!(teams_seen(&cluster, &token).0, 401);
+        await_status(&cluster, &token, 200);
+    }
+}
+
+/// The certificate that a stand-in shows, and the keys that it publishes.
+type Shown = Arc<Mutex<(TlsAcceptor, Value)>>;
+
+async fn publish_over_tls(listener: tokio::net::TcpListener, shown: Shown) {
+    while let Ok((socket, _)) = listener.accept().await {
+        let (acceptor, keys) = shown.lock().clone();
+        let Ok(socket) = acceptor.accept(socket).await else { continue };
+        let routes = Router::new().route("/keys", get(Json(keys)));
+        let mut server = hyper::server::conn::http1::Builder::new();
+        let service = TowerToHyperService::new(routes);
+        _ = server.keep_alive(false).serve_connection(TokioIo::new(socket), service).await;
+    }
+}
+
+#[test]
+fn a_providers_authority_is_read_again_when_its_file_is_replaced() {
+    let dir = tempfile::tempdir().unwrap();
+    let authority = dir.path().join("authority.pem");
+    let renew = |signer: &Signer| {
+        let identity = rcgen::generate_simple_self_signed(["127.0.0.1".into()]).unwrap();
+        std::fs::write(&authority, identity.cert.pem()).unwrap();
+        let config = ServerConfig::builder_with_provider(aws_lc_rs::default_provider().into());
+        let config = config.with_safe_default_protocol_versions().unwrap().with_no_client_auth();
+        let config =
+            config.with_single_cert(vec![identity.cert.into()], identity.signing_key.into());
+        (TlsAcceptor::from(Arc::new(config.unwrap())), json!({"keys": [signer.published()]}))
+    };
+    let [old, new] = ["old", "new"].map(Signer::new);
+    let shown = Arc::new(Mutex::new(renew(&old)));
+    let provider = Provider::start(None);
+    let listener = provider.runtime.block_on(tokio::net::TcpListener::bind("127.0.0.1:0")).unwrap();
+    let keys_url = format!("https://{}/keys", listener.local_addr().unwrap());
+    provider.runtime.spawn(publish_over_tls(listener, shown.clone()));
+    let settings = format!("jwks_url = '{keys_url}'\ntls_ca = {authority:?}\naudience");
+    let credentials = provider.credentials().replace("audience", &settings);
+    let file = write_file(dir.path(), "credentials.toml", &credentials);
+    let cluster = Cluster::start_in(dir, 1, &[("TREERING_CREDENTIALS", &file)]);
+    let [by_old, by_new] = [&old, &new].map(|key| key.sign(&provider.claims(&["sre"])));
+    await_status(&cluster, &by_old, 200);
+
+    *shown.lock() = renew(&new);
+    await_status(&cluster, &by_new, 200);
+    assert_eq!(teams_seen(&cluster, &by_old).0, 401);
 }
 
 #[test]

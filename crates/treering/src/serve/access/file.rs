@@ -78,14 +78,14 @@ pub struct Known {
 }
 
 impl Known {
-    /// Keeps the keys that `earlier` has fetched, since their provider may be down now.
-    pub fn read(path: &Path, earlier: Option<&Self>) -> Result<Self> {
+    pub fn read(path: &Path) -> Result<Self> {
         let text = std::fs::read_to_string(path).map_err(Into::into);
-        text.and_then(|text| Self::parse(&text, earlier))
+        text.and_then(|text| Self::parse(&text, None))
             .with_context(|| format!("cannot use the credentials in {}", path.display()))
     }
 
-    fn parse(text: &str, earlier: Option<&Self>) -> Result<Self> {
+    /// Keeps the keys that `earlier` has fetched, since their provider may be down now.
+    pub fn parse(text: &str, earlier: Option<&Self>) -> Result<Self> {
         // The parser's own message quotes the text, which may be a secret.
         let file: File = toml::from_str(text).map_err(|error| {
             let line = text[..error.span().map_or(0, |span| span.start)].matches('\n').count() + 1;

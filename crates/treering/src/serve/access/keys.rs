@@ -3,15 +3,16 @@
 //! While the provider is down the last keys stay in use, so that its outage stops no one who has a token.
 
 use std::{
-    path::PathBuf,
+    path::{Path, PathBuf},
     sync::{Arc, Weak},
     time::Duration,
 };
 
 use anyhow::{Context, Result, ensure};
+use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD};
 use jsonwebtoken::{
     DecodingKey,
-    jwk::{AlgorithmParameters, Jwk, PublicKeyUse},
+    jwk::{AlgorithmParameters, EllipticCurve, Jwk, PublicKeyUse},
 };
 use parking_lot::RwLock;
 use serde_json::Value;
@@ -65,15 +66,14 @@ impl Keys {
     pub fn follow(origin: Origin) -> Result<Arc<Self>> {
         check_url(&origin.issuer.parse().context("the issuer is not a URL")?)?;
         origin.jwks_url.iter().try_for_each(check_url)?;
-        let client = crate::client::http_builder(origin.tls_ca.as_deref())?;
-        let client = client.redirect(reqwest::redirect::Policy::none()).build()?;
+        new_client(origin.tls_ca.as_deref())?;
         let keys = Arc::new(Self {
             origin,
             fetched: RwLock::default(),
             asked: watch::Sender::new(0),
             served: watch::Sender::new(0),
         });
-        tokio::spawn(keep_fetching(Arc::downgrade(&keys), keys.asked.subscribe(), client));
+        tokio::spawn(keep_fetching(Arc::downgrade(&keys), keys.asked.subscribe()));
         Ok(keys)
     }
 
@@ -112,10 +112,10 @@ impl Keys {
     }
 }
 
-async fn keep_fetching(keys: Weak<Keys>, mut asked: watch::Receiver<u64>, client: reqwest::Client) {
+async fn keep_fetching(keys: Weak<Keys>, mut asked: watch::Receiver<u64>) {
     while let Some(keys) = keys.upgrade() {
         let turn = *asked.borrow_and_update();
-        let outcome = timeout(FETCH_TIMEOUT, fetch(&client, &keys.origin)).await;
+        let outcome = timeout(FETCH_TIMEOUT, fetch(&keys.origin)).await;
         keys.take(outcome.context("the provider does not answer").flatten());
         keys.served.send_replace(turn);
         drop(keys);
@@ -124,7 +124,15 @@ async fn keep_fetching(keys: Weak<Keys>, mut asked: watch::Receiver<u64>, client
     }
 }
 
-async fn fetch(client: &reqwest::Client, origin: &Origin) -> Result<Vec<Key>> {
+fn new_client(authority: Option<&Path>) -> Result<reqwest::Client> {
+    let builder = crate::client::http_builder(authority)?;
+    Ok(builder.redirect(reqwest::redirect::Policy::none()).build()?)
+}
+
+async fn fetch(origin: &Origin) -> Result<Vec<Key>> {
+    // The authorities are read each time, since their file may have been replaced.
+    let authority = origin.tls_ca.clone();
+    let client = &tokio::task::spawn_blocking(move || new_client(authority.as_deref())).await??;
     let url = match &origin.jwks_url {
         Some(url) => url.clone(),
         None => discover(client, &origin.issuer).await?,
@@ -136,11 +144,33 @@ async fn fetch(client: &reqwest::Client, origin: &Origin) -> Result<Vec<Key>> {
         let jwk = serde_json::from_value::<Jwk>(published.clone()).ok()?;
         let is_for_signing =
             matches!(jwk.common.public_key_use, None | Some(PublicKeyUse::Signature));
-        let is_public = !matches!(jwk.algorithm, AlgorithmParameters::OctetKey(_));
-        let key = DecodingKey::from_jwk(&jwk).ok().filter(|_| is_for_signing && is_public)?;
+        let key = public_key(&jwk).filter(|_| is_for_signing)?;
         Some(Key { id: jwk.common.key_id, key, published: published.clone() })
     };
     Ok(published.iter().filter_map(usable).collect())
+}
+
+/// Some providers put a byte for the sign before a key's numbers, or leave out a coordinate's leading
+/// zeros. The library takes only the one form that RFC 7518 gives.
+fn public_key(jwk: &Jwk) -> Option<DecodingKey> {
+    let number = |text: &str, least_bytes: usize| {
+        let bytes = BASE64_URL_SAFE_NO_PAD.decode(text.trim_end_matches('=')).ok()?;
+        let digits = &bytes[bytes.iter().position(|&byte| byte != 0)?..];
+        let zeros = vec![0; least_bytes.saturating_sub(digits.len())];
+        Some(BASE64_URL_SAFE_NO_PAD.encode([&zeros, digits].concat()))
+    };
+    let key = match &jwk.algorithm {
+        AlgorithmParameters::RSA(key) => {
+            DecodingKey::from_rsa_components(&number(&key.n, 0)?, &number(&key.e, 0)?)
+        }
+        AlgorithmParameters::EllipticCurve(key) => {
+            let width = if key.curve == EllipticCurve::P384 { 48 } else { 32 };
+            DecodingKey::from_ec_components(&number(&key.x, width)?, &number(&key.y, width)?)
+        }
+        AlgorithmParameters::OctetKeyPair(_) => DecodingKey::from_jwk(jwk),
+        AlgorithmParameters::OctetKey(_) => return None,
+    };
+    key.ok()
 }
 
 async fn discover(client: &reqwest::Client, issuer: &str) -> Result<Url> {

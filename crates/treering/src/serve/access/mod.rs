@@ -10,6 +10,7 @@ mod grants;
 mod keys;
 mod label_policy;
 mod oidc;
+mod tenant_header;
 
 use std::{path::Path, sync::Arc};
 
@@ -17,7 +18,7 @@ use anyhow::Result;
 use axum::{
     Router,
     extract::Request,
-    http::{HeaderMap, Method, StatusCode, header, request::Parts},
+    http::{Method, StatusCode, header, request::Parts},
     middleware::{self, Next},
     response::{IntoResponse, Response},
 };
@@ -27,14 +28,14 @@ use treering_eval::{Unapplied, http::Params};
 use treering_logql::Permission;
 use treering_rules::{Author, SourceCheck};
 
-pub use self::grants::Right;
 use self::{
     file::{Known, Presented},
     grants::{ANY_TENANT, Identity},
     label_policy::{LABEL_POLICY_HEADER, LabelPolicy},
+    tenant_header::named_tenant,
 };
+pub use self::{grants::Right, tenant_header::TENANT_HEADER};
 
-pub const TENANT_HEADER: &str = "x-scope-orgid";
 /// Set by the page, since browsers send `Sec-Fetch-Mode` only over TLS and to loopback.
 const PAGE_HEADER: &str = "x-requested-with";
 
@@ -69,13 +70,14 @@ enum Reach {
 
 impl Access {
     pub fn load(path: Option<&Path>, budget: Budget) -> Result<Self> {
-        let known = path.map(|path| Known::read(path, None)).transpose()?;
+        let known = path.map(Known::read).transpose()?;
         Ok(Self { known: known.map(|known| Arc::new(RwLock::new(known.into()))), budget })
     }
 
-    pub fn reload(&self, path: &Path) -> Result<()> {
+    /// Takes a new text of the credentials file.
+    pub fn replace(&self, text: &str) -> Result<()> {
         if let Some(known) = &self.known {
-            let next = Known::read(path, self.known().as_deref())?;
+            let next = Known::parse(text, self.known().as_deref())?;
             *known.write() = next.into();
         }
         Ok(())
@@ -178,8 +180,7 @@ impl Access {
         head: &mut Parts,
     ) -> Result<(), Denial> {
         let rights = need.rights;
-        // Over HTTP/2, a WebSocket opens with CONNECT.
-        let outlives = head.headers.contains_key(header::UPGRADE) || head.method == Method::CONNECT;
+        let outlives = opens_websocket(head);
         let named = named_tenant(&head.headers, need.reach == Reach::NamedTenants && !outlives)?;
         let default = || Some(caller.0.as_ref()?.default_tenant(rights));
         let tenant = named.or_else(default).unwrap_or_default();
@@ -339,18 +340,12 @@ fn refuse_unapplied(need: Need, head: &Parts) -> Result<(), Denial> {
     Ok(())
 }
 
-fn named_tenant(headers: &HeaderMap, may_span: bool) -> Result<Option<Tenant>, Denial> {
-    let invalid = |cause| (StatusCode::BAD_REQUEST, format!("X-Scope-OrgID: {cause}"));
-    let Some(named) = headers.get(TENANT_HEADER).filter(|name| !name.is_empty()) else {
-        return Ok(None);
-    };
-    match Tenant::federation(String::from_utf8_lossy(named.as_bytes()).split('|')) {
-        Err(error) => Err(invalid(error.to_string())),
-        Ok(tenant) if tenant.is_federation() && !may_span => {
-            Err(invalid("only a query may name several tenants".into()))
-        }
-        Ok(tenant) => Ok(Some(tenant)),
-    }
+/// Other offers to upgrade, such as to HTTP/2, are ignored.
+fn opens_websocket(head: &Parts) -> bool {
+    let mut offers = head.headers.get_all(header::UPGRADE).iter();
+    // Over HTTP/2, one opens with CONNECT.
+    head.method == Method::CONNECT
+        || offers.any(|offer| offer.as_bytes().eq_ignore_ascii_case(b"websocket"))
 }
 
 fn deny(request: &Request, right: Right, status: StatusCode, message: String) -> Response {

@@ -169,10 +169,15 @@ fn possible_signers<'a>(keys: &'a [Key], header: &'a Header) -> impl Iterator<It
 
 impl<'a> Unchecked<'a> {
     fn of(providers: &'a [Provider], token: &str) -> Result<Self, Denial> {
-        let payload =
-            token.split('.').nth(1).and_then(|text| BASE64_URL_SAFE_NO_PAD.decode(text).ok());
-        let claims = payload.and_then(|bytes| serde_json::from_slice::<Value>(&bytes).ok());
-        let claims = claims.ok_or_else(|| refusal("is unknown, and no JSON Web Token"))?;
+        let json_of = |part: usize| {
+            let bytes = BASE64_URL_SAFE_NO_PAD.decode(token.split('.').nth(part)?).ok()?;
+            serde_json::from_slice::<Value>(&bytes).ok()
+        };
+        let claims = json_of(1).ok_or_else(|| refusal("is unknown, and no JSON Web Token"))?;
+        // RFC 7515 has a reader refuse extensions that it does not know, which the library overlooks.
+        if json_of(0).is_some_and(|header| header.get("crit").is_some()) {
+            return Err(refusal("has a crit header, and no extension is supported"));
+        }
         let header = jsonwebtoken::decode_header(token).ok();
         let header = header.filter(|header| ALGORITHMS.contains(&header.alg));
         let header =
