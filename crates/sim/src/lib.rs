@@ -1,4 +1,4 @@
-//! A deterministic simulation of the real cluster code, with a toy engine.
+//! A deterministic simulation of the real cluster code, with a toy engine, or in [`heirs`] the real ones.
 //!
 //! `TREERING_SEEDS=500` sets how many seeds run, and `TREERING_FIRST_SEED` the first. To replay
 //! one with its log: `TREERING_SEEDS=1 TREERING_FIRST_SEED=7 RUST_LOG=info cargo test -p
@@ -29,6 +29,7 @@ mod followers;
 mod freshness;
 mod gaps;
 mod goodput;
+mod heirs;
 mod housekeeping;
 mod imports;
 mod keepers;

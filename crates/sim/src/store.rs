@@ -50,6 +50,10 @@ pub struct Faults {
     pub list_transfer: Duration,
     /// Machines whose PUTs of slots never end.
     pub hung_logs: BTreeSet<usize>,
+    /// The milliseconds that each PUT of a slot takes beyond the usual.
+    pub slot_millis: Option<Range<u64>>,
+    /// A request waits for as long as one of these holds it up.
+    pub stalls: Vec<Stall>,
     /// Reads of paths that hold the text fail.
     pub unreadable: Option<String>,
     /// The map takes one write a second, as on GCS and R2.
@@ -83,6 +87,14 @@ pub struct Faults {
     pub undeletable: Option<String>,
     /// Told of the next node to write or delete a path that holds the text.
     pub trap: Option<(&'static str, oneshot::Sender<Arc<Host>>)>,
+}
+
+/// Holds up a machine's GETs or PUTs of the paths that hold a text.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Stall {
+    pub machine: usize,
+    pub of_writes: bool,
+    pub text: &'static str,
 }
 
 impl Faults {
@@ -332,6 +344,17 @@ impl Client {
         Arc::new(Self { world: world.clone(), host: host.cloned(), is_control })
     }
 
+    async fn wait_out_stalls(&self, path: &Path, is_write: bool) {
+        let holds_up = |stall: &Stall| {
+            self.host.as_ref().is_some_and(|host| host.machine == stall.machine)
+                && stall.of_writes == is_write
+                && path.as_ref().contains(stall.text)
+        };
+        while self.world.store.faults.lock().stalls.iter().any(holds_up) {
+            sleep(Duration::from_millis(50)).await;
+        }
+    }
+
     /// Carries out `action` at the store, whatever becomes of the caller meanwhile.
     async fn request<T: Send + 'static>(
         &self,
@@ -416,6 +439,11 @@ impl ObjectStore for Client {
             return self.request(Some(path), |_| Err(too_many_requests())).await;
         }
         let is_slot = layout::parse_slot(path).is_some();
+        let slot_millis = store.faults.lock().slot_millis.clone().filter(|_| is_slot);
+        if let Some(millis) = slot_millis {
+            sleep(self.world.millis(millis)).await;
+        }
+        self.wait_out_stalls(path, true).await;
         let stall = store.faults.lock().next_slot_stalls_for.take_if(|_| is_slot);
         if let Some(stall) = stall {
             store.faults.lock().stalled_slot = Some(path.clone());
@@ -442,6 +470,7 @@ impl ObjectStore for Client {
         if !transfer.is_zero() && layout::parse_slot(path).is_some() {
             sleep(transfer).await;
         }
+        self.wait_out_stalls(path, false).await;
         let path = path.clone();
         let get = move |world: &World| {
             let unreadable = world.store.faults.lock().unreadable.clone();

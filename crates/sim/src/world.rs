@@ -22,7 +22,7 @@ use tokio::{
 };
 use tokio_util::sync::CancellationToken;
 use tracing::Instrument;
-use treering_context::{Clock, Config, Env, Lane, Spawner, Supply, Transport};
+use treering_context::{Clock, Config, Engines, Env, Lane, Spawner, Supply, Transport};
 use treering_core::{Error, Result, Signal, Timestamp, nanos};
 use treering_files::Cache;
 use treering_map::message::{Request, split_request};
@@ -56,6 +56,8 @@ pub struct World {
     pub store: Store,
     /// The signal whose tables read their files to open, in the nodes that start next.
     pub opening_reads: Mutex<Option<Signal>>,
+    /// Makes the engines of each node that starts next, in place of the toy's.
+    pub engines: Mutex<Option<fn() -> Engines>>,
     /// The running process of each machine. A machine's number is its address.
     hosts: Mutex<Vec<Arc<Host>>>,
     /// Pairs of machines, from and to, between which packets vanish.
@@ -236,6 +238,7 @@ impl World {
             config,
             store,
             opening_reads: Mutex::default(),
+            engines: Mutex::default(),
             hosts,
             cuts,
             firewalled,
@@ -377,7 +380,10 @@ impl World {
             seed: self.random.lock().random(),
             // None at all, so that a reader notices any file that was deleted too soon.
             cache: Cache::new(0),
-            engines: toy::engines_where_opening_reads(*self.opening_reads.lock()),
+            engines: match *self.engines.lock() {
+                Some(make) => make(),
+                None => toy::engines_where_opening_reads(*self.opening_reads.lock()),
+            },
         }
     }
 
