@@ -259,6 +259,11 @@ pub trait Table: Send + Sync + 'static {
         Ok(Box::new(move || self.apply(record)))
     }
 
+    /// Whether it was opened without a listed file that it could not read, and whose loss nobody has accepted.
+    fn has_missed_a_file(&self) -> bool {
+        false
+    }
+
     /// Replay has stopped at a lost slot, with this many bytes of records left out. They may be
     /// restored later, so no id that they could have defined may be handed out again.
     fn skip_ids(&self, _log_bytes: u64) {}

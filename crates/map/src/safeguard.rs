@@ -31,6 +31,8 @@ pub enum Safeguard {
     NoSkip,
     /// A follower applies no slot that its owner has not announced.
     ApplyAnnounced,
+    /// Only a replay that began with the claimed manifest takes an object that it cannot find for lost.
+    LossByClaim,
     /// An epoch that leaves the archive gets owners only once a backup has that.
     OwnerAwaitsBackup,
     /// Readers drop repeats. It belongs to the engines, so only the test engine asks.

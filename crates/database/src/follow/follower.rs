@@ -32,6 +32,7 @@ use crate::{
     follow::showing::{Reached, Showing, Shown},
     manifest::{Manifest, Stored},
     memory::budget::StandbyBytes,
+    open::fill::Origin,
 };
 
 /// A follower is warm while it is no more announcements behind than this.
@@ -141,7 +142,7 @@ impl Follower {
         self.showing.read(Arc::clone)
     }
 
-    /// Whether its tables are loaded and near the owner's position, so that a promotion would be quick.
+    /// Whether its tables are loaded, whole and near the owner's position, so that a promotion would be quick.
     pub fn is_warm(&self) -> bool {
         self.showing().has_reached(self.count().saturating_sub(WARM_WITHIN))
     }
@@ -373,7 +374,7 @@ impl Follower {
             room.await.inspect_err(|_| self.decline())?;
             return Err(Error::Stale("it has waited for memory".into()));
         }
-        let replay = replay.insert(Replay::of_follower(&self.shared, self.id, stored));
+        let replay = replay.insert(Replay::new(&self.shared, self.id, stored, Origin::Followed));
         replay.showing.hold_while_loading(turn);
         self.showing.update(|showing| *showing = replay.showing.clone());
         let mut before = news.watermark;

@@ -79,7 +79,7 @@ impl Tables {
     }
 
     fn has_reached(&self, count: u64) -> bool {
-        let has_reached = |entry: &Entry| entry.count >= count && entry.lost_before.is_none();
+        let has_reached = |entry: &Entry| entry.count >= count && entry.is_sound();
         self.entries.iter().all(|entry| entry.as_ref().is_some_and(has_reached))
     }
 }

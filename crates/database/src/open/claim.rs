@@ -2,7 +2,10 @@
 
 use std::{fmt::Write, sync::Arc, time::Duration};
 
-use futures::{FutureExt, future::ready};
+use futures::{
+    FutureExt,
+    future::{BoxFuture, ready},
+};
 use tokio_util::sync::CancellationToken;
 use treering_context::{Context, Lane, watched::Watched};
 use treering_core::{DatabaseId, Error, Rate, Result, Signal};
@@ -16,10 +19,10 @@ use treering_wal::{Landings, Stream};
 
 use crate::{
     Database, Follower, Replay, Seal, Shared,
-    follow::deferred::Deferred,
+    follow::{announce::Handed, deferred::Deferred},
     manifest::{Backup, Manifest, Stored, out_of_date},
     memory::admission::{Reservation, Stage},
-    open::fill::Replayed,
+    open::fill::{Origin, Replayed},
     repair::{is_damage, restore_claims_before},
     serve::state::State,
     serve::write::mark,
@@ -46,6 +49,14 @@ pub struct Opening {
     pub(crate) is_direct: bool,
     /// When the first claim was begun.
     started_at: Option<Duration>,
+}
+
+/// What a replay leaves for its database.
+struct Filled {
+    tables: Vec<Replayed>,
+    confirm: BoxFuture<'static, Result<Backup>>,
+    handed: Option<Handed>,
+    reservation: Option<Arc<Reservation>>,
 }
 
 impl Opening {
@@ -91,7 +102,8 @@ impl Opening {
                 None => false,
             };
             if has_failed || replay.adopt(claimed.clone(), Some(token)).is_err() {
-                *replay = Replay::over(&self.shared, database, claimed.clone(), Some(token));
+                *replay =
+                    Replay::new(&self.shared, database, claimed.clone(), Origin::Claimed(token));
             }
             self.claimed = Some(claimed);
         }
@@ -107,47 +119,60 @@ impl Opening {
         {
             replay.note_seals(claimed);
             let Target { database, token } = self.target;
-            *replay = Replay::over(&self.shared, database, claimed.clone(), Some(token));
+            *replay = Replay::new(&self.shared, database, claimed.clone(), Origin::Claimed(token));
             replay.seal(how).await?;
         }
         Ok(())
     }
 
+    /// Waits for the replay, and meanwhile begins to confirm the claim.
+    async fn fill_tables(&mut self) -> Result<Filled> {
+        loop {
+            let (Some(mut replay), Some((stream, _)), Some(stored)) =
+                (self.replay.take(), &self.stream, &mut self.claimed)
+            else {
+                unreachable!("a takeover or a handoff comes first")
+            };
+            replay.note_seals(stored);
+            stream.repeat_seals(stored.manifest.seals_of(&stored.manifest.logs).collect());
+            let has_skipped = replay.has_skipped();
+            let origin = replay.origin;
+            let handed = replay.handed.take();
+            let reservation = replay.allowance.reservation().cloned();
+            // Only now, since it proves that no later owner was deleting slots while they were listed.
+            let confirm = confirm(&self.shared.cx, self.target, stored, self.is_direct);
+            let tables = replay.finish().await;
+            let is_spoiled = match &tables {
+                Ok(tables) => !tables.iter().all(Replayed::is_whole),
+                Err(_) => origin == Origin::Followed,
+            };
+            if !is_spoiled || origin.may_record_losses() {
+                let tables = tables?;
+                // Tables that may lack slots must log nothing, since a later replay would build on that.
+                let confirm = if has_skipped { ready(Ok(confirm.await?)).boxed() } else { confirm };
+                return Ok(Filled { tables, confirm, handed, reservation });
+            }
+            drop((tables, reservation));
+            let Target { database, token } = self.target;
+            tracing::info!(%database, "a replay missed an object, and starts over from the claim");
+            stored.backup_version = confirm.await?.version;
+            self.replay =
+                Some(Replay::new(&self.shared, database, stored.clone(), Origin::Claimed(token)));
+            self.is_direct = false;
+            // Every log has been sealed or released by now, so this only finds their ends again.
+            self.take_over(Seal::AtOnce).await?;
+        }
+    }
+
     /// Waits for the replay. The database takes writes at once, but acknowledges, shows and flushes
     /// nothing before its backup is written.
-    pub async fn finish(self, stop: CancellationToken) -> Result<Arc<Database>> {
-        let Self { shared, target, is_direct, .. } = self;
-        let (Some(mut replay), Some((stream, landings)), Some(mut stored)) =
-            (self.replay, self.stream, self.claimed)
-        else {
-            unreachable!("a takeover or a handoff comes first")
-        };
-        replay.note_seals(&mut stored);
-        stream.repeat_seals(stored.manifest.seals_of(&stored.manifest.logs).collect());
-        let has_skipped = replay.has_skipped();
+    pub async fn finish(mut self, stop: CancellationToken) -> Result<Arc<Database>> {
+        let Filled { mut tables, confirm, handed, reservation } = self.fill_tables().await?;
+        let Self { shared, target, .. } = self;
+        let ((stream, landings), stored) =
+            self.stream.zip(self.claimed).expect("tables are filled only after a claim");
         let cx = shared.cx.clone();
-        let handed = replay.handed.take();
-        let reservation = replay.allowance.reservation().cloned();
         let has_history = stored.manifest.logs.len() > 1;
-        let mut backup =
-            Backup { manifest: stored.manifest.clone(), version: stored.backup_version.clone() };
-        // Only now, since it proves that no later owner was deleting slots while they were listed.
-        let confirm = cx.run(Lane::Ingest, {
-            let cx = cx.clone();
-            let manifest = stored.manifest.clone();
-            async move {
-                if is_direct {
-                    return Ok(backup);
-                }
-                let trace = leave_trace(&cx, target.database);
-                let named = check_map(&cx, target, &manifest);
-                futures::try_join!(backup.write(&cx.data, target, manifest.clone()), trace, named)?;
-                Ok(backup)
-            }
-        });
-        let mut tables = replay.finish().await?;
-        // Tables that may lack slots must log nothing, since a later replay would build on that.
-        let confirm = if has_skipped { ready(Ok(confirm.await?)).boxed() } else { confirm.boxed() };
         let mut changes = stored.manifest.tables.each_ref().map(|table| table.changes.clone());
         for (index, replayed) in tables.iter_mut().enumerate() {
             if let Some(failure) = replayed.damage.take() {
@@ -306,6 +331,29 @@ fn describe(tables: &[Replayed], started_at: Duration) -> String {
         );
     }
     text
+}
+
+/// Begins to write a claimed manifest's backup and to check the map, unless a handoff that `is_direct` has done so.
+fn confirm(
+    cx: &Arc<Context>,
+    target: Target,
+    claimed: &Stored,
+    is_direct: bool,
+) -> BoxFuture<'static, Result<Backup>> {
+    let manifest = claimed.manifest.clone();
+    let mut backup = Backup { manifest: manifest.clone(), version: claimed.backup_version.clone() };
+    let task = {
+        let cx = cx.clone();
+        async move {
+            if !is_direct {
+                let trace = leave_trace(&cx, target.database);
+                let named = check_map(&cx, target, &manifest);
+                futures::try_join!(backup.write(&cx.data, target, manifest.clone()), trace, named)?;
+            }
+            Ok(backup)
+        }
+    };
+    cx.run(Lane::Ingest, task).boxed()
 }
 
 /// Leaves an object behind, so that a database is not taken for new if its manifest and backup are lost

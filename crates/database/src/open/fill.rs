@@ -8,6 +8,10 @@ use tokio_util::sync::CancellationToken;
 use treering_context::{Context, Lane};
 use treering_core::{DatabaseId, Error, Result, Signal, TimeRange};
 use treering_engine::{Replay, Table};
+use treering_map::{
+    Token,
+    safeguard::{self, Safeguard},
+};
 use treering_wal::{Record, Slot};
 
 use crate::{
@@ -108,10 +112,15 @@ impl Replayed {
         Self { damage: Some(damage.clone()), ..Self::new(Arc::new(Closed(damage)), now) }
     }
 
+    /// Whether it has met no object that is missing or damaged.
+    pub fn is_whole(&self) -> bool {
+        self.gaps.is_empty() && self.damage.is_none()
+    }
+
     /// Makes the freeze that is due before `position`, unless it would lack records. It then stays
     /// due, or the table would take its flush for a compaction, and go on without those records.
     fn freeze_before(&mut self, position: Position) -> Result<()> {
-        let is_whole = self.gaps.is_empty() && self.damage.is_none();
+        let is_whole = self.is_whole();
         if let Some(freeze) = self.next_freeze.take_if(|freeze| is_whole && freeze.to <= position) {
             self.table.freeze_as(freeze.notes.clone())?;
             self.frozen = Some((freeze, self.bytes));
@@ -147,6 +156,27 @@ pub(crate) fn is_sequential(signal: Signal) -> bool {
     signal == Signal::Metrics
 }
 
+/// The manifest that a replay began with, which decides what it means if an object is not found.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Origin {
+    /// A serving owner's. That has applied the records before, so none need be checked at once.
+    Followed,
+    /// One that was read ahead of a claim. Like a follower's, its objects may since have been rightly deleted.
+    Unclaimed,
+    /// The one that this token has claimed, whose objects nobody else may delete. The token's own log is left out.
+    Claimed(Token),
+}
+
+impl Origin {
+    pub fn claimant(self) -> Option<Token> {
+        if let Self::Claimed(token) = self { Some(token) } else { None }
+    }
+
+    pub fn may_record_losses(self) -> bool {
+        matches!(self, Self::Claimed(_)) || !safeguard::holds(Safeguard::LossByClaim)
+    }
+}
+
 /// What it takes to open one table and fill it.
 #[derive(Clone)]
 pub(crate) struct Fill {
@@ -156,8 +186,7 @@ pub(crate) struct Fill {
     pub manifest: Arc<Manifest>,
     /// How many tables of this signal the replay has opened before.
     pub opening: u64,
-    /// An owner has applied the records before, so none need be checked at once.
-    pub is_follower: bool,
+    pub origin: Origin,
     pub showing: Arc<Showing>,
     /// Cancelled if a file stays unreadable, which is then tried on.
     pub stuck: CancellationToken,
@@ -173,6 +202,10 @@ impl Fill {
             true if self.cx.config.cores > 1 => Lane::Flush,
             true => Lane::Compaction,
         }
+    }
+
+    fn defers_records(&self) -> bool {
+        self.origin == Origin::Followed && !is_sequential(self.signal)
     }
 
     /// A read that fails is tried again by itself, so that what the others have brought is kept.
@@ -211,7 +244,11 @@ impl Fill {
                 Err(error @ (Error::Corrupt(_) | Error::Stale(_))) => {
                     return Ok(Replayed::closed(error, self.cx.now()));
                 }
-                Ok(table) if self.is_follower && !is_sequential(self.signal) => {
+                Ok(table) if table.has_missed_a_file() && !self.origin.may_record_losses() => {
+                    let error = Error::Stale("a file that its manifest lists is gone".into());
+                    return Ok(Replayed::closed(error, self.cx.now()));
+                }
+                Ok(table) if self.defers_records() => {
                     let deferred = Deferred::new(self.cx.clone(), table);
                     let replayed = Replayed::new(Arc::new(deferred.clone()), self.cx.now());
                     return Ok(Replayed { deferred: Some(deferred), ..replayed });
@@ -281,8 +318,7 @@ impl Fill {
 
     /// Waits until there is memory for the records in the table and in its first flush.
     async fn admit(&self, feed: Feed) -> Result<Feed> {
-        let is_deferred = self.is_follower && !is_sequential(self.signal);
-        if let (Feed::Records(_, records), false) = (&feed, is_deferred) {
+        if let (Feed::Records(_, records), false) = (&feed, self.defers_records()) {
             let bytes: u64 =
                 records.iter().map(|record| weight(record.packed.plain_length())).sum();
             self.allowance.take(bytes * MEMORY_PER_LOG_BYTE).await?;

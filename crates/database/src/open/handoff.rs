@@ -16,7 +16,7 @@ use crate::{Follower, Opening, Release, Seal, manifest::Backup, open::at_work::w
 impl Opening {
     /// Stops the follower, and goes on from where it is.
     pub async fn resume(&mut self, follower: &Arc<Follower>) {
-        // A new replay learns from the footers what a lost slot held, and so leaves a smaller gap.
+        // One that has met a gap would only be dropped at its end.
         let replay = follower.take_replay().await.filter(|replay| replay.showing.is_sound());
         self.replay = self.replay.take().or(replay);
         if let (Some(replay), Some(quiet)) = (&mut self.replay, *follower.quiet.lock()) {

@@ -33,7 +33,7 @@ use crate::{
     manifest::{LogEntry, Manifest, Position, Stored, out_of_date},
     memory::admission::Allowance,
     open::at_work::while_at_work,
-    open::fill::{Feed, Fill, Replayed, is_sequential},
+    open::fill::{Feed, Fill, Origin, Replayed, is_sequential},
 };
 
 /// A full log is over a thousand slots, and a round trip may take 200 ms.
@@ -73,6 +73,7 @@ struct Reading {
 pub(crate) struct Replay {
     shared: Arc<Shared>,
     id: DatabaseId,
+    pub origin: Origin,
     pub stored: Stored,
     logs: Vec<Reading>,
     planned: UnboundedSender<Planned>,
@@ -98,33 +99,15 @@ impl Replay {
     pub async fn start(shared: &Arc<Shared>, id: DatabaseId) -> Result<Self> {
         let cx = &shared.cx;
         let stored = Stored::load(&cx.data, id, cx.view.map().least_version(id)).await?;
-        let replay = Self::over(shared, id, stored, None);
+        let replay = Self::new(shared, id, stored, Origin::Unclaimed);
         // A claim adds a log to the manifest, so none is made before there is room.
         replay.allowance.take(0).await?;
         Ok(replay)
     }
 
-    /// Leaves out the log of `own`.
-    pub fn over(
-        shared: &Arc<Shared>,
-        id: DatabaseId,
-        stored: Stored,
-        left_out: Option<Token>,
-    ) -> Self {
-        Self::new(shared, id, stored, left_out, false)
-    }
-
-    pub fn of_follower(shared: &Arc<Shared>, id: DatabaseId, stored: Stored) -> Self {
-        Self::new(shared, id, stored, None, true)
-    }
-
-    fn new(
-        shared: &Arc<Shared>,
-        id: DatabaseId,
-        stored: Stored,
-        left_out: Option<Token>,
-        is_follower: bool,
-    ) -> Self {
+    pub fn new(shared: &Arc<Shared>, id: DatabaseId, stored: Stored, origin: Origin) -> Self {
+        let is_follower = origin == Origin::Followed;
+        let left_out = origin.claimant();
         let cx = shared.cx.clone();
         let manifest = stored.manifest.clone();
         let showing = Arc::new(Showing::live(!is_follower));
@@ -151,7 +134,7 @@ impl Replay {
                 signal,
                 manifest,
                 opening: 0,
-                is_follower,
+                origin,
                 showing,
                 stuck,
                 allowance: allowance.clone(),
@@ -182,6 +165,7 @@ impl Replay {
         let mut replay = Self {
             shared: shared.clone(),
             id,
+            origin,
             stored,
             logs: Vec::new(),
             planned,

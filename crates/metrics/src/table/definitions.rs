@@ -56,11 +56,11 @@ pub struct Indexing {
 
 struct Work {
     postings: Arc<Postings>,
-    definitions: Vec<Definitions>,
+    definitions: Arc<[Definitions]>,
 }
 
 impl Indexing {
-    pub fn new(postings: Arc<Postings>, definitions: Vec<Definitions>) -> Arc<Self> {
+    pub fn new(postings: Arc<Postings>, definitions: Arc<[Definitions]>) -> Arc<Self> {
         Arc::new(Self { work: Lock::new(Some(Work { postings, definitions })) })
     }
 

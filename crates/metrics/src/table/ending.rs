@@ -3,7 +3,7 @@
 //! Only a series whose samples are all in files is ended, so that a late sample need be compared
 //! with its earlier ids only there.
 
-use std::{collections::VecDeque, mem, sync::Arc};
+use std::{collections::VecDeque, sync::Arc};
 
 use treering_core::budget::Lock;
 
@@ -81,7 +81,7 @@ impl Ending {
 }
 
 impl State {
-    /// Sweeps if that is due, and freezes the marks. A series that a write has named since the
+    /// Sweeps if that is due, and freezes the marks that the cut takes. A series that a write has named since the
     /// last sweep stays, however old its samples.
     pub fn freeze_marks(&mut self, staged: &Lock<VecDeque<StagedRecord>>) {
         let ending = &mut self.ending;
@@ -93,7 +93,9 @@ impl State {
             ending.flushes = 0;
             self.sweep(self.ending.now_ms, Hot::TOUCHED | Hot::WAS_FROZEN, staged);
         }
-        self.ending.frozen = mem::take(&mut self.ending.marks).into();
+        let taken = self.ending.marks.extract_if(.., |&mut (id, ..)| self.cut.takes(id));
+        self.ending.frozen = taken.collect();
+        self.ending.marks.shrink_to_fit();
     }
 
     /// Sweeps if a part's new series would be too many with the idle ones, which the limit leaves

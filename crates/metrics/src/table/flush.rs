@@ -9,6 +9,7 @@ use super::{
     ending::Marked,
     generation::Generation,
     postings::{Postings, Speller},
+    unapplied::Cut,
 };
 use crate::{
     codec::cursor::{Cursor, Put},
@@ -24,7 +25,7 @@ const SORT_AT_ONCE: usize = 64 << 10;
 const TURN_BYTES: usize = 128 << 10;
 
 pub async fn write(
-    Generation { chunks, postings }: &Generation,
+    (Generation { chunks, postings, .. }, cut): (&Generation, &Cut),
     marks: &[Marked],
     adopted: &HashMap<Id, Id>,
     sequence: u64,
@@ -42,7 +43,7 @@ pub async fn write(
     };
     marks.iter().for_each(|&(id, time_ms, mark)| flush.mark(id, time_ms, mark));
 
-    let mut new = Vec::from_iter(postings.all());
+    let mut new = Vec::from_iter(postings.all().filter(|&(id, _)| cut.takes(id)));
     let mut stored = String::new();
     let mut speller = Speller::default();
     sort(&mut new).await;

@@ -23,6 +23,7 @@ use super::{
     loss::placeholder,
     record::{self, Name},
     series::SeriesSet,
+    unapplied::Cut,
 };
 use crate::{
     codec::{Effort, Value, damaged},
@@ -196,7 +197,8 @@ impl Table for GapTable {
             write(&mut known, id, &values[0]).await?;
         }
         let labels = [new.finish().await?, known.finish().await?].concat();
-        Ok([labels, flush::write(&samples, &[], &adopted, 0, out).await?].concat())
+        Ok([labels, flush::write((&samples, &Cut::default()), &[], &adopted, 0, out).await?]
+            .concat())
     }
 
     fn committed(&self, _: FileList, _: bool) {}

@@ -6,6 +6,7 @@ use treering_core::{FileList, KeySet, Matcher};
 
 use super::{
     chunks::{ChunkWriter, Chunks, Tail},
+    definitions::Definitions,
     postings::Postings,
     series::{Hot, SeriesSet},
 };
@@ -19,6 +20,8 @@ use crate::{
 pub struct Generation {
     pub chunks: Arc<Chunks>,
     pub postings: Arc<Postings>,
+    /// The generation before also has the series whose rows lie before this place.
+    pub carried_rows: u32,
 }
 
 impl Generation {
@@ -81,23 +84,35 @@ pub async fn new_series<'a>(
         found.extend(selected.iter().map(|&(id, place)| (id, number, place)));
     }
     found.sort_by_key(|(id, ..)| *id);
+    found.dedup_by_key(|(id, ..)| *id);
     found
 }
 
 pub struct GenerationWriter {
     pub chunks: ChunkWriter,
     pub postings: Arc<Postings>,
+    carried_rows: u32,
     base_ms: i64,
 }
 
 impl GenerationWriter {
     pub fn new(expected_series: usize) -> Self {
         let chunks = ChunkWriter::new(expected_series);
-        Self { chunks, postings: Arc::default(), base_ms: 0 }
+        Self { chunks, postings: Arc::default(), carried_rows: 0, base_ms: 0 }
+    }
+
+    /// Begins the generation with the series that the last one's flush leaves out.
+    pub fn carry<'a>(&mut self, series: impl Iterator<Item = &'a Definitions>) {
+        series.for_each(|definitions| self.postings.add(definitions));
+        self.carried_rows = self.postings.end();
     }
 
     pub fn shared(&self) -> Generation {
-        Generation { chunks: self.chunks.chunks.clone(), postings: self.postings.clone() }
+        Generation {
+            chunks: self.chunks.chunks.clone(),
+            postings: self.postings.clone(),
+            carried_rows: self.carried_rows,
+        }
     }
 
     /// Comes before samples of this time are appended.

@@ -41,6 +41,8 @@ pub struct Losses {
     /// What the flush that is under way must list, and give their true ids.
     pub frozen: (Vec<FileMeta>, Vec<Name>),
     audits: u32,
+    /// The opening has found a file to be lost that the list does not show as given up.
+    pub is_discovered: bool,
 }
 
 impl Losses {

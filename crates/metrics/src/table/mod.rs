@@ -35,6 +35,7 @@ mod series;
 mod slots;
 mod survey;
 mod tailer;
+mod unapplied;
 mod unflushed;
 mod unmet;
 mod write;
@@ -73,6 +74,7 @@ use names::Names;
 use past::Pasts;
 use series::SeriesSet;
 pub use tailer::Tailer;
+use unapplied::{Cut, Unapplied};
 pub(crate) use unflushed::Request;
 pub use unflushed::{
     Detail, NewSeries, Reader, Unflushed, copies_within, generations_of, has_copy,
@@ -105,6 +107,8 @@ struct State {
     /// Only until replay is over.
     names: Option<Names>,
     active: GenerationWriter,
+    /// Of the last freeze.
+    cut: Arc<Cut>,
     ending: Ending,
     pasts: Pasts,
     unmet: unmet::Unmet,
@@ -129,7 +133,7 @@ pub struct SampleTable {
     /// Each write holds a clone from when it is staged until the log has answered it. A record leaves
     /// `staged` earlier, before every reader sees it.
     unanswered: Arc<()>,
-    unapplied: Lock<follow::Unapplied>,
+    unapplied: Lock<Unapplied>,
     backlog: definitions::Backlog,
     /// Replaced only under `state`.
     generations: ArcSwap<Generations>,
@@ -178,11 +182,18 @@ impl SampleTable {
         self.series_bytes.store(bytes, Ordering::Relaxed);
     }
 
+    /// While `_locked` is held after this, every series that the table has added is in the index.
+    fn finish_indexing(&self, _locked: &State) {
+        self.backlog.finish();
+        self.unapplied.lock().finish_indexing();
+    }
+
     fn begin_generation(&self, state: &mut State) {
         self.finish_indexing(state);
         let frozen = self.generations.load_full();
         // What is not yet durable stays hidden in the frozen generation, and goes in the next.
         state.active = GenerationWriter::new(frozen.active.chunks.series_count());
+        state.active.carry(self.unapplied.lock().definitions());
         for StagedRecord { samples, rows } in &mut *self.staged.lock() {
             let rows = record::read_rows(rows).expect("the table wrote them");
             for (Staged { slot, tail }, (_, time_ms, sample)) in samples.iter_mut().zip_eq(rows) {
@@ -247,6 +258,10 @@ impl Table for SampleTable {
         Ok(Box::new(move || self.replay(record)))
     }
 
+    fn has_missed_a_file(&self) -> bool {
+        self.state.lock().losses.is_discovered
+    }
+
     fn skip_ids(&self, log_bytes: u64) {
         let mut state = self.state.lock();
         let skipped = log_bytes.min(MAX_UNFLUSHED_SERIES) as u32;
@@ -262,9 +277,9 @@ impl Table for SampleTable {
         let state = &mut *self.state.lock();
         state.names = None;
         state.series.freeze();
+        state.cut = self.unapplied.lock().cut(state.next_ordinal).into();
         state.freeze_marks(&self.staged);
         state.losses.freeze();
-        self.unapplied.lock().freeze();
         self.begin_generation(state);
     }
 
@@ -274,7 +289,7 @@ impl Table for SampleTable {
 
     fn freeze_as(&self, notes: Bytes) -> Result<()> {
         let state = &mut *self.state.lock();
-        state.freeze_as(&notes, &self.backlog)?;
+        state.freeze_as(&notes)?;
         self.begin_generation(state);
         Ok(())
     }
@@ -282,14 +297,20 @@ impl Table for SampleTable {
     async fn flush(&self, sequence: u64, out: &FileWriter) -> Result<Vec<FileMeta>> {
         let all = self.generations.load_full();
         let Some(frozen) = &all.frozen else { return Ok(Vec::new()) };
-        let (marks, (cut_off, orphans), has_gap) = {
+        let (cut, marks, (cut_off, orphans), has_gap) = {
             let state = self.state.lock();
-            (state.ending.frozen.clone(), state.losses.frozen.clone(), state.has_gap)
+            (
+                state.cut.clone(),
+                state.ending.frozen.clone(),
+                state.losses.frozen.clone(),
+                state.has_gap,
+            )
         };
         // The lowest is for the gap's own files.
         let sequence = sequence.max(has_gap.into());
         let adopted = loss::adopt(&self.files.passing(), &all.list, &orphans).await?;
-        Ok([cut_off, flush::write(frozen, &marks, &adopted, sequence, out).await?].concat())
+        let written = flush::write((frozen, &cut), &marks, &adopted, sequence, out).await?;
+        Ok([cut_off, written].concat())
     }
 
     fn committed(&self, list: FileList, flushed: bool) {
@@ -302,6 +323,7 @@ impl Table for SampleTable {
             list,
         }));
         if flushed {
+            state.cut = Default::default();
             state.ending.frozen = Default::default();
             state.losses.frozen = Default::default();
             state.ending.note_flush();

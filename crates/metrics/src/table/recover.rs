@@ -45,7 +45,11 @@ pub async fn state(files: &Files, list: &[FileMeta], limit: Arc<SeriesLimit>) ->
     match state_without(files, list, accepted.clone(), limit.clone()).await {
         Err(error) if stored::is_loss(&error) => match loss::at_opening(files, list, true).await? {
             lost if lost == accepted => Err(error),
-            lost => state_without(files, list, lost, limit).await,
+            lost => {
+                let mut state = state_without(files, list, lost, limit).await?;
+                state.losses.is_discovered = true;
+                Ok(state)
+            }
         },
         opened => opened,
     }
@@ -69,6 +73,7 @@ async fn state_without(
         next_ordinal: 0,
         names: None,
         active: GenerationWriter::new(0),
+        cut: Arc::default(),
         ending: Ending::new(now_ms, forgotten_ms.unwrap_or(i64::MIN)),
         pasts: Pasts::default(),
         unmet: Unmet::new(i64::MIN),
@@ -216,7 +221,7 @@ impl State {
             for series @ &Definition { id, first_ms, variant, hash, shown, .. } in few {
                 let hash = ShortHash::of(hash, variant);
                 let found = self.series.find(hash);
-                // A flush takes the labels of series whose records are still on their way.
+                // Its labels were stored again after a loss, or flushed ahead of their record, as 0.6.0 did.
                 if found.is_some_and(|slot| self.series.id(slot) == id) {
                     continue;
                 }
@@ -245,7 +250,7 @@ impl State {
             self.replay_series(definitions, &mut names)?;
         }
         if !definitions.is_empty() {
-            backlog.push(Indexing::new(self.active.postings.clone(), definitions));
+            backlog.push(Indexing::new(self.active.postings.clone(), definitions.into()));
         }
         let time = rows.iter().fold(Millis::EMPTY, |all, row| all.include(row.1));
         self.active.cover(time);

@@ -48,7 +48,7 @@ pub struct Gain<'a> {
 }
 
 impl Tailer {
-    pub fn new(Generation { chunks, postings }: &Generation) -> Self {
+    pub fn new(Generation { chunks, postings, .. }: &Generation) -> Self {
         let chunks = Arc::downgrade(chunks);
         let postings = Arc::downgrade(postings);
         Self {
@@ -63,16 +63,16 @@ impl Tailer {
         }
     }
 
-    /// Reads the same series in a later generation.
+    /// Reads the same series in the next generation.
     pub fn continued_in(&self, generation: &Generation) -> Self {
-        let mut next = Self::new(generation);
+        let mut next = Self { rows_seen: generation.carried_rows, ..Self::new(generation) };
         next.cursors.reserve_exact(self.cursors.len());
         next.first_lines.reserve_exact(self.cursors.len());
         self.cursors.iter().for_each(|cursor| next.add(cursor.id, cursor.series));
         next
     }
 
-    pub fn is_of(&self, Generation { chunks, postings }: &Generation) -> bool {
+    pub fn is_of(&self, Generation { chunks, postings, .. }: &Generation) -> bool {
         (self.chunks.as_ptr(), self.postings.as_ptr())
             == (Arc::as_ptr(chunks), Arc::as_ptr(postings))
     }

@@ -17,7 +17,7 @@ use super::{
     SampleTable, Staged, StagedRecord, State,
     admit::SERIES_AHEAD,
     chunks,
-    definitions::{Definition, Definitions, Indexing},
+    definitions::{Definition, Definitions},
     deltas,
     directory::Directory,
     findings::{Findings, Lookup},
@@ -213,6 +213,7 @@ impl SampleTable {
             return Err(Error::Unavailable("flushes of metrics are behind".into()));
         }
         state.names = None;
+        let first_ordinal = state.next_ordinal;
         state.enter_epoch(log.database());
         // A sweep moves slots, so none may come once the draft has any.
         for offer in offers.iter().filter(|offer| offer.may_add_series()) {
@@ -254,8 +255,8 @@ impl SampleTable {
             let unanswered = self.unanswered.clone();
             drop(all_staged);
             if !definitions.is_empty() {
-                let work = Indexing::new(state.active.postings.clone(), definitions);
-                self.unapplied.lock().add(record.clone(), indexing.insert(work).clone());
+                let postings = state.active.postings.clone();
+                indexing = Some(self.unapplied.lock().add(definitions, first_ordinal, postings));
             }
             drop(state);
             Some((log.append(record, time), unanswered))

@@ -81,10 +81,13 @@ impl Ledger {
             };
             match timeout(SENDER_TIMEOUT, write).await.ok().flatten().unwrap_or(Err(no_answer())) {
                 Ok(refusals) => {
-                    if refusals.iter().any(|refusal| refusal.reason != Reason::SeriesLimit) {
+                    let reasons = refusals.iter().map(|refusal| refusal.reason);
+                    let reasons =
+                        Vec::from_iter(reasons.filter(|&reason| reason != Reason::Repeat));
+                    if reasons.iter().any(|&reason| reason != Reason::SeriesLimit) {
                         self.world.violate(format!("records were refused: {refusals}"));
                     }
-                    return refusals.is_empty();
+                    return reasons.is_empty();
                 }
                 Err(error) if error.is_transient() => sleep(self.world.millis(30..130)).await,
                 Err(error) => {
@@ -105,7 +108,10 @@ impl Ledger {
             return;
         }
         for &record in &records {
-            self.sent.lock()[signal as usize].entry(record).or_default().get_or_insert(world.elapsed());
+            self.sent.lock()[signal as usize]
+                .entry(record)
+                .or_default()
+                .get_or_insert(world.elapsed());
         }
         // A series is left out of a short time for less than it is left out of all times.
         let sent_at = Timestamp::from_millis(records[0].time_ms);
@@ -132,7 +138,12 @@ impl Ledger {
     }
 
     /// Asks the owners or their followers, by chance.
-    pub async fn check_node(&self, host: &Arc<Host>, signal: Signal, time: TimeRange) -> Result<()> {
+    pub async fn check_node(
+        &self,
+        host: &Arc<Host>,
+        signal: Signal,
+        time: TimeRange,
+    ) -> Result<()> {
         let owed = self.acknowledged(signal, time);
         let node = host.node().ok_or_else(no_answer)?;
         let shard = shard(ThroughNode { node, spares_owners: self.world.chance(0.5) });
@@ -146,7 +157,9 @@ impl Ledger {
     fn acknowledged(&self, signal: Signal, time: TimeRange) -> Vec<Record> {
         let sent = &self.sent.lock()[signal as usize];
         let acknowledged = sent.iter().filter_map(|(&record, at)| at.map(|_| record));
-        acknowledged.filter(|record| time.contains(Timestamp::from_millis(record.time_ms))).collect()
+        acknowledged
+            .filter(|record| time.contains(Timestamp::from_millis(record.time_ms)))
+            .collect()
     }
 
     fn compare(&self, reader: &str, signal: Signal, owed: &[Record], mut found: Vec<Record>) {

@@ -9,15 +9,16 @@ mod faults;
 mod ledger;
 mod records;
 
-use std::{sync::Arc, time::Duration};
+use std::{ops::Range, sync::Arc, time::Duration};
 
 use tokio::{
     task::JoinSet,
     time::{sleep, timeout},
 };
 use treering_context::Config;
-use treering_core::{Signal, Tenant, TimeRange, Timestamp};
+use treering_core::{Error, Signal, Tenant, TimeRange, Timestamp};
 use treering_database::{bootstrap, fsck};
+use treering_map::safeguard::{REMOVED, Safeguard};
 
 use self::{
     ledger::{Checks, Ledger},
@@ -130,7 +131,8 @@ async fn keep_sending(ledger: &Arc<Ledger>, seed: u64, requests: &mut JoinSet<()
             let ledger = ledger.clone();
             let crowded = crowded.clone();
             let crowd = senders.crowd();
-            requests.spawn(async move { _ = ledger.deliver(&crowded, Signal::Metrics, &crowd).await });
+            requests
+                .spawn(async move { _ = ledger.deliver(&crowded, Signal::Metrics, &crowd).await });
         }
     }
 }
@@ -174,12 +176,15 @@ async fn restart_and_audit(ledger: &Ledger) {
     for (signal, time) in samples.chain(Signal::ALL.map(|signal| (signal, TimeRange::ALL))) {
         ledger.check_bucket(signal, time).await;
     }
+    let deadline = world.elapsed() + RECOVER_WITHIN;
     for signal in Signal::ALL {
-        let mut answer = ledger.check_node(&survivor, signal, TimeRange::ALL).await;
-        // As a querier does when a compaction has replaced a file under it.
-        if matches!(answer, Err(treering_core::Error::Stale(_))) {
-            answer = ledger.check_node(&survivor, signal, TimeRange::ALL).await;
-        }
+        let answer = loop {
+            match ledger.check_node(&survivor, signal, TimeRange::ALL).await {
+                // A querier also starts over if a compaction has replaced a file under it.
+                Err(Error::Stale(_)) if world.elapsed() < deadline => {}
+                answer => break answer,
+            }
+        };
         answer.unwrap_or_else(|error| world.violate(format!("the audit failed: {error}")));
     }
     survivor.kill();
@@ -189,18 +194,27 @@ async fn restart_and_audit(ledger: &Ledger) {
     }
 }
 
-#[test]
-fn the_bucket_alone_has_every_acknowledged_record_whoever_inherits_what() {
-    let first = number_from("TREERING_FIRST_SEED", 0);
-    let seeds = first..first + number_from("TREERING_SEEDS", 48);
-    let failure = first_failing_seed(seeds, |seed| {
+/// The first seed that breaks a promise, and how.
+fn first_failure(seeds: Range<u64>, removed: Option<Safeguard>) -> Option<(u64, String)> {
+    first_failing_seed(seeds, |seed| {
+        REMOVED.set(removed);
         let Ok((violations, checks)) = std::panic::catch_unwind(|| simulate(run(seed))) else {
             return Some("a panic".into());
         };
         println!("seed {seed}: {checks:?} {:?}", violations.first());
         let is_idle = checks.cold < 40 || checks.live < 10;
-        let found = violations.into_iter().next().or(is_idle.then(|| format!("only {checks:?}")));
-        found.filter(|_| std::env::var("GO_ON").is_err())
-    });
-    assert_eq!(failure, None);
+        violations.into_iter().next().or(is_idle.then(|| format!("only {checks:?}")))
+    })
+}
+
+#[test]
+fn the_bucket_alone_has_every_acknowledged_record_whoever_inherits_what() {
+    let first = number_from("TREERING_FIRST_SEED", 0);
+    assert_eq!(first_failure(first..first + number_from("TREERING_SEEDS", 48), None), None);
+}
+
+#[test]
+fn it_does_not_if_a_follower_may_record_a_loss() {
+    let caught = first_failure(0..500, Some(Safeguard::LossByClaim));
+    println!("{:?}", caught.expect("the safeguard is missed"));
 }
