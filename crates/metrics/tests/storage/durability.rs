@@ -69,7 +69,11 @@ impl Stepped {
     }
 
     pub async fn open(files: Files, list: FileList) -> Arc<Self> {
-        let table = MetricsEngine::default().open(files.clone(), list.clone()).await.unwrap();
+        Self::of(&MetricsEngine::default(), files, list).await
+    }
+
+    pub async fn of(engine: &MetricsEngine, files: Files, list: FileList) -> Arc<Self> {
+        let table = engine.open(files.clone(), list.clone()).await.unwrap();
         let list = Mutex::new(list);
         let waiting = Mutex::default();
         Arc::new(Self {

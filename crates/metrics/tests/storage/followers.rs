@@ -2,13 +2,19 @@
 
 use std::sync::Arc;
 
-use treering_core::{FileList, Reason};
-use treering_engine::Phase;
+use treering_core::{FileList, KeySet, Matcher, Query, Reason, Result, Selection};
+use treering_engine::{Bounds, Databases, Engine, Phase, Shard, Snapshot};
+use treering_files::Cache;
+use treering_metrics::{MetricsEngine, SeriesLimit};
 
 use crate::{
     churn::{HOUR_MS, scrape, store},
     durability::Stepped,
-    labels, local, read_all, write,
+    labels, local,
+    losses::{compacted, count, list, send_of},
+    millis, read, read_all,
+    seeds::{START_MS, seed},
+    write,
 };
 
 fn store_next(owner: &Stepped, follower: &Stepped) {
@@ -28,7 +34,7 @@ async fn times(database: &Arc<Stepped>) -> Vec<Vec<i64>> {
 }
 
 #[tokio::test]
-async fn labels_that_a_flush_took_ahead_of_their_records_keep_their_ids() {
+async fn series_whose_records_are_on_their_way_at_a_freeze_keep_their_samples() {
     for is_committed in [true, false] {
         let owner = Stepped::new().await;
         let follower = Stepped::open(owner.files.clone(), FileList::default()).await;
@@ -66,4 +72,91 @@ async fn a_series_that_its_owner_ended_comes_back_under_a_promoted_follower() {
     assert!(write(&local, &scrape(0..1, 8 * HOUR_MS, 1.0)).await.is_empty());
     local.reopen().await.unwrap();
     assert!(read_all(&local).await[&labels("m0,pod=0")].keys().eq(&[0, 8 * HOUR_MS]));
+}
+
+fn freeze_both(owner: &Stepped, follower: &Stepped) {
+    owner.table.freeze();
+    follower.table.freeze_as(owner.table.freeze_notes().unwrap()).unwrap();
+}
+
+#[tokio::test]
+async fn an_heir_logs_the_labels_of_a_series_whose_slot_was_never_stored() {
+    let owner = Stepped::new().await;
+    let heir = Stepped::open(owner.files.clone(), FileList::default()).await;
+    let mut log = vec![send_of(&owner, 0..1, 1000).await];
+    heir.table.apply(log[0].clone()).unwrap();
+    let _never_stored = owner.start(&scrape(1..2, 2000, 2000.0));
+    freeze_both(&owner, &heir);
+    log.push(send_of(&heir, 0..2, 2000).await);
+
+    let cold = Stepped::open(owner.files.clone(), FileList::default()).await;
+    log.into_iter().for_each(|record| cold.table.apply(record).unwrap());
+    assert_eq!(count(&cold, 0).await.unwrap(), (2, 3));
+}
+
+#[tokio::test]
+async fn a_seed_that_ends_before_its_slot_is_stored_takes_no_later_samples_with_it() {
+    let files = Stepped::new().await.files.clone();
+    let engine = MetricsEngine::new(SeriesLimit::new(u64::MAX, Some(4)));
+    let owner = Stepped::of(&engine, files.clone(), FileList::default()).await;
+    let heir = Stepped::open(files.clone(), FileList::default()).await;
+    let now_ms = START_MS + 2 * HOUR_MS;
+    heir.table.apply(send_of(&owner, 1..2, now_ms - HOUR_MS).await).unwrap();
+    let mut seeding = owner.table.write(seed(0..1).await, Bounds::ALL, &*owner);
+    assert!(futures::poll!(&mut seeding).is_pending());
+    // More series than the tenant may have, for which the table ends the idle ones.
+    let _crowd = owner.start(&scrape(10..15, now_ms, now_ms as f64));
+    freeze_both(&owner, &heir);
+    store_next(&owner, &heir);
+    let flushed = owner.list_flush(1).await;
+    *heir.list.lock() = flushed.clone();
+    heir.table.committed(flushed, true);
+
+    send_of(&heir, 0..1, now_ms).await;
+    crate::churn::flush(&heir, 2).await;
+    let list = compacted(&files, list(&heir), Phase::Closed, None).await;
+    assert_eq!(engine.verify(&files, &list, Bounds::ALL).await, Ok(2));
+    assert_eq!(count(&Stepped::open(files, list.into()).await, now_ms).await.unwrap(), (1, 1));
+}
+
+/// A database as its owner's queries read it, which keep the series of busy selectors decoded.
+struct InProcess(Arc<Stepped>, Cache);
+
+#[async_trait::async_trait]
+impl Databases for InProcess {
+    async fn snapshots(&self, query: &Query, selection: Selection) -> Result<Vec<Snapshot>> {
+        let copy = self.0.snapshots(query, selection).await?.remove(0);
+        Ok(vec![Snapshot { unflushed: Default::default(), view: self.0.table.view(), ..copy }])
+    }
+
+    fn cache(&self) -> Option<Cache> {
+        Some(self.1.clone())
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_series_that_waits_through_freezes_is_read_once_at_every_step() {
+    let owner = Stepped::new().await;
+    let databases = Arc::new(InProcess(owner.clone(), Cache::new(1 << 28)));
+    let check = async |series: i64| {
+        for databases in [databases.clone() as Arc<dyn Databases>, owner.clone()] {
+            let shard = Shard { query: Query::default(), keys: KeySet::all(), databases };
+            for _ in 0..4 {
+                let matchers = [Matcher::equal("__name__", "m0")];
+                let found = read(&shard, &matchers, millis(0, 1000)).await.unwrap();
+                assert!(found.values().map(|samples| samples.len()).eq((0..series).map(|_| 1)));
+            }
+        }
+    };
+    let _writes = Vec::from_iter((0..8).map(|n| owner.start(&scrape(3 * n..3 * n + 1, n, 1.0))));
+    for flush in 0..4 {
+        owner.store_next();
+        check(2 * flush + 1).await;
+        owner.table.freeze();
+        check(2 * flush + 1).await;
+        owner.store_next();
+        check(2 * flush + 2).await;
+        owner.table.committed(owner.list_flush(flush as u64 + 1).await, true);
+        check(2 * flush + 2).await;
+    }
 }

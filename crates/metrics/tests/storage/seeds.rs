@@ -32,7 +32,7 @@ async fn seeds(database: &Stepped, since: u32) -> (Vec<Bytes>, u32) {
     (parts.try_collect().await.unwrap(), until)
 }
 
-async fn seed(pods: Range<i64>) -> Bytes {
+pub async fn seed(pods: Range<i64>) -> Bytes {
     let old = Stepped::new().await;
     store(&old, &scrape(pods, START_MS - 1, 1.0)).await;
     seeds(&old, 0).await.0.remove(0)
