@@ -39,13 +39,18 @@ impl Progress {
         {
             return Ok(());
         }
+        let work = match self.query.shown_stats() {
+            Some(_) => format!(
+                "scan about {:.0} million records and fetch {:.1} GB on one node, in about {seconds:.0} s",
+                records / 1e6,
+                bytes / 1e9,
+            ),
+            None => "take too long".into(),
+        };
         Err(Error::Limit(format!(
-            "this query would scan about {:.0} million records and fetch {:.1} GB on one node, in about \
-             {seconds:.0} s, and --query-timeout is {timeout:?}. Name a service, shorten the time range, \
+            "this query would {work}, and --query-timeout is {timeout:?}. Name a service, shorten the time range, \
              or count only by labels, level, kind or status in steps of whole minutes, which needs no scan. \
-             A number in lines needs none as a field's value, or as a whole word: |~ `\\b123456\\b`",
-            records / 1e6,
-            bytes / 1e9,
+             A number in lines needs none as a field's value, or as a whole word: |~ `\\b123456\\b`"
         )))
     }
 }

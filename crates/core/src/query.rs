@@ -104,6 +104,8 @@ pub struct Query {
     /// Whether this is one tenant's part of a query across several.
     is_member: bool,
     confinement: Confinement,
+    /// Whether its caller is confined, even if this part of it no longer is.
+    is_for_confined: bool,
     limits: QueryLimits,
     key_scheme: Option<KeyScheme>,
     settings_time: Option<Timestamp>,
@@ -153,6 +155,7 @@ impl Query {
             tenant,
             is_member: false,
             confinement: Confinement::default(),
+            is_for_confined: false,
             limits,
             key_scheme: None,
             settings_time: None,
@@ -307,7 +310,8 @@ impl Query {
     /// The same query, which sees only what `confinement` allows. That replaces any earlier one.
     #[must_use]
     pub fn confined(&self, confinement: Confinement) -> Self {
-        Self { confinement, ..self.clone() }
+        let is_for_confined = self.is_for_confined || !confinement.is_none();
+        Self { confinement, is_for_confined, ..self.clone() }
     }
 
     pub fn confinement(&self) -> &Confinement {
@@ -436,6 +440,12 @@ impl Query {
 
     pub fn record(&self, change: impl FnOnce(&mut Stats)) {
         change(&mut self.usage.whole.stats.lock());
+    }
+
+    /// What a reply may tell of [`Self::stats`]. Whether a block was read depends on all its records, so a
+    /// confined caller could learn what the hidden ones hold.
+    pub fn shown_stats(&self) -> Option<Stats> {
+        (!self.is_for_confined).then(|| self.stats())
     }
 
     pub fn stats(&self) -> Stats {

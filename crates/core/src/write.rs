@@ -175,6 +175,8 @@ pub enum Reason {
     Dropped,
     /// A line with neither a position nor a key, of a tenant whose limits require one.
     Unidentified,
+    /// The record lies outside the selectors of its sender's credentials.
+    Forbidden,
 }
 
 impl Reason {
@@ -197,7 +199,36 @@ impl Reason {
             Self::Imported => "imported",
             Self::Dropped => "dropped",
             Self::Unidentified => "unidentified",
+            Self::Forbidden => "forbidden",
         }
+    }
+
+    /// What a sender is told in place of an owner's example that quotes another sender's record. `None`
+    /// if that quotes no record.
+    pub fn general_cause(self) -> Option<&'static str> {
+        Some(match self {
+            Self::Collision | Self::Damaged => return None,
+            Self::Conflict => {
+                "it differs from its series' stored sample, or was sent with another spelling, type \
+                 or description of its resource"
+            }
+            Self::SeriesLimit => {
+                "it cannot be added, since its tenant is at its limit of active series \
+                 (max_global_series_per_user, --tenant-series), or a writer's memory is full of them"
+            }
+            Self::StreamLimit => {
+                "its tenant or service is at its limit of active streams (--tenant-streams): keep ids \
+                 in structured metadata, and not in labels"
+            }
+            Self::Repeat => {
+                "it also came in another request, and counts once. If it was logged twice, give lines \
+                 a position such as log.file.record_offset, or requests an Idempotency-Key"
+            }
+            Self::TooOld => {
+                "it cannot be told from a resend, since samples of its time are deleted"
+            }
+            other => other.as_str(),
+        })
     }
 }
 
@@ -207,6 +238,18 @@ pub struct Refusal {
     pub count: u64,
     /// What was wrong with the first such record.
     pub example: String,
+}
+
+impl Refusal {
+    fn forget_example(&mut self) {
+        if let Some(cause) = self.reason.general_cause() {
+            self.example = cause.into();
+        }
+    }
+
+    fn names_no_record(&self) -> bool {
+        self.reason == Reason::Collision || self.reason.general_cause() == Some(&self.example)
+    }
 }
 
 /// The refused records of one request, by reason.
@@ -300,6 +343,22 @@ impl Refusals {
         part
     }
 
+    /// The share of one of the requests that an owner took as one part. It quotes no other request.
+    #[must_use]
+    pub fn of_request(&self, rows: Range<u32>) -> Self {
+        let mut part = self.within(rows.clone());
+        for refusal in &mut part.by_reason {
+            if self.example_row(refusal.reason).is_none_or(|row| !rows.contains(&row)) {
+                refusal.forget_example();
+            }
+        }
+        part
+    }
+
+    fn example_row(&self, reason: Reason) -> Option<u32> {
+        self.by_row().find(|&(_, why)| why == reason).map(|(row, _)| row)
+    }
+
     pub fn merge(&mut self, other: Self) {
         if self.deferred.is_empty() {
             self.deferral = other.deferral;
@@ -315,6 +374,10 @@ impl Refusals {
     /// Takes back the refusals for one reason of some rows, which are to get another.
     pub fn withdraw(&mut self, reason: Reason, is_chosen: impl Fn(u32) -> bool) {
         let before = self.rows.len();
+        if self.example_row(reason).is_some_and(&is_chosen) {
+            let refusals = self.by_reason.iter_mut().filter(|refusal| refusal.reason == reason);
+            refusals.for_each(Refusal::forget_example);
+        }
         (self.rows, self.reasons) =
             self.by_row().filter(|&(row, why)| why != reason || !is_chosen(row)).unzip();
         self.by_reason.retain_mut(|refusal| {
@@ -324,12 +387,15 @@ impl Refusals {
         });
     }
 
-    /// Starts a reason's example with what `describe` says of the first row that was refused for it.
-    pub fn name_first(&mut self, reason: Reason, describe: impl FnOnce(u32) -> String) {
-        let first = self.by_row().find(|&(_, why)| why == reason);
-        let refusal = self.by_reason.iter_mut().find(|refusal| refusal.reason == reason);
-        if let Some(((row, _), refusal)) = first.zip(refusal) {
-            refusal.example = format!("{}: {}", describe(row), refusal.example);
+    /// Starts each example that names no record with what `describe` says of the first that it stands for.
+    pub fn name_records(&mut self, describe: impl Fn(u32) -> String) {
+        for place in 0..self.by_reason.len() {
+            let refusal = &self.by_reason[place];
+            if refusal.names_no_record()
+                && let Some(row) = self.example_row(refusal.reason)
+            {
+                self.by_reason[place].example.insert_str(0, &(describe(row) + ": "));
+            }
         }
     }
 
@@ -385,6 +451,23 @@ impl fmt::Display for Refusals {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_request_is_told_only_of_its_own_rows() {
+        let mut joined = Refusals::default();
+        for row in [1, 0, 3, 5] {
+            joined.add_row(Reason::Conflict, row, || format!("secret {row}"));
+        }
+        let told = |joined: &Refusals, rows| {
+            let mut share = joined.of_request(rows);
+            share.name_records(|row| format!("row {row}"));
+            share.to_string()
+        };
+        assert!(told(&joined, 0..2).ends_with("2 conflict: secret 1"));
+        assert!(told(&joined, 2..4).contains("1 conflict: row 1: it differs"));
+        joined.withdraw(Reason::Conflict, |row| row < 2);
+        assert!(told(&joined, 2..4).contains("1 conflict: row 1: it differs"));
+    }
 
     #[test]
     fn a_deferred_row_fails_only_its_own_request_until_it_is_final() {

@@ -456,7 +456,7 @@ impl Outcome {
         }
         let in_rows = self.incomplete.iter().filter(|row| rows.contains(row));
         let incomplete = in_rows.map(|row| row - rows.start).collect();
-        Self { refusals: self.refusals.within(rows), incomplete, rest: None }
+        Self { refusals: self.refusals.of_request(rows), incomplete, rest: None }
     }
 }
 

@@ -3,14 +3,17 @@
 use std::sync::Arc;
 
 use treering_core::{
-    Batch, Error, KeyScheme, Labels, Refusals, Result, Tenant, Timestamp, relabel::Relabelling,
+    Batch, Error, KeyScheme, Labels, LabelsRef, Reason, Refusals, Result, Selectors, Tenant,
+    Timestamp, relabel::Relabelling,
 };
 use treering_logs::FineClocks;
+use treering_metrics::hides_team;
 
 use crate::{
     counts::Origins,
     memory::Memory,
     otlp::{Deltas, Moves},
+    samples::{Refused, describe},
     spellings::{Difference, Spelled},
 };
 
@@ -51,6 +54,8 @@ pub(crate) struct Context<'a> {
     pub map_time: Timestamp,
     /// Whether `treering import` sent the request.
     pub is_import: bool,
+    /// What its sender may write, unless that is all of the tenant.
+    pub allowed: Option<&'a Selectors>,
     pub otlp_suffixes: bool,
     pub otlp_promoted: &'a [String],
     /// Whether the tenant has declared that no two of its senders share a resource.
@@ -103,6 +108,15 @@ impl Context<'_> {
             ));
         }
         Ok(self.relabel.apply(sent, time))
+    }
+
+    /// Refuses a series or stream that its sender may not write, given its labels as they are stored.
+    pub fn check_allowed(&self, labels: &LabelsRef<'_>) -> Result<(), Refused> {
+        if self.allowed.is_none_or(|allowed| allowed.has(labels) && !hides_team(labels, allowed)) {
+            return Ok(());
+        }
+        let cause = format!("{} lies outside these credentials' selectors", describe(labels));
+        Err((Reason::Forbidden, cause))
     }
 
     pub fn check_expansion(&self, expanded_bytes: usize) -> Result<()> {

@@ -67,7 +67,7 @@ async fn export(
         return ([("grpc-accept-encoding", ENCODINGS)], refusal).into_response();
     };
     let stored = async {
-        let mut permit = ingest.permit(sender.tenant.clone(), signal);
+        let mut permit = ingest.permit(&sender, signal);
         let max_bytes = ingest.config.max_request_bytes + FRAME_HEADER_BYTES;
         let (is_compressed, message) = unframe(body::read(body, max_bytes, &mut permit).await?)?;
         let encodings = Vec::from_iter(is_compressed.then_some(encoding));

@@ -180,7 +180,7 @@ async fn receive(
     body: Body,
 ) -> Result<Stored> {
     let stored = async {
-        let mut permit = ingest.permit(sender.tenant.clone(), signal);
+        let mut permit = ingest.permit(&sender, signal);
         permit.import = sender.import;
         permit.is_import = sender.is_import;
         let body = body::read(body, ingest.config.max_request_bytes, &mut permit).await?;

@@ -10,7 +10,7 @@ use axum::{
 use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
-use treering_core::{Signal, Tenant, Timestamp, budget::Lock, imports::RUN_HEADER};
+use treering_core::{Confinement, Signal, Tenant, Timestamp, budget::Lock, imports::RUN_HEADER};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::throughput::Throughput;
@@ -27,6 +27,8 @@ const MAX_TEXT_BYTES: usize = 500;
 /// Who sent a request.
 pub(crate) struct Sender {
     pub tenant: Tenant,
+    /// What it may write.
+    pub confinement: Confinement,
     /// The hash of the request's `Idempotency-Key`.
     pub request_key: Option<u64>,
     /// See [`treering_core::Fence::import`].
@@ -45,6 +47,7 @@ impl<S: Sync> FromRequestParts<S> for Sender {
         let Parts { extensions, headers, .. } = request;
         Ok(Self {
             tenant: extensions.get().cloned().ok_or(StatusCode::INTERNAL_SERVER_ERROR)?,
+            confinement: extensions.get().cloned().unwrap_or_default(),
             request_key: (headers.get("idempotency-key").filter(|key| !key.is_empty()))
                 .map(|key| xxh3_64(key.as_bytes())),
             is_import: headers.contains_key(RUN_HEADER),

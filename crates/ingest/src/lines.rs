@@ -153,7 +153,8 @@ impl<'a> Lines<'a> {
         let count = packed.clone().count() - added.clone().count();
         let added_bytes: usize = added.map(|name| label_bytes(&packed, name)).sum();
         let sent_bytes = packed.packed().len() - added_bytes;
-        self.stream = check_sent_labels(&packed, count, sent_bytes).map(|()| stream);
+        let verdict = check_sent_labels(&packed, count, sent_bytes);
+        self.stream = verdict.and_then(|()| self.context.check_allowed(&packed)).map(|()| stream);
         if self.stream.is_ok() {
             self.batch.stream(packed);
         }

@@ -220,6 +220,7 @@ impl<'a> Samples<'a> {
         let packed = labels.packed();
         let leads = packed.starts_with("\x08__name__");
         if leads
+            && self.context.allowed.is_none()
             && lengths & self.unusual_lengths() == 0
             && count <= MAX_LABELS
             && packed.len() <= MAX_LABELS_BYTES
@@ -237,7 +238,10 @@ impl<'a> Samples<'a> {
         let name = (leads || labels.get(METRIC_NAME).is_some()).then_some(()).ok_or_else(|| {
             (Reason::Malformed, format!("the series {} has no {METRIC_NAME}", describe(labels)))
         });
-        match check_label_limits(labels, count).and(name) {
+        match check_label_limits(labels, count)
+            .and(name)
+            .and_then(|()| self.context.check_allowed(labels))
+        {
             Ok(())
                 if lengths & length_bit(RECORDED_BY.len()) != 0
                     && Recorder::label_of(labels).is_some() =>

@@ -14,7 +14,7 @@ use tokio::{
     time::Instant,
 };
 use treering_core::{
-    Batch, Error, Headroom, LabelsRef, Overrides, Reason, Refusals, Result, Signal, Sink, Tenant,
+    Batch, Error, Headroom, LINE, LabelsRef, Overrides, Reason, Refusals, Result, Signal, Sink,
     Timestamp, WritePolicy, budget::Turns, internal, relabel::Relabelling,
 };
 use treering_engine::Databases;
@@ -25,7 +25,7 @@ use crate::{
     admission::{Admission, Permit, Turn},
     body::Encoding,
     counts::Counts,
-    decoded::{Context, Decoded, SeenMetadata},
+    decoded::{Context, Decoded, SeenMetadata, excerpt},
     grpc, http,
     ledger::{Cause, Ledger, Sender},
     loki,
@@ -136,7 +136,8 @@ struct Decodings<'a> {
 }
 
 impl Ingest {
-    /// The routes, which expect a [`Tenant`] among each request's extensions.
+    /// The routes, which expect a [`Tenant`] among each request's extensions. A
+    /// [`treering_core::Confinement`] there limits what it may write.
     pub fn router(sink: Arc<dyn Sink>, config: Config) -> Router {
         let admission = Admission::new(
             config.memory_bytes,
@@ -164,8 +165,10 @@ impl Ingest {
         http::routes().merge(grpc::routes()).with_state(ingest)
     }
 
-    pub(crate) fn permit(&self, tenant: Tenant, signal: Signal) -> Permit {
-        self.admission.permit((tenant, signal), Instant::now())
+    pub(crate) fn permit(&self, sender: &Sender, signal: Signal) -> Permit {
+        let mut permit = self.admission.permit((sender.tenant.clone(), signal), Instant::now());
+        permit.confinement = sender.confinement.clone();
+        permit
     }
 
     /// Waits for a turn on a core, and decodes and stores a body. Dropping the future stops it.
@@ -244,11 +247,7 @@ impl Ingest {
                 .for_each(|hash| self.seen_metadata.hashes.insert(hash, ()));
         }
 
-        of_records.name_first(Reason::Collision, |row| {
-            let (_, time) = records.places()[row as usize];
-            let labels = describe(&LabelsRef::from_packed(&records.labels(row)));
-            format!("{labels} at {} ms", time.millis())
-        });
+        of_records.name_records(|row| describe_row(&*records, row));
         let refused = of_records.count();
         let all_refused = refused + of_exemplars.count() + of_metadata.count();
         let counts = origins.count(rows, &of_records, &of_exemplars);
@@ -403,6 +402,8 @@ impl Ingest {
         let signal = permit.signal();
         let WritePolicy { policy, map_time } = by;
         let is_import = permit.is_import;
+        let confinement = permit.confinement.clone();
+        let allowed = confinement.visible(&tenant);
         // An import's run has compared its records with those that are stored, and relabelled its deltas.
         let has_run = permit.import.is_some();
         let is_as_stored = matches!(format, Format::ImportedDeltas | Format::ImportedClaims);
@@ -421,6 +422,7 @@ impl Ingest {
             relabel: if is_as_stored { &no_rules } else { &policy.terms(&tenant).relabel },
             map_time: *map_time,
             is_import,
+            allowed: allowed.as_deref(),
             key_scheme: self.sink.key_scheme(),
             version_5_from: self.sink.version_5_from(),
             tenant: claims.as_ref().unwrap_or(&tenant),
@@ -463,6 +465,15 @@ impl Ingest {
             Error::Overloaded(_) => error,
             _ => Error::Unavailable(error.to_string()),
         })
+    }
+}
+
+fn describe_row(batch: &dyn Batch, row: u32) -> String {
+    let (_, time) = batch.places()[row as usize];
+    let labels = describe(&LabelsRef::from_packed(&batch.labels(row)));
+    match batch.field(row, LINE).filter(|_| batch.signal() == Signal::Logs) {
+        Some(line) => format!("the line {:?} at {} of {labels}", excerpt(line), time.0),
+        None => format!("{labels} at {} ms", time.millis()),
     }
 }
 

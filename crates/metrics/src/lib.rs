@@ -34,7 +34,9 @@ pub use read::{
     label_names, label_values, select, selector_keys, series,
 };
 pub use recorded::{ENDED_NAN, MAX_REVISIONS, RECORDED_BY, Recorder, WITHDRAWN_NAN, unseen_from};
-pub use replica::{REPLICA_LABEL, REPLICA_LIST_LABEL, ReplicaLabels, list_replica_labels};
+pub use replica::{
+    REPLICA_LABEL, REPLICA_LIST_LABEL, ReplicaLabels, hides_team, list_replica_labels,
+};
 pub use samples::Millis;
 pub use source::Source;
 pub use table::SeriesLimit;

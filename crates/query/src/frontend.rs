@@ -155,16 +155,19 @@ async fn govern(
         response.headers_mut().insert(header::RETRY_AFTER, HeaderValue::from_static("1"));
     }
     record(response.status().as_str());
-    if wants_stats && let Ok(stats) = HeaderValue::try_from(stats_as_json(&query)) {
+    if wants_stats
+        && let Some(stats) = stats_as_json(&query)
+        && let Ok(stats) = HeaderValue::try_from(stats)
+    {
         response.headers_mut().insert(STATS_HEADER, stats);
     }
     response
 }
 
-fn stats_as_json(query: &Query) -> String {
-    let mut stats = serde_json::json!(query.stats());
+fn stats_as_json(query: &Query) -> Option<String> {
+    let mut stats = serde_json::json!(query.shown_stats()?);
     stats["cpu_seconds"] = cpu_seconds(query).into();
-    stats.to_string()
+    Some(stats.to_string())
 }
 
 fn refusal(api: &str, error: &Error) -> Response {

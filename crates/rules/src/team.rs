@@ -11,7 +11,7 @@ use std::{
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use treering_core::{Confinement, Error, Labels, METRIC_NAME, Matcher, Result, Selectors, Tenant};
-use treering_metrics::REPLICA_LIST_LABEL;
+use treering_metrics::hides_team;
 use treering_promql::uncompiled_selector;
 
 use crate::{
@@ -209,14 +209,12 @@ impl Holder {
 
 /// Whether a rule may give a series, or an alert.
 pub fn may_give(visible: &Selectors, labels: &Labels, is_alert: bool) -> bool {
-    // Queries drop the listed labels, and would show the series as a replica of another team's.
-    let mut listed = labels.get(REPLICA_LIST_LABEL).into_iter().flat_map(|list| list.split(','));
     let has_fixed = |(name, _)| name == METRIC_NAME || labels.get(name).is_some();
     let is_unclaimed = || {
         visible.fixed_labels().all(has_fixed)
             && visible.lists().all(|list| is_no_other_teams(list, labels))
     };
-    !listed.any(|name| visible.tests(name))
+    !hides_team(&labels.iter(), visible)
         && (visible.has(&labels.iter()) || is_alert && is_unclaimed())
 }
 

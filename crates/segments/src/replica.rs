@@ -4,7 +4,7 @@
 //! adds. So a series' key follows from its stored labels alone, and changing the setting can
 //! neither move nor hide what is already stored.
 
-use treering_core::{Labels, LabelsRef, Matcher};
+use treering_core::{Labels, LabelsRef, Matcher, Selectors};
 
 pub const REPLICA_LABEL: &str = "__replica__";
 /// Lists a series' other replica labels, with commas between.
@@ -29,6 +29,12 @@ impl<'a> ReplicaLabels<'a> {
     pub fn are_named_in(self, matchers: &[Matcher]) -> bool {
         matchers.iter().any(|matcher| self.contains(matcher.name()))
     }
+}
+
+/// Whether a series lists a label that a team's selectors test. Queries would drop that, and show the
+/// series as a replica of another team's.
+pub fn hides_team(labels: &LabelsRef<'_>, team: &Selectors) -> bool {
+    labels.get(REPLICA_LIST_LABEL).is_some_and(|list| list.split(',').any(|name| team.tests(name)))
 }
 
 /// Writes `labels` to `out` with a list of those `names` that it has. Returns false, and leaves

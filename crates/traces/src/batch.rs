@@ -2,13 +2,14 @@
 
 use bytes::Bytes;
 use treering_core::{
-    Batch, Key, Refusals, Result, Signal, Tenant, Timestamp,
+    Batch, Key, Refusals, Result, Selectors, Signal, Tenant, Timestamp,
     proto::{Fields, Value},
 };
 
 use crate::{
     otlp::shred::{Fault, Shredder, check_text, repeated},
     part,
+    read::may_write,
     record::slots,
     rows::{Rows, Shared},
 };
@@ -41,6 +42,15 @@ impl SpanBatch {
     /// Decodes an uncompressed OTLP `ExportTraceServiceRequest`. It fails only if its spans
     /// cannot be told apart: bad ones are refused one by one.
     pub fn decode(tenant: Tenant, body: Bytes) -> Result<(Self, Refusals)> {
+        Self::decode_within(tenant, body, None)
+    }
+
+    /// Also refuses the spans whose resource lies outside the selectors of a confined sender.
+    pub fn decode_within(
+        tenant: Tenant,
+        body: Bytes,
+        allowed: Option<&Selectors>,
+    ) -> Result<(Self, Refusals)> {
         let mut refusals = Refusals::default();
         let mut decoder = Decoder {
             seed: tenant.seed(),
@@ -52,7 +62,12 @@ impl SpanBatch {
             origins: Default::default(),
         };
         for of_resource in repeated(&body, 1) {
-            let resource = decoder.origin("its resource", of_resource?, Shredder::resource);
+            let resource = decoder.origin("its resource", of_resource?, |shredder, message| {
+                shredder.resource(message)?;
+                let is_allowed =
+                    allowed.is_none_or(|allowed| may_write(allowed, shredder.out.record()));
+                is_allowed.then_some(()).ok_or(Fault::Forbidden)
+            });
             for of_scope in repeated(of_resource?, 2) {
                 let scope = decoder.origin("its scope", of_scope?, Shredder::scope);
                 for span in repeated(of_scope?, 2) {

@@ -27,12 +27,14 @@ pub enum Filter {
     Not(Box<Filter>),
 }
 
-/// A condition on one value. An array passes if any element does.
+/// A condition on one value. An array passes if any element does, except for [`Self::Str`].
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Test {
     Present,
     /// A string that the matcher accepts, or a value whose [stand-in](Value::stand_in) equals it. Its name is not used.
     Text(Matcher),
+    /// Only a string that the matcher accepts.
+    Str(Matcher),
     /// An integer or double within these bounds, both included, when compared as a double.
     Number {
         min: f64,
@@ -99,7 +101,9 @@ impl Test {
     /// The only texts that pass, if they can be listed.
     pub(crate) fn texts(&self) -> Option<Vec<&str>> {
         match self {
-            Self::Text(text) if matches!(text.op(), MatchOp::Equal | MatchOp::Regex) => {
+            Self::Text(text) | Self::Str(text)
+                if matches!(text.op(), MatchOp::Equal | MatchOp::Regex) =>
+            {
                 text.literals()
             }
             _ => None,
@@ -126,7 +130,9 @@ impl Test {
         match self {
             Self::Present => true,
             // Comparing bytes spares checking that they are text.
-            Self::Text(text) if text.op() == MatchOp::Equal && values.kind(code) == Type::Str => {
+            Self::Text(text) | Self::Str(text)
+                if text.op() == MatchOp::Equal && values.kind(code) == Type::Str =>
+            {
                 values.bytes(code) == text.value().as_bytes()
             }
             _ => self.passes(values.get(code)),
@@ -135,7 +141,7 @@ impl Test {
 
     pub(crate) fn passes(&self, value: Value) -> bool {
         match value {
-            Value::Array(mut elements) if !matches!(self, Self::Present) => {
+            Value::Array(mut elements) if !matches!(self, Self::Present | Self::Str(_)) => {
                 elements.any(|element| self.passes_scalar(element))
             }
             _ => self.passes_scalar(value),
@@ -145,7 +151,9 @@ impl Test {
     fn passes_scalar(&self, value: Value) -> bool {
         match (self, value) {
             (Self::Present, _) => true,
-            (Self::Text(matcher), Value::Str(text)) => may_match(matcher, text),
+            (Self::Text(matcher) | Self::Str(matcher), Value::Str(text)) => {
+                may_match(matcher, text)
+            }
             (Self::Text(matcher), _) => {
                 matcher.op() == MatchOp::Equal
                     && value.stand_in().is_some_and(|text| text == matcher.value())

@@ -14,6 +14,8 @@ mod tags;
 mod ties;
 mod unit;
 mod visible;
+
+pub(crate) use self::visible::may_write;
 mod whole;
 
 use std::sync::Arc;

@@ -107,6 +107,8 @@ pub(crate) struct Permit {
     /// See [`treering_core::Fence::import`].
     pub import: Option<u64>,
     pub is_import: bool,
+    /// What its sender may write.
+    pub confinement: treering_core::Confinement,
     /// The most that it has held, unless it was then refused for its size.
     granted_bytes: usize,
     is_large: bool,
@@ -183,6 +185,7 @@ impl Admission {
             digest: None,
             import: None,
             is_import: false,
+            confinement: Default::default(),
             granted_bytes: 0,
             is_large: false,
             refused_bytes: None,

@@ -42,7 +42,8 @@ pub(crate) fn decode(context: &Context<'_>, signal: Signal, body: Bytes) -> Resu
             let origins: usize =
                 resources.map(|resource| 1 + Fields(resource).repeated(2).count()).sum();
             context.memory.keep(bytes + origins * SPAN_ORIGIN_BYTES)?;
-            let (spans, refusals) = SpanBatch::decode(context.tenant.clone(), body)?;
+            let (spans, refusals) =
+                SpanBatch::decode_within(context.tenant.clone(), body, context.allowed)?;
             Ok(Decoded::new(spans, refusals, bytes))
         }
     }

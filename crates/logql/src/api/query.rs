@@ -100,7 +100,7 @@ fn reply(
     }
     out.push_str(r#""result":"#);
     result(&mut out);
-    let stats = request.query.stats();
+    let stats = request.query.shown_stats().unwrap_or_default();
     let seconds = request.started.elapsed().as_secs_f64();
     let per_second = |count: u64| (count as f64 / seconds.max(1e-6)) as u64;
     let summary = json!({"summary": {

@@ -21,7 +21,8 @@ pub async fn stats(request: Request) -> Result<String> {
         |size: fn(&treering_logs::StreamVolume) -> u64| streams.iter().map(size).sum::<u64>();
     let stats = json!({
         "streams": streams.len(),
-        "chunks": total(|stream| stream.blocks),
+        // Other streams decide where blocks are cut.
+        "chunks": request.query.shown_stats().map_or(0, |_| total(|stream| stream.blocks)),
         "entries": total(|stream| stream.entries),
         "bytes": total(|stream| stream.line_bytes),
     });

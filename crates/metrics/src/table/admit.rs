@@ -80,10 +80,10 @@ fn judge(verdict: Verdict, row: u32, Row { time_ms, sample, .. }: &Row, refusals
 }
 
 #[cold]
-fn defer_unsure(refusals: &mut Refusals, row: u32, time_ms: i64, loss: &Error) {
+fn defer_unsure(refusals: &mut Refusals, row: u32, loss: &Error) {
     refusals.defer_row(Reason::Damaged, row, || {
         format!(
-            "{loss}, and a sample at {time_ms} ms may differ from one that is stored: restore the \
+            "{loss}, and a sample may differ from one that is stored: restore the \
              object, or run `treering accept-loss`"
         )
     });
@@ -213,7 +213,7 @@ impl State {
                 && out.slots[series as usize]
                     .is_none_or(|slot| time_ms > self.series.hot(slot).newest_ms())
             {
-                defer_unsure(&mut out.refusals, row, time_ms, loss);
+                defer_unsure(&mut out.refusals, row, loss);
                 continue;
             }
             if self.refuses_collision(part, row, generations, &mut out) {
@@ -578,7 +578,7 @@ impl State {
                 match first.map(|first| Verdict::of(first, sample, false)) {
                     Some(verdict) => judge(verdict, row, &rows[row as usize], &mut out.refusals),
                     None if findings.unsure.contains_key(&row) => {
-                        defer_unsure(&mut out.refusals, row, time_ms, &findings.unsure[&row]);
+                        defer_unsure(&mut out.refusals, row, &findings.unsure[&row]);
                     }
                     None => {
                         self.stage(slot, time_ms, sample, out);

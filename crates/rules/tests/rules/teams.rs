@@ -31,7 +31,7 @@ impl Team {
         self.call(cluster, "POST", &format!("/config/v1/rules/{namespace}"), body).await.0
     }
 
-    async fn list(&self, cluster: &Cluster, what: &str) -> Value {
+    pub async fn list(&self, cluster: &Cluster, what: &str) -> Value {
         let (_, reply) = self.call(cluster, "GET", &format!("/api/v1/{what}"), "").await;
         serde_json::from_str::<Value>(&reply).unwrap()["data"].take()
     }

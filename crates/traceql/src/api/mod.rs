@@ -165,7 +165,8 @@ fn check_trace_limit(limit: usize) -> Result<usize> {
 
 /// Tempo's `metrics` object. Protobuf's JSON has 64-bit numbers as strings.
 fn usage(querier: &Querier) -> JsonValue {
-    json!({ "inspectedBytes": querier.query.stats().bytes_fetched.to_string() })
+    let stats = querier.query.shown_stats().unwrap_or_default();
+    json!({ "inspectedBytes": stats.bytes_fetched.to_string() })
 }
 
 /// Appends `items` as a JSON array. Only one at a time is held as a tree.

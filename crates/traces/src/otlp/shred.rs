@@ -38,6 +38,7 @@ pub(crate) enum Fault {
     Nesting,
     Size,
     Values,
+    Forbidden,
 }
 
 impl From<Malformed> for Fault {
@@ -52,6 +53,7 @@ impl Fault {
             Self::NoStart => Reason::NoTimestamp,
             Self::StartOverflows => Reason::TooNew,
             Self::Nesting | Self::Size | Self::Values => Reason::TooLarge,
+            Self::Forbidden => Reason::Forbidden,
             _ => Reason::Malformed,
         }
     }
@@ -69,6 +71,7 @@ impl Fault {
             Self::Nesting => format!("nests arrays or maps more than {MAX_NESTING} deep"),
             Self::Size => format!("is larger than {} MiB", MAX_SPAN_BYTES >> 20),
             Self::Values => format!("has more than {MAX_SPAN_VALUES} attributes and other values"),
+            Self::Forbidden => "lies outside these credentials' selectors".into(),
         }
     }
 }

@@ -1,8 +1,8 @@
 //! The spans that a confined reader may see: those whose resource passes one of its selectors.
 
-use treering_core::{MatchOp, Matcher, Query};
+use treering_core::{MatchOp, Matcher, Query, Selectors};
 
-use crate::{Field, Filter, Place, Test};
+use crate::{Field, Filter, Place, Test, record::Record};
 
 /// In a label with more underscores than this, they are all dots or none is.
 const MAX_MIXED_UNDERSCORES: usize = 5;
@@ -15,6 +15,21 @@ pub(super) fn visible_to(query: &Query) -> Filter {
     Filter::And(visible.lists().map(any_passes).collect())
 }
 
+/// Whether a confined sender may write the spans of a resource. A reader needs only one spelling of a
+/// label to pass, so here all must, or another would show them to another team.
+pub(crate) fn may_write(allowed: &Selectors, resource: Record<'_>) -> bool {
+    let passes = |matcher: &Matcher| {
+        let keys = attribute_keys(matcher.name());
+        let named = resource.entries().filter(|&(place, key, _)| {
+            place == Place::ResourceAttribute && keys.iter().any(|known| known == key)
+        });
+        let verdicts =
+            named.map(|(.., value)| value.as_str().is_some_and(|text| matcher.matches(text)));
+        verdicts.min().unwrap_or_else(|| matcher.matches(""))
+    };
+    allowed.have_any(|selector| selector.iter().all(passes))
+}
+
 /// A value that is not text passes no matcher.
 fn passing(matcher: &Matcher) -> Filter {
     let keys = attribute_keys(matcher.name());
@@ -22,12 +37,12 @@ fn passing(matcher: &Matcher) -> Filter {
         let fields = keys.iter().map(|key| Field::new(Place::ResourceAttribute, key));
         Filter::Or(fields.map(|field| Filter::Field(field, test.clone())).collect())
     };
-    let passes = any(Test::Text(matcher.clone()));
+    let passes = any(Test::Str(matcher.clone()));
     if !matcher.matches("") {
         return passes;
     }
     let is_absent = Filter::Not(any(Test::Present).into());
-    let none_fails = Filter::Not(any(Test::Text(opposite(matcher))).into());
+    let none_fails = Filter::Not(any(Test::Str(opposite(matcher))).into());
     Filter::And(vec![none_fails, Filter::Or(vec![is_absent, passes])])
 }
 

@@ -72,6 +72,8 @@ fn first_values(single: &Single, field: &Field) -> Vec<(Option<u32>, AnyValue)> 
 fn test_passes(test: &Test, value: &AnyValue, in_array: bool) -> bool {
     match (test, &value.value) {
         (Test::Present, _) => true,
+        (Test::Str(matcher), Some(Value::StringValue(text))) => matcher.matches(text),
+        (Test::Str(_), _) => false,
         (_, Some(Value::ArrayValue(array))) if !in_array => {
             array.values.iter().any(|element| test_passes(test, element, true))
         }
@@ -291,10 +293,10 @@ async fn check_confined(local: &Local, tenant: &Tenant, model: &Model, random: &
     let allows = |single: &Single, matcher: &Matcher| {
         let field = Field::new(Place::ResourceAttribute, matcher.name().replace('_', "."));
         let has = |test| passes(single, &Filter::Field(field.clone(), test));
-        let is_equal = has(Test::Text(Matcher::equal("", matcher.value())));
+        let is_equal = has(Test::Str(Matcher::equal("", matcher.value())));
         match matcher.op() {
             MatchOp::Equal => is_equal,
-            _ => !is_equal && (!has(Test::Present) || has(Test::Text(matcher.clone()))),
+            _ => !is_equal && (!has(Test::Present) || has(Test::Str(matcher.clone()))),
         }
     };
     let mut visible = model.clone();

@@ -26,7 +26,10 @@ pub async fn run(Args { json, question }: Args) -> Result<()> {
     let request = question.request()?.header(STATS_HEADER, "1");
     let started = Instant::now();
     let response = question.send(request).await?;
-    let header = response.headers().get(STATS_HEADER).context("the reply has no statistics")?;
+    let header = response
+        .headers()
+        .get(STATS_HEADER)
+        .context("the reply has no statistics, which a confined reader is not given")?;
     let stats: Stats = serde_json::from_slice(header.as_bytes())?;
     let answer_bytes = response.bytes().await?.len() as u64;
     let seconds = started.elapsed().as_secs_f64();

@@ -195,10 +195,14 @@ async fn run_node(args: &Args, shares: &Shares, threads: &Threads, port: Port) -
     let fencing = imports::fencing_routes(node.clone());
     routes = routes.merge(access.require(&[Right::Write, Right::Read, Right::Delete], fencing));
     if args.roles().gateway {
-        routes = routes.merge(access.require(
-            &[Right::Write],
-            write_routes(args, shares, &node, env.store.clone(), overrides.clone(), ledger),
-        ));
+        routes = routes.merge(access.require_for_writes(write_routes(
+            args,
+            shares,
+            &node,
+            env.store.clone(),
+            overrides.clone(),
+            ledger,
+        )));
     }
     let tails = treering_logql::Tails::default();
     if args.roles().querier {

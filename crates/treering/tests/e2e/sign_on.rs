@@ -328,8 +328,8 @@ fn a_credentials_file_that_would_open_more_than_it_says_is_refused() {
     let loopback = "http://127.0.0.1:1";
     for (text, cause) in [
         (
-            format!("{token}rights = ['write']\nselectors = ['{{a=\"b\"}}']"),
-            "only the rights read and rules",
+            format!("{token}rights = ['delete']\nselectors = ['{{a=\"b\"}}']"),
+            "only the rights read, write and rules",
         ),
         (format!("{token}rights = ['read']\nselectors = []"), "selectors is empty"),
         (format!("{token}rights = ['read']\nselectors = ['a=b']"), "the selector a=b"),

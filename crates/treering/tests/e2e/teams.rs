@@ -38,6 +38,29 @@ token = "no-bank"
 tenants = ["shared"]
 rights = ["read"]
 selectors = ['{k8s_namespace_name!="bank"}']
+
+[[credential]]
+token = "app"
+tenants = ["shared"]
+rights = ["read"]
+selectors = ['{k8s_namespace_name="cart"}']
+
+[[credential]]
+token = "app"
+tenants = ["shared"]
+rights = ["write"]
+
+[[credential]]
+token = "no-bank"
+tenants = ["shared"]
+rights = ["write"]
+selectors = ['{}']
+
+[[credential]]
+token = "agent"
+tenants = ["shared"]
+rights = ["write"]
+selectors = ['{k8s_namespace_name="cart"}']
 "#;
 
 /// A service, its namespace and its tier. Every trace passes through all of them, in this order.
@@ -501,6 +524,113 @@ fn a_policy_header_is_counted_before_it_is_compiled_and_confines_the_sources_of_
     let across = || HTTP.post(format!("{rules}/ns")).body("{name: g, source_tenants: [second]}");
     let policies = ["shared:{}", r#"shared:{},second:{a="b"}"#, "shared:{},second:{}"];
     assert_eq!(policies.map(|policy| send(across(), policy).0), [403, 403, 202]);
+}
+
+fn one_span(url: &str, number: u64, attributes: Value) -> RequestBuilder {
+    let time = nanos(now_millis());
+    let span = json!({
+        "traceId": format!("{number:032x}"), "spanId": format!("{number:016x}"), "name": "work",
+        "startTimeUnixNano": time, "endTimeUnixNano": time,
+    });
+    let spans = json!({"resource": {"attributes": attributes}, "scopeSpans": [{"spans": [span]}]});
+    HTTP.post(format!("{url}/v1/traces")).json(&json!({"resourceSpans": [spans]}))
+}
+
+fn one_line(url: &str, namespace: &str, lines: Value) -> RequestBuilder {
+    let labels = json!({"service_name": "nginx", "k8s_namespace_name": namespace});
+    HTTP.post(format!("{url}/loki/api/v1/push"))
+        .json(&json!({"streams": [{"stream": labels, "values": lines}]}))
+}
+
+#[test]
+fn a_confined_sender_writes_only_within_its_selectors() {
+    let cluster = start(1, &[]);
+    let url = cluster.url(0);
+    let now = now_millis();
+    for (number, token) in (1..).zip(["app", "agent", "no-bank"]) {
+        let sample = |more: &[(&str, &str)]| {
+            let labels = [&[("__name__", token)], more].concat();
+            remote_write(url, vec![series(&labels, &[(now, 1.0)])])
+        };
+        let of = |namespace| ("k8s_namespace_name", namespace);
+        let text = |key, value| json!({"key": key, "value": {"stringValue": value}});
+        let line = |namespace| one_line(url, namespace, json!([[nanos(now), token]]));
+        let [cart, bank] = ["cart", "bank"].map(|name| text("k8s.namespace.name", name));
+        let writes = [
+            (true, sample(&[of("cart")])),
+            (false, sample(&[of("bank")])),
+            (false, sample(&[])),
+            (false, sample(&[("__replica_labels__", "k8s_namespace_name"), of("cart")])),
+            (true, line("cart")),
+            (false, line("bank")),
+            (true, one_span(url, number, json!([cart]))),
+            (false, one_span(url, 10 + number, json!([bank]))),
+            (false, one_span(url, 20 + number, json!([cart, text("k8s_namespace_name", "bank")]))),
+        ];
+        for (place, (is_within, request)) in writes.into_iter().enumerate() {
+            let (status, reply) = deliver(as_reader(token, "shared", request));
+            let is_stored = status < 300 && !reply.contains("refused");
+            assert_eq!(is_stored, is_within || token == "no-bank", "{token} {place}: {reply}");
+            assert!(is_stored || reply.contains("1 forbidden"), "{token} {place}: {reply}");
+        }
+    }
+    let names = HTTP.get(format!(
+        "{url}/api/v1/series?match[]={{k8s_namespace_name!=\"cart\",__name__=~\".%2B\"}}"
+    ));
+    let (_, names) = deliver(as_reader("all", "shared", names));
+    assert!(names.contains("no-bank") && !names.contains("agent"), "{names}");
+}
+
+#[test]
+fn a_list_passes_no_selector_and_a_confined_reader_gets_no_figures() {
+    let cluster = start(1, &[]);
+    let url = cluster.url(0);
+    let list =
+        json!({"arrayValue": {"values": [{"stringValue": "bank"}, {"stringValue": "cart"}]}});
+    let span = one_span(url, 1, json!([{"key": "k8s.namespace.name", "value": list}]));
+    assert_eq!(deliver(as_reader("all", "shared", span)).0, 200);
+    let trace =
+        |token| deliver(as_reader(token, "shared", HTTP.get(format!("{url}/api/traces/1")))).0;
+    assert_eq!(["all", "cart", "no-bank"].map(trace), [200, 404, 404]);
+
+    let line = one_line(url, "cart", json!([[nanos(now_millis() - 1000), "hello"]]));
+    assert_eq!(deliver(as_reader("all", "shared", line)).0, 204);
+    let figures = |token| {
+        let request =
+            HTTP.get(format!("{url}/loki/api/v1/query_range")).header("x-treering-stats", 1);
+        let request = request.query(&[("query", r#"{service_name="nginx"} |= "hello""#)]);
+        let reply = as_reader(token, "shared", request).send().unwrap();
+        let has_header = reply.headers().contains_key("x-treering-stats");
+        let summary = reply.json::<Value>().unwrap()["data"]["stats"]["summary"].take();
+        (has_header, ["totalEntriesReturned", "totalLinesProcessed"].map(|name| summary[name] == 1))
+    };
+    assert_eq!(["all", "cart"].map(figures), [(true, [true, true]), (false, [true, false])]);
+}
+
+#[test]
+fn a_refusal_quotes_only_its_own_request() {
+    let cluster = start(1, &[]);
+    set_store_latency(&cluster, "20ms");
+    let url = cluster.url(0);
+    let first = (now_millis() - 60_000) * 1_000_000 + 1;
+    let send = |namespace: &str| {
+        for number in 0..20 {
+            // Each batch begins with the last line of the one before.
+            let line =
+                |at: i64| json!([(first + at * 1000).to_string(), format!("of {namespace}")]);
+            let lines = one_line(url, namespace, json!([line(number), line(number + 1)]));
+            let (_, reply) = deliver(as_reader("all", "shared", lines));
+            assert!(
+                number == 0 || reply.contains(&format!("\"of {namespace}\"")),
+                "{namespace}: {reply}"
+            );
+        }
+    };
+    std::thread::scope(|threads| {
+        for namespace in ["cart", "bank", "pay", "web"] {
+            threads.spawn(move || send(namespace));
+        }
+    });
 }
 
 #[test]

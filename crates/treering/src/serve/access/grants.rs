@@ -34,6 +34,7 @@ pub struct Grant {
     pub tenants: BTreeSet<String>,
     pub rights: Vec<Right>,
     /// The rights hold for the records that match any of these. An empty one matches all.
+    /// With none, see [`Identity::part_with`].
     pub selectors: Vec<Vec<Matcher>>,
 }
 
@@ -51,12 +52,12 @@ impl Grant {
         let tenants = if tenants.is_empty() { vec![ANY_TENANT.into()] } else { tenants };
         let tenants = BTreeSet::from_iter(tenants);
         let Some(texts) = selectors else {
-            return Ok(Self { tenants, rights, selectors: vec![Vec::new()] });
+            return Ok(Self { tenants, rights, selectors: Vec::new() });
         };
         ensure!(!texts.is_empty(), "its list of selectors is empty: leave it out to allow all");
         ensure!(
-            rights.iter().all(|right| matches!(right, Right::Read | Right::Rules)),
-            "selectors confine only the rights read and rules: give the others in an entry of their own"
+            rights.iter().all(|right| matches!(right, Right::Read | Right::Write | Right::Rules)),
+            "selectors confine only the rights read, write and rules: give the others in an entry of their own"
         );
         let parse = |text: &String| {
             treering_promql::selector(text, &QueryLimits::default())
@@ -117,10 +118,27 @@ impl Identity {
             return Err((StatusCode::FORBIDDEN, cause));
         }
         let part = rights.iter().try_fold(Selectors::everything(), |part, &right| {
-            let allowing = self.grants.iter().filter(|grant| grant.allows(right, tenant));
-            let allowed = allowing.flat_map(|grant| &grant.selectors).cloned().map(Ok);
-            Selectors::new(allowed).map(|allowed| part.intersect(&allowed))
+            self.part_with(right, tenant).map(|allowed| part.intersect(&allowed))
         });
         part.map_err(|error| (StatusCode::FORBIDDEN, format!("these credentials: {error}")))
+    }
+
+    /// A grant with no selectors holds for all of a tenant. But it lets a confined reader write only what
+    /// that may read, since a forged sample has the true one refused.
+    fn part_with(&self, right: Right, tenant: &str) -> treering_core::Result<Selectors> {
+        let allowing = |right| self.grants.iter().filter(move |grant| grant.allows(right, tenant));
+        let mut grants = Vec::from_iter(allowing(right));
+        let is_open = |grant: &&Grant| grant.selectors.is_empty();
+        if right == Right::Write
+            && grants.iter().any(is_open)
+            && allowing(Right::Read).next().is_some()
+        {
+            grants.retain(|grant| !is_open(grant));
+            grants.extend(allowing(Right::Read));
+        }
+        if grants.iter().any(is_open) {
+            return Ok(Selectors::everything());
+        }
+        Selectors::new(grants.iter().flat_map(|grant| &grant.selectors).cloned().map(Ok))
     }
 }

@@ -102,6 +102,12 @@ impl Access {
         self.guard(need, routes)
     }
 
+    /// Guards the routes of writes, which refuse the records outside a confinement.
+    pub fn require_for_writes(&self, routes: Router) -> Router {
+        let need = Need { rights: &[Right::Write], reach: Reach::OneTenant, admits_confined: true };
+        self.guard(need, routes)
+    }
+
     /// Guards the routes of rules, which show and change only the groups within a confinement.
     pub fn require_for_rules(&self, rights: &'static [Right], routes: Router) -> Router {
         self.guard(Need { rights, reach: Reach::OneTenant, admits_confined: true }, routes)
@@ -190,7 +196,10 @@ impl Access {
         }
         // Nothing is compiled for a caller who has no right to the tenant.
         let mut confinement = caller.confinement(rights, &tenant, None)?;
-        let policy = LabelPolicy::of(&head.headers, &self.budget, &tenant).await?.map(Arc::new);
+        let policy = match rights {
+            [Right::Write] => None,
+            _ => LabelPolicy::of(&head.headers, &self.budget, &tenant).await?.map(Arc::new),
+        };
         if let Some(policy) = &policy {
             confinement = caller.confinement(rights, &tenant, Some(policy))?;
             head.extensions.insert(policy.clone());
