@@ -25,6 +25,7 @@ pub mod re2;
 pub mod relabel;
 mod selection;
 mod selectors;
+pub mod setbacks;
 mod signal;
 pub mod span_metrics;
 mod tenant;

@@ -1,6 +1,8 @@
 //! The path that every write takes: admit, decode, store, count.
 
-use std::{cell::RefCell, collections::BTreeMap, future::poll_fn, pin::pin, sync::Arc};
+use std::{
+    cell::RefCell, collections::BTreeMap, future::poll_fn, pin::pin, sync::Arc, time::Duration,
+};
 
 use axum::Router;
 use bytes::Bytes;
@@ -15,7 +17,11 @@ use tokio::{
 };
 use treering_core::{
     Batch, Error, Headroom, LINE, LabelsRef, Overrides, Reason, Refusals, Result, Signal, Sink,
-    Timestamp, WritePolicy, budget::Turns, internal, relabel::Relabelling,
+    Timestamp, WritePolicy,
+    budget::Turns,
+    internal,
+    relabel::Relabelling,
+    setbacks::{Setbacks, Spell, flow},
 };
 use treering_engine::Databases;
 use treering_logs::FineClocks;
@@ -46,6 +52,8 @@ const MAX_EXPANSION: usize = 4;
 const JSON_MEMORY_FACTOR: usize = 6;
 /// What a row takes in its batch and its part, apart from labels and text.
 const ROW_BYTES: usize = 80;
+/// Senders time out after 5 s or more. One that leaves before this has stopped, and will not resend.
+const LEAST_PATIENCE: Duration = Duration::from_secs(4);
 const METADATA_ENTRIES: usize = 1 << 18;
 
 #[derive(Clone)]
@@ -59,6 +67,7 @@ pub struct Config {
     pub tenant_records_per_sec: u64,
     pub overrides: Overrides,
     pub ledger: Ledger,
+    pub setbacks: Setbacks,
     /// Whether OTLP metric names gain their unit and `_total`.
     pub otlp_suffixes: bool,
     /// The OTLP resource attributes that become labels of every series.
@@ -85,6 +94,7 @@ impl Config {
             tenant_records_per_sec: u64::MAX,
             overrides: Overrides::default(),
             ledger: Ledger::default(),
+            setbacks: Setbacks::default(),
             otlp_suffixes: true,
             otlp_promoted: Vec::new(),
             replica_labels: vec!["prometheus_replica".into()],
@@ -343,12 +353,19 @@ impl Ingest {
         signal: Signal,
         write: impl Future<Output = Result<Stored>>,
     ) -> Result<Stored> {
-        let abandoned = guard(Instant::now(), |started| {
+        let started = Instant::now();
+        let abandoned = guard((), |()| {
+            if started.elapsed() >= LEAST_PATIENCE {
+                self.note_setback(sender, signal, started);
+            }
             let cause = format!("the sender stopped waiting after {:.1?}", started.elapsed());
             self.report_failure(sender, signal, &Error::Unavailable(cause));
         });
         let outcome = write.await;
         ScopeGuard::into_inner(abandoned);
+        if outcome.as_ref().is_err_and(|error| !is_final(error)) {
+            self.note_setback(sender, signal, started);
+        }
         let mut stored = outcome.inspect_err(|error| self.report_failure(sender, signal, error))?;
         let Config { ledger, now, .. } = &self.config;
         let name = signal.as_str();
@@ -370,6 +387,15 @@ impl Ingest {
         }
         stored.refusals.hide(Reason::Dropped);
         Ok(stored)
+    }
+
+    /// Has alerts wait for a sender that will try again. No alert waits for the past that an import brings.
+    fn note_setback(&self, sender: &Sender, signal: Signal, started: Instant) {
+        if !sender.is_import {
+            let last_ms = (self.config.now)().millis();
+            let spell = Spell { first_ms: last_ms - started.elapsed().as_millis() as i64, last_ms };
+            self.config.setbacks.note_refusal(flow(&sender.tenant, signal), spell);
+        }
     }
 
     pub(crate) fn report_failure(&self, sender: &Sender, signal: Signal, error: &Error) {
@@ -475,6 +501,11 @@ fn describe_row(batch: &dyn Batch, row: u32) -> String {
         Some(line) => format!("the line {:?} at {} of {labels}", excerpt(line), time.0),
         None => format!("{labels} at {} ms", time.millis()),
     }
+}
+
+/// Whether a request that failed so is not sent again.
+fn is_final(error: &Error) -> bool {
+    matches!(error, Error::Invalid(_) | Error::Limit(_) | Error::TooLarge(_))
 }
 
 /// What a record's time and value add to its labels and text, in limits and usage.

@@ -13,7 +13,8 @@ use serde::{
     de::{DeserializeOwned, EnumAccess, Visitor},
 };
 use treering_core::{
-    DatabaseId, Error, Key, Result, Selection, Signal, Timestamp, quota, throttle, wire,
+    DatabaseId, Error, Key, Result, Selection, Signal, Timestamp, quota, setbacks::Spell, throttle,
+    wire,
 };
 use treering_engine::{Job, Outcome};
 
@@ -90,6 +91,8 @@ pub enum Request {
     Quotas(MemberId, quota::Report),
     /// From a gateway to the coordinator, from version 4 on. Gives a balance for each flow.
     Rates(MemberId, std::collections::BTreeMap<throttle::Flow, throttle::Intake>),
+    /// From a gateway, each second while it turns writes away. Gives `()`.
+    Setbacks(Vec<(throttle::Flow, Spell)>),
     /// Gives at most `limit` of [`Sample`].
     Sample { limit: u32 },
     /// Gives `()`.

@@ -17,6 +17,7 @@ mod quota;
 mod reader;
 mod reads;
 mod recent_files;
+mod setbacks;
 mod spare_cores;
 mod status;
 mod writer;
@@ -36,7 +37,7 @@ use treering_context::{
 use treering_coordinator::{Candidate, Coordinator, time_probe};
 use treering_core::{
     Batch, KeyScheme, Query, Refusals, Result, Signal, Sink, Tenant, Timestamp, WritePolicy,
-    budget::Lock, policy::Policy, wire,
+    budget::Lock, policy::Policy, setbacks::Setbacks, wire,
 };
 use treering_database::{
     Newcomer,
@@ -69,6 +70,7 @@ struct Parts {
     reader: Arc<Reader>,
     quotas: Mutex<quota::Quotas>,
     rates: Mutex<treering_core::throttle::Totals>,
+    setbacks: Setbacks,
     edits: Arc<policy::Edits>,
     relay: news::Relay,
     _stop_on_drop: DropGuard,
@@ -120,6 +122,7 @@ impl Node {
             reader,
             quotas: Mutex::default(),
             rates: Mutex::default(),
+            setbacks: Setbacks::default(),
             edits: Arc::default(),
             relay: Default::default(),
             _stop_on_drop: cx.stop.clone().drop_guard(),
@@ -143,6 +146,7 @@ impl Node {
         cx.spawn(Lane::Control, membership.capacity.clone().keep_measuring(cx.clone()));
         cx.spawn(Lane::Control, pings::keep_pinging(cx.clone(), membership.pings.clone()));
         cx.spawn(Lane::Control, membership.clone().keep_beating());
+        cx.spawn(Lane::Control, setbacks::keep_telling(cx.clone(), parts.setbacks.clone()));
         cx.spawn(Lane::Control, commands::keep_warning_of_ignored_flags(cx.clone()));
         cx.spawn(Lane::Control, writer.clone().keep_following_map());
         cx.spawn(Lane::Ingest, writer.followers.clone().keep_listening());
@@ -234,6 +238,11 @@ impl Node {
         Ok(status::gather(&self.0.cx, &self.0.reader, &map).await)
     }
 
+    /// The writes that this node and the other gateways have turned away.
+    pub fn setbacks(&self) -> Setbacks {
+        self.0.setbacks.clone()
+    }
+
     pub fn ack_times(&self) -> AckTimes {
         self.0.gateway.ack_times.lock().clone()
     }
@@ -311,6 +320,10 @@ impl Parts {
             Request::Vouch(standbys) => reply(Ok(writer.vouch(standbys).await)),
             Request::Promote { owner } => {
                 writer.promote_over(owner);
+                reply(Ok(()))
+            }
+            Request::Setbacks(spells) => {
+                self.setbacks.hear(spells);
                 reply(Ok(()))
             }
             Request::Promoted(targets) => {

@@ -43,7 +43,9 @@ use futures::future::BoxFuture;
 use object_store::ObjectStore;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
-use treering_core::{Error, Query, Result, Sink, Survey, Tenant, Timestamp, policy::Policy};
+use treering_core::{
+    Error, Query, Result, Sink, Survey, Tenant, Timestamp, policy::Policy, setbacks::Setbacks,
+};
 use treering_engine::{Backend, Scope};
 
 pub use self::catalog::{GROUPS_FOLDER, check_groups, have_same_groups, missing_groups};
@@ -115,6 +117,8 @@ pub struct Config {
     pub http: reqwest::Client,
     /// What the alerts of this node's groups may take.
     pub alert_bytes: usize,
+    /// The writes that gateways have turned away.
+    pub setbacks: Setbacks,
 }
 
 /// One node's part in the cluster's rules.
@@ -132,7 +136,7 @@ pub struct Ruler {
     rounds: Semaphore,
     /// What the alerts of its groups take.
     alert_bytes: AtomicUsize,
-    /// What the samples take that its alerts work out while writes fail.
+    /// What the samples take that its alerts work out for themselves.
     stand_in_bytes: AtomicUsize,
     /// YAML takes many times its size to read or write, so a node does one at a time.
     yaml_turn: Arc<Semaphore>,
@@ -190,11 +194,6 @@ impl Ruler {
 
     fn now_millis(&self) -> i64 {
         self.config.host.time().millis()
-    }
-
-    /// The time up to which senders have had their chance. Without an outage it is not before the present.
-    fn watermark(&self) -> i64 {
-        self.watermark.lock().millis()
     }
 
     fn writes_work(&self) -> bool {

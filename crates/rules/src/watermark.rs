@@ -7,24 +7,31 @@
 //! Each node finds outages as gaps between its probes, which are small writes. A probe holds what its
 //! node knew before it, so a node that starts or wakes learns from the others whether the gap was
 //! only its own.
+//!
+//! Gateways also turn away writes while probes get through, as for a tenant's limit or one database.
+//! Those [setbacks](treering_core::setbacks) hold the watermark only for the rules that read that flow.
 
 use std::{sync::Arc, time::Duration};
 
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
-use treering_core::{Result, Tenant};
+use treering_core::{
+    Result, Signal, Tenant,
+    setbacks::{Spell, flow, wait_after_ms},
+    throttle::Flow,
+};
 
 use crate::{
     Ruler,
+    group::Language,
     lines::{OUTAGE_TOLERANCE_MS, Stream, to_json},
+    rule::Rule,
 };
 
 /// All nodes probe at the same moments and in one stream, so that their probes share a PUT.
 const PROBE_EVERY_MS: i64 = 2000;
 /// A shorter gap may be a takeover, which senders' requests wait through.
 const SHORTEST_OUTAGE_MS: i64 = 5000;
-/// The OpenTelemetry Collector tries again within 45 s, and Prometheus within 5 s.
-const LONGEST_WAIT_MS: i64 = 60_000;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Watermark {
@@ -55,6 +62,15 @@ impl Watermark {
         (self.worked_ms > 0 && !self.writes_work(now)).then_some(self.worked_ms)
     }
 
+    /// As a starting node is to learn it. That has yet to hear whose writes were turned away.
+    fn with_setbacks(mut self, all: Option<Spell>, now: i64) -> Self {
+        let outage =
+            |spell: Spell| Outage { since_ms: spell.first_ms, wait_ms: spell.end_ms() - now };
+        self.outages.extend(all.map(outage));
+        self.outages.sort_by_key(|outage| outage.since_ms);
+        self
+    }
+
     fn note_success(&mut self, now: i64) {
         if self.writes_work(now) {
             let worked_for = (now - self.worked_ms).max(0);
@@ -63,12 +79,48 @@ impl Watermark {
         } else {
             // A sender's back-off grows with all the time for which it has been failing.
             let failing_since = self.millis().min(self.worked_ms);
-            let wait_ms = (2 * (now - failing_since)).min(LONGEST_WAIT_MS);
+            let wait_ms = wait_after_ms(now - failing_since);
             if self.outages.last().is_none_or(|last| last.wait_ms < wait_ms) {
                 self.outages.push(Outage { since_ms: self.worked_ms, wait_ms });
             }
         }
         self.worked_ms = self.worked_ms.max(now);
+    }
+}
+
+/// The senders that a rule of a tenant's group reads directly.
+pub fn flows_read(rule: &Rule, group_tenant: &Tenant) -> Vec<Flow> {
+    let signals: &[_] = match rule.language {
+        Language::Logql => &[Signal::Logs],
+        Language::Promql if rule.names_span_metrics() => &[Signal::Metrics, Signal::Traces],
+        Language::Promql => &[Signal::Metrics],
+    };
+    flows(&rule.tenants(group_tenant), signals)
+}
+
+/// The senders that it may read through other rules of those tenants too.
+pub fn flows_behind(rule: &Rule, group_tenant: &Tenant) -> Vec<Flow> {
+    flows(&rule.tenants(group_tenant), &Signal::ALL)
+}
+
+fn flows(tenants: &[Tenant], signals: &[Signal]) -> Vec<Flow> {
+    let of_tenant = |tenant| signals.iter().map(move |&signal| flow(tenant, signal));
+    tenants.iter().flat_map(of_tenant).collect()
+}
+
+impl Ruler {
+    /// The time up to which the senders of some flows have had their chance. Unless they have been
+    /// kept from writing, it is not before the present.
+    pub(crate) fn watermark(&self, flows: &[Flow]) -> i64 {
+        let of_cluster = self.watermark.lock().millis();
+        self.owed_from_ms(flows).map_or(of_cluster, |owed_ms| owed_ms.min(of_cluster))
+    }
+
+    /// The time from which senders that were turned away may owe records. A tenant that never ceases
+    /// to pass its limit has its alerts end as late as any times can be settled.
+    pub(crate) fn owed_from_ms(&self, flows: &[Flow]) -> Option<i64> {
+        let now = self.now_millis();
+        Some(self.config.setbacks.owed_from_ms(flows, now)?.max(now - OUTAGE_TOLERANCE_MS))
     }
 }
 
@@ -97,23 +149,40 @@ async fn probe(ruler: &Arc<Ruler>) -> Result<()> {
         return Ok(());
     };
     let mut known = ruler.watermark.lock().clone();
-    stream().write(ruler, ruler.config.host.time(), &to_json(&known)).await?;
     let now = ruler.now_millis();
+    let told = known.clone().with_setbacks(ruler.config.setbacks.of_all_flows(now), now);
+    let written = stream().write(ruler, ruler.config.host.time(), &to_json(&told)).await;
+    let now = ruler.now_millis();
+    if let Err(error) = written {
+        if known.worked_ms == 0 {
+            // It has started in an outage. If that is only its own, writes still fail for it.
+            let mut known = newest(known, others(ruler, now).await?, first_rule_ms.min(now));
+            known.worked_ms = known.worked_ms.min(now - SHORTEST_OUTAGE_MS);
+            *ruler.watermark.lock() = known;
+        }
+        return Err(error);
+    }
     if !known.writes_work(now) {
-        let read = move |ruler: Arc<Ruler>, query| async move {
-            let backend = &*ruler.config.backend;
-            let stream = stream();
-            stream.latest::<Watermark>(backend, &query, now - OUTAGE_TOLERANCE_MS).await
-        };
         // If they cannot be read, the gap counts as everyone's.
-        let others = ruler.query(&Tenant::default(), read).await.unwrap_or_default();
-        known.worked_ms = known.worked_ms.max(first_rule_ms.min(now));
-        known =
-            others.into_iter().fold(known, |a, b| if b.worked_ms > a.worked_ms { b } else { a });
+        let others = others(ruler, now).await.unwrap_or_default();
+        known = newest(known, others, first_rule_ms.min(now));
     }
     known.note_success(now);
     *ruler.watermark.lock() = known;
     Ok(())
+}
+
+/// What the last probes of all nodes hold.
+async fn others(ruler: &Arc<Ruler>, now: i64) -> Result<Vec<Watermark>> {
+    let read = move |ruler: Arc<Ruler>, query| async move {
+        stream().latest(&*ruler.config.backend, &query, now - OUTAGE_TOLERANCE_MS).await
+    };
+    ruler.query(&Tenant::default(), read).await
+}
+
+fn newest(mut known: Watermark, others: Vec<Watermark>, first_rule_ms: i64) -> Watermark {
+    known.worked_ms = known.worked_ms.max(first_rule_ms);
+    others.into_iter().fold(known, |a, b| if b.worked_ms > a.worked_ms { b } else { a })
 }
 
 #[cfg(test)]

@@ -12,14 +12,15 @@ use tokio::{
     sync::Semaphore,
     time::{Instant, sleep},
 };
-use treering_core::{Error, Labels, Query, Result};
+use treering_core::{Error, Labels, Result, throttle::Flow};
 use treering_eval::Grid;
 
 use super::{
     alert::reads_alerts,
     family::Member,
-    inputs::{Inputs, Progress, unseen},
+    inputs::{INPUT_TIMEOUT_MS, Inputs, Progress, unseen},
     nap,
+    reading::{Question, Reading},
     shared::Shared,
     state::RuleState,
 };
@@ -30,8 +31,8 @@ use crate::{
     output::Output,
     recorder::StandIn,
     rule::{Alerting, Found, Outcome, Rule},
-    settings::DatedTimes,
-    unseen::{Hiding, Unseen},
+    unseen::Unseen,
+    watermark::{flows_behind, flows_read},
     yields::Yield,
 };
 
@@ -42,8 +43,6 @@ const QUERIES_PER_GROUP: usize = 4;
 const MAX_ATTEMPTS: u32 = 4;
 const SHORTEST_WAIT_MS: i64 = 250;
 const LONGEST_WAIT_MS: i64 = 10_000;
-/// Inputs that are owed for this long with no outage may never come. The rule then reads what there is.
-const INPUT_TIMEOUT_MS: i64 = 300_000;
 
 /// A group's rules are all due at once. On each node they take turns, so that they make no burst.
 #[derive(Default)]
@@ -71,6 +70,8 @@ pub struct Evaluator {
     rule: Arc<Rule>,
     alerting: Alerting,
     unseen: Arc<[Unseen]>,
+    /// The senders that it reads.
+    flows: Vec<Flow>,
     turns: Arc<Semaphore>,
     /// The revision of the catalog, and by that the earlier and all inputs, once they have been needed.
     inputs: (u64, [Option<Arc<Inputs>>; 2]),
@@ -105,6 +106,7 @@ impl Evaluator {
             turns: ruler.turns.of_group(key.id()),
             alerting: rule.alerting.expect("a family has only alerting rules"),
             unseen: unseen(&member, &rule),
+            flows: flows_read(&rule, &key.tenant),
             inputs: Default::default(),
             stand_in: None,
             is_changing: false,
@@ -167,7 +169,8 @@ impl Evaluator {
         } else if Some(unsettled) > state.evaluated_ms || state.error.is_some() {
             Some(due)
         } else {
-            let may_settle = unsettled <= self.ruler.watermark() && self.ruler.writes_work();
+            let may_settle =
+                unsettled <= self.ruler.watermark(&self.flows) && self.ruler.writes_work();
             (!may_settle).then_some(due.min(now + 1000))
         }
     }
@@ -185,13 +188,14 @@ impl Evaluator {
             return Ok(None);
         }
         // It is read first, so that the queries see all that it stands for.
-        let watermark = self.ruler.watermark();
+        let watermark = self.ruler.watermark(&self.flows);
         let progress = self.progress(asks_all, unsettled).await;
         let time = self.time_at(now.min(progress.recorded_ms));
         let final_ms = watermark.min(progress.settled_ms);
         let mut newest = None;
         if time >= due {
-            let Some(outcomes) = self.preview(unsettled, time, asks_all).await? else {
+            let Some(outcomes) = self.preview(unsettled, time, asks_all, time <= final_ms).await?
+            else {
                 return Ok(None);
             };
             newest = Some((time, outcomes));
@@ -226,7 +230,7 @@ impl Evaluator {
         let now = self.ruler.now_millis();
         let revision = self.ruler.catalog.revision();
         let stand_in = self.stand_in.take().filter(|stand_in| stand_in.revision == revision);
-        let mut is_out = self.ruler.watermark() < now;
+        let mut is_out = self.ruler.watermark(&[]) < now;
         if inputs.len() == 0 || is_out && inputs.are_for_templates() {
             return Progress::COMPLETE;
         }
@@ -239,7 +243,14 @@ impl Evaluator {
             let _turn = self.turns.acquire().await;
             let read = move |ruler, query| inputs.progress(ruler, query);
             match self.ruler.query(&self.shared.name.tenant, read).await {
-                Ok(found) => progress = found,
+                Ok(found) => {
+                    let flows = flows_behind(&self.rule, &self.shared.name.tenant);
+                    if let Some(owed_ms) = self.ruler.owed_from_ms(&flows) {
+                        self.held_since_ms = None;
+                        return found.while_senders_owe(owed_ms, now);
+                    }
+                    progress = found;
+                }
                 Err(_) => is_out |= self.ruler.config.host.evaluators().await.is_err(),
             }
         }
@@ -277,31 +288,39 @@ impl Evaluator {
         unsettled: i64,
         time: i64,
         has_all_inputs: bool,
+        is_final: bool,
     ) -> Result<Option<Vec<Outcome>>> {
         let id = self.member.id;
         let turns = self.turns.clone();
         let turn = turns.acquire().await;
         let started = Instant::now();
-        let found = self.ask(time, 1).await.map(|mut found| found.remove(0));
+        let reading = self.ask(time, 1).await;
         let took = started.elapsed();
         drop(turn);
-        let outcomes = match found {
-            Ok(Found::All(outcomes)) => outcomes,
-            Ok(Found::TooMany(cause)) => return self.clear(cause, time).await.map(|()| None),
+        let reading = match reading {
+            Ok(reading) => reading,
             Err(error) => return self.fail(error, time).await.map(|()| None),
         };
-        self.shared.adopt(id, &self.rule, &outcomes);
+        let outcomes = match &reading.found[0] {
+            Found::All(outcomes) => outcomes,
+            Found::TooMany(cause) => return self.clear(cause.clone(), time).await.map(|()| None),
+        };
+        self.shared.adopt(id, &self.rule, outcomes);
         let before = self.shared.state(id);
         if !has_all_inputs
-            && before.is_changed_by(self.alerting, &outcomes, time)
+            && before.is_changed_by(self.alerting, outcomes, time)
             && self.inputs(true).len() > self.inputs(false).len()
         {
             self.is_changing = true;
             return Ok(None);
         }
-        if self.awaits_newer_input(&outcomes, unsettled, time).await {
+        if self.awaits_newer_input(outcomes, unsettled, time).await {
             return Ok(None);
         }
+        let is_news = |found: (&[_], _)| before.is_news_to_previews(self.alerting, found, is_final);
+        let Some(Found::All(outcomes)) = self.confirm(time, reading, is_news).await?.pop() else {
+            unreachable!("a confirmation passes no limit that its reading has kept")
+        };
         let firing = before.about_to_fire(self.alerting, &outcomes, time);
         let returns = self.returns(firing, unsettled, time).await?;
         let before = self.shared.state(id);
@@ -332,7 +351,7 @@ impl Evaluator {
             return false;
         }
         let turn = self.turns.acquire().await;
-        let again = self.ask(last.time_ms, 1).await;
+        let again = self.ask(last.time_ms, 1).await.map(|reading| reading.found);
         drop(turn);
         if !matches!(again.as_deref(), Ok([Found::All(found)]) if !last.agrees_with(found)) {
             return false;
@@ -369,11 +388,9 @@ impl Evaluator {
         let mut returns = HashMap::default();
         let mut next = unsettled.max(self.time_at(time - self.alerting.hold_ms));
         while next < time && !alerts.is_empty() && self.overruns <= 1 {
-            let _turn = self.turns.acquire().await;
-            let all = match self
-                .ask(next, ((time - next) / interval).min(self.times_per_query()))
-                .await
-            {
+            let count = ((time - next) / interval).min(self.times_per_query());
+            let lapses = |(outcomes, _): (&[Outcome], _)| !lapsed(&alerts, outcomes).is_empty();
+            let all = match self.ask_and_confirm(next, count, lapses).await {
                 Ok(all) => all,
                 Err(error) if self.is_worth_retrying(&error).await => return Err(error),
                 // As in Prometheus, a time that fails leaves `for` counting.
@@ -382,9 +399,9 @@ impl Evaluator {
             for found in all {
                 next += interval;
                 let Found::All(outcomes) = found else { continue };
-                let held = HashSet::from_iter(outcomes.iter().map(|outcome| &outcome.labels));
-                let lapsed = alerts.iter().filter(|labels| !held.contains(**labels));
-                returns.extend(lapsed.map(|&labels| (labels.clone(), next)));
+                returns.extend(
+                    lapsed(&alerts, &outcomes).into_iter().map(|labels| (labels.clone(), next)),
+                );
             }
         }
         Ok(returns)
@@ -405,8 +422,9 @@ impl Evaluator {
         let count = ((last - start) / interval + 1 - i64::from(newest.is_some())).min(most);
         let mut times = Vec::new();
         if count > 0 {
-            let _turn = self.turns.acquire().await;
-            match self.ask(start, count).await {
+            let state = self.shared.state(id);
+            let is_news = |found: (&[_], _)| state.is_news_to_settled(self.alerting, found);
+            match self.ask_and_confirm(start, count, is_news).await {
                 Ok(found) => times.extend((0..).map(|step| start + step * interval).zip(found)),
                 Err(error) if self.is_worth_retrying(&error).await => return Err(error),
                 // Times that fail must not keep alerts from ending.
@@ -493,22 +511,54 @@ impl Evaluator {
         if is_alone { 1 } else { TIMES_PER_QUERY }
     }
 
-    async fn ask(&self, first: i64, count: i64) -> Result<Vec<Found>> {
-        let Stored { key, author, .. } = &*self.member.stored;
-        self.rule.check_right(&self.ruler.config, author.as_deref(), &key.tenant)?;
-        let offset_ms = self.member.stored.group.query_offset_ms();
-        let start = first - offset_ms;
-        let rule = self.rule.clone();
-        let times = Grid { start, step: self.interval_ms(), len: count as usize };
+    fn question(&self, first: i64, count: i64) -> Question<'_> {
+        let Self { ruler, member, rule, unseen, .. } = self;
+        let times = Grid { start: first, step: self.interval_ms(), len: count as usize };
+        Question { ruler, member, rule, unseen, times }
+    }
+
+    async fn ask(&self, first: i64, count: i64) -> Result<Reading> {
         let stored = || self.ruler.config.backend.clone();
         let backend = self.stand_in.as_ref().map_or_else(stored, StandIn::backend);
-        let unseen = self.unseen.clone();
-        let evaluate = move |ruler: Arc<Ruler>, query: Query| async move {
-            let config = &ruler.config;
-            let dated = DatedTimes::new(config, (&rule, query.tenant()), times, offset_ms).await?;
-            dated.evaluate(&rule, config, &Hiding { backend, unseen, from_ms: start }, &query).await
-        };
-        self.ruler.query(&self.shared.name.tenant, evaluate).await
+        self.question(first, count).ask(backend).await
+    }
+
+    async fn ask_and_confirm(
+        &self,
+        first: i64,
+        count: i64,
+        is_news: impl Fn((&[Outcome], i64)) -> bool,
+    ) -> Result<Vec<Found>> {
+        let turn = self.turns.acquire().await;
+        let reading = self.ask(first, count).await?;
+        drop(turn);
+        self.confirm(first, reading, is_news).await
+    }
+
+    /// What a reading of the times from `first` on comes to. If it `is_news` at any of them, it must
+    /// not rest on half a revision. An alert that cannot be checked is better than none, though.
+    async fn confirm(
+        &self,
+        first: i64,
+        reading: Reading,
+        is_news: impl Fn((&[Outcome], i64)) -> bool,
+    ) -> Result<Vec<Found>> {
+        let question = self.question(first, reading.found.len() as i64);
+        let has_news = |(found, time): (&Found, i64)| matches!(found, Found::All(outcomes) if is_news((outcomes, time)));
+        if !reading.found.iter().zip(question.times.times()).any(has_news) {
+            return Ok(reading.found);
+        }
+        let _turn = self.turns.acquire().await;
+        match question.ask_again(&reading).await {
+            Ok(Some(fresh)) => Ok(reading.corrected(fresh, &self.shared.state(self.member.id))),
+            Ok(None) => Ok(reading.found),
+            Err(error) if self.is_worth_retrying(&error).await => Err(error),
+            Err(error) => {
+                let tenant = &self.shared.name.tenant;
+                tracing::warn!(%tenant, rule = self.rule.name, %error, "an alert changes by samples that may be under revision");
+                Ok(reading.found)
+            }
+        }
     }
 
     /// A failure of the whole cluster is no rule's error.
@@ -576,4 +626,10 @@ impl Evaluator {
         let wait_ms = (wait_ms * rand::random_range(0.5..1.5)) as i64;
         sleep(Duration::from_millis(wait_ms.min(left_ms).max(SHORTEST_WAIT_MS) as u64)).await;
     }
+}
+
+/// Those of some alerts whose condition does not hold.
+fn lapsed<'a>(alerts: &[&'a Labels], outcomes: &[Outcome]) -> Vec<&'a Labels> {
+    let held = HashSet::from_iter(outcomes.iter().map(|outcome| &outcome.labels));
+    alerts.iter().copied().filter(|labels| !held.contains(labels)).collect()
 }

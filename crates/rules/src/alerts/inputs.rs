@@ -26,6 +26,9 @@ use crate::{
     yields::Yield,
 };
 
+/// Inputs that are owed for this long with no outage may never come. The rule then reads what there is.
+pub const INPUT_TIMEOUT_MS: i64 = 300_000;
+
 /// The last times at which a reader has its inputs.
 #[derive(Clone, Copy, Debug)]
 pub struct Progress {
@@ -38,6 +41,16 @@ pub struct Progress {
 impl Progress {
     pub const COMPLETE: Self = Self { recorded_ms: i64::MAX, settled_ms: i64::MAX };
     pub const UNKNOWN: Self = Self { recorded_ms: 0, settled_ms: 0 };
+
+    /// While senders owe records from `owed_ms` on, inputs are rightly unsettled from there, for
+    /// however long. But the present does not wait for ever for a rule that has ceased to record.
+    pub fn while_senders_owe(self, owed_ms: i64, now: i64) -> Self {
+        let has_ceased = self.recorded_ms < now - INPUT_TIMEOUT_MS;
+        Self {
+            recorded_ms: if has_ceased { i64::MAX } else { self.recorded_ms },
+            settled_ms: self.settled_ms.max(owed_ms.min(now - INPUT_TIMEOUT_MS)),
+        }
+    }
 }
 
 struct Producer {

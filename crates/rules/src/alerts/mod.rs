@@ -9,6 +9,7 @@ mod checkpoint;
 mod evaluator;
 mod family;
 mod inputs;
+mod reading;
 mod shared;
 mod state;
 

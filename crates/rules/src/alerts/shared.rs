@@ -466,7 +466,7 @@ impl Shared {
                 })
             });
             let is_known = inner.sources.contains_key(&id) || inner.family.losses.contains_key(&id);
-            let is_due = due_ms <= self.ruler.watermark().min(now) && (is_whole || is_known);
+            let is_due = due_ms <= self.ruler.watermark(&[]).min(now) && (is_whole || is_known);
             (is_due && (!is_awaited || due_ms + OUTAGE_TOLERANCE_MS < now)).then_some((id, due_ms))
         };
         inner.removed.iter().filter_map(expiry).collect()

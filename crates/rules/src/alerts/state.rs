@@ -6,7 +6,7 @@
 
 use std::{cmp::Reverse, sync::Arc};
 
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use serde::{Deserialize, Serialize};
 use treering_core::Labels;
 
@@ -94,6 +94,22 @@ impl RuleState {
             })
         };
         outcomes.len() != self.alerts().count() || !outcomes.iter().all(stays)
+    }
+
+    /// Whether the outcomes of a preview say anything new of an alert. If the time `is_final`, that
+    /// includes the end of one whose condition has ceased before.
+    pub fn is_news_to_previews(
+        &self,
+        rule: Alerting,
+        found: (&[Outcome], i64),
+        is_final: bool,
+    ) -> bool {
+        is_news(self.alerts(), self.evaluated_ms, rule, found, is_final)
+    }
+
+    /// The same for a time that is being settled.
+    pub fn is_news_to_settled(&self, rule: Alerting, found: (&[Outcome], i64)) -> bool {
+        is_news(self.settled.iter(), self.settled_ms, rule, found, true)
     }
 
     /// Gives it another rule's alert, unless it has one with those labels that began earlier or held later.
@@ -211,4 +227,23 @@ impl RuleState {
             Arc::make_mut(&mut self.settled).values_mut().for_each(|alert| alert.is_past = false);
         }
     }
+}
+
+/// Whether outcomes differ from those of `last_ms`, or would fire or end one of the alerts of that time.
+fn is_news<'a>(
+    mut alerts: impl Iterator<Item = (&'a Labels, &'a Alert)>,
+    last_ms: Option<i64>,
+    rule: Alerting,
+    (outcomes, time): (&[Outcome], i64),
+    may_end: bool,
+) -> bool {
+    let mut unknown = HashSet::from_iter(outcomes.iter().map(|outcome| &outcome.labels));
+    let changes = |(labels, alert): (&Labels, &Alert)| {
+        let has_held = Some(alert.found_at) >= last_ms;
+        match unknown.remove(labels) {
+            true => !has_held || alert.fired_at.is_none() && time - alert.active_at >= rule.hold_ms,
+            false => has_held || may_end && alert.kept(rule, time).is_none(),
+        }
+    };
+    alerts.any(changes) || !unknown.is_empty()
 }

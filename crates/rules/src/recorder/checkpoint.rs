@@ -17,7 +17,7 @@ use super::{
     times::Times,
     track::Track,
     upgrade::{OldCheckpoint, Upgrade},
-    watch::SeenDistant,
+    watch::Seen,
 };
 use crate::{
     Ruler,
@@ -63,7 +63,10 @@ pub struct Checkpoint {
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     pub(super) verified: BTreeMap<u64, Times>,
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
-    pub(super) seen_distant: SeenDistant,
+    pub(super) seen_distant: Seen,
+    /// With those, they tell which writes the samples and `unrevised_ms` account for.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub(super) seen_recent: Seen,
     /// By recorder.
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     pub(super) holes: BTreeMap<u64, Holes>,
@@ -222,6 +225,7 @@ impl Recording {
         checkpoint.next_ms =
             active.map(|track| (track.version.recorder.id, track.next_ms)).collect();
         checkpoint.unrevised_ms = self.tracks.iter().filter_map(Track::unrevised_ms).min();
+        checkpoint.seen_recent.clone_from(&self.watch.seen_recent);
         checkpoint.seen_distant.clone_from(&self.watch.seen_distant);
         checkpoint.changed_ms = *changed_ms;
         checkpoint.is_found = true;

@@ -26,6 +26,8 @@ pub struct Basis {
     /// Without them, no recorded time is changed.
     pub removals: Option<Arc<Removals>>,
     pub unstored: Unstored,
+    /// See [`Reconciler::restates`].
+    pub restates: bool,
 }
 
 pub struct Evaluation {
@@ -66,7 +68,7 @@ impl Evaluation {
     }
 
     async fn run_as(self, ruler: &Ruler, stored: &Stored, query: Query) -> Evaluated {
-        let Basis { confirmed, removals, unstored } = &self.basis;
+        let Basis { confirmed, removals, unstored, restates } = &self.basis;
         confirmed.get().inspect(|&&known| _ = query.confirmed_generation().set(known));
         let backend = unstored.over(ruler.config.backend.clone());
         let unseen = self.version.unseen.clone();
@@ -78,6 +80,7 @@ impl Evaluation {
             backend: &backend,
             input: &input,
             removals: removals.as_deref(),
+            restates: *restates,
             verified: &self.verified,
             query: &query,
             version: &self.version,

@@ -14,6 +14,7 @@ mod holes;
 mod neighbours;
 mod pass;
 mod readers;
+mod recheck;
 mod reconcile;
 mod removals;
 mod ring;
@@ -36,19 +37,22 @@ use std::{
 
 use foldhash::{HashMap, HashSet};
 use futures::{FutureExt, future::join_all};
+use itertools::Itertools;
 use metrics::counter;
 use tokio::time::{Instant, sleep, timeout};
-use treering_core::{Error, Result, Signal, TimeRange};
+use treering_core::{Error, Result, Signal, TimeRange, throttle::Flow};
 use treering_eval::Grid;
 
 pub use self::{
     checkpoint::{Checkpoint, RuleState, stream},
     readers::Readers,
+    recheck::recheck,
     reconcile::LOOKBACK_MS,
     round::ROUNDS_AT_ONCE,
     stand_in::StandIn,
     succession::moved_starts,
     versions::{Beginning, Spans, Starts, recorders},
+    watch::Noting,
 };
 use self::{
     doubt::Doubt,
@@ -61,7 +65,7 @@ use self::{
     watch::{Depth, Pace, Watch},
     writes::Writes,
 };
-use crate::{Ruler, catalog::Stored};
+use crate::{Ruler, catalog::Stored, watermark::flows_read};
 
 /// Any write revises the times that are at most this old: an hour, and some slack for clocks.
 const REVISED_FOR_MS: i64 = 3_900_000;
@@ -102,6 +106,8 @@ struct Recording {
     watch: Watch,
     pace: Pace,
     doubt: Option<Doubt>,
+    /// The senders that its rules read.
+    flows: Vec<Flow>,
     /// Whether the recursive rules have had the last turn of the round under way.
     has_ring_run: bool,
     /// When missed times are next tried, and the wait after that.
@@ -118,6 +124,7 @@ impl Recording {
         let mut this = Self {
             pace: Pace::new(period_ms(&stored), ruler.now_millis()),
             doubt: Doubt::left_in(&checkpoint),
+            flows: Vec::new(),
             has_ring_run: false,
             tracks: Vec::new(),
             is_checkpoint_stored: true,
@@ -189,6 +196,8 @@ impl Recording {
             )
         });
         let rules = self.tracks.iter().filter_map(|track| track.version.rule.as_deref());
+        let flows = rules.clone().flat_map(|rule| flows_read(rule, &stored.key.tenant));
+        self.flows = flows.unique().collect();
         self.watch.readers = rules.flat_map(readers::reader_ids).collect();
         if period_ms(&stored) != period_ms(&self.stored) {
             self.pace = Pace::new(period_ms(&stored), now_ms);

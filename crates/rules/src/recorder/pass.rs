@@ -14,7 +14,7 @@ use treering_eval::Grid;
 use super::{
     Recording, evaluation::Basis, needs_dividing, period_ms, versions::Version, writes::Writes,
 };
-use crate::alerts::Inputs;
+use crate::{alerts::Inputs, watermark::flows_behind};
 
 /// A slower look does not hold up a pass.
 pub const LOOK_TIMEOUT: Duration = Duration::from_secs(2);
@@ -153,7 +153,8 @@ impl Recording {
             return;
         };
         let alerts = Arc::new(Inputs::earlier_alerts(&self.ruler, &self.stored, place, rule));
-        if alerts.len() == 0 || self.doubt.is_some() || self.ruler.watermark() < time_ms {
+        let watermark = || self.ruler.watermark(&flows_behind(rule, &self.stored.key.tenant));
+        if alerts.len() == 0 || self.doubt.is_some() || watermark() < time_ms {
             return;
         }
         self.evaluate_batch(pass).await;

@@ -149,6 +149,9 @@ pub struct Reconciler<'a> {
     pub input: &'a Noting,
     /// Without them, no recorded time is changed.
     pub removals: Option<&'a Removals>,
+    /// Whether it gives all samples, each in its time's last place. They are then not for the store,
+    /// and hide whatever that gets meanwhile.
+    pub restates: bool,
     pub verified: &'a Times,
     pub query: &'a Query,
     pub version: &'a Version,
@@ -238,6 +241,7 @@ impl Reconciler<'_> {
             for (labels, sample) in wanted {
                 pacer.series(labels.packed().len()).await;
                 let place_ms = match stored.recorded.get(&labels) {
+                    _ if self.restates => time_ms + MAX_REVISIONS - 1,
                     Some((_, old)) if old.is_same(&sample) => continue,
                     Some((old_ms, _)) => old_ms + 1,
                     None => time_ms,

@@ -13,9 +13,11 @@ use treering_eval::Grid;
 use super::{
     Checkpoint, LOOKBACK_MS,
     evaluation::{Basis, Evaluation},
+    reconcile::Revisions,
     stream,
     track::Track,
-    versions::versions,
+    unstored::Unstored,
+    versions::{Version, versions},
 };
 use crate::{
     Ruler,
@@ -46,9 +48,56 @@ pub struct StandIn {
     pub revision: u64,
     /// `None` if the reader has to wait for writes to work.
     sources: Option<Vec<Source>>,
-    basis: Basis,
-    /// What these samples add to [`Ruler::stand_in_bytes`].
+    worked_out: WorkedOut,
+}
+
+/// Samples that an alert's evaluator keeps to itself.
+pub struct WorkedOut {
+    ruler: Arc<Ruler>,
+    pub(super) unstored: Unstored,
+    /// What they add to [`Ruler::stand_in_bytes`].
     bytes: usize,
+}
+
+impl WorkedOut {
+    pub(super) fn new(ruler: &Arc<Ruler>) -> Self {
+        Self { ruler: ruler.clone(), unstored: Unstored::default(), bytes: 0 }
+    }
+
+    pub(super) fn is_empty(&self) -> bool {
+        self.bytes == 0
+    }
+
+    fn check_room(&self) -> Result<()> {
+        if self.ruler.stand_in_bytes.load(Relaxed) > self.ruler.config.alert_bytes / 2 {
+            return Err(Error::Limit("this node has no room for unstored samples".into()));
+        }
+        Ok(())
+    }
+
+    pub(super) fn add(
+        &mut self,
+        tenant: &Tenant,
+        version: &Version,
+        revisions: &Revisions,
+    ) -> Result<()> {
+        self.check_room()?;
+        let bytes = self.unstored.add(tenant, &version.metric, version.recorder, &revisions.series);
+        self.bytes += bytes;
+        self.ruler.stand_in_bytes.fetch_add(bytes, Relaxed);
+        Ok(())
+    }
+
+    /// A backend that shows them among the stored ones.
+    pub fn backend(&self) -> Arc<dyn Backend> {
+        self.unstored.over(self.ruler.config.backend.clone())
+    }
+}
+
+impl Drop for WorkedOut {
+    fn drop(&mut self) {
+        self.ruler.stand_in_bytes.fetch_sub(self.bytes, Relaxed);
+    }
 }
 
 impl StandIn {
@@ -61,21 +110,19 @@ impl StandIn {
     ) -> Result<Self> {
         let revision = ruler.catalog.revision();
         let sources = find_sources(ruler, tenant, reader, outage_ms).await?;
-        Ok(Self { ruler: ruler.clone(), revision, sources, basis: Basis::default(), bytes: 0 })
+        Ok(Self { ruler: ruler.clone(), revision, sources, worked_out: WorkedOut::new(ruler) })
     }
 
     /// Evaluates the recording rules in their order, at all their groups' times up to this one.
     pub async fn advance_to(&mut self, time_ms: i64) -> Result<()> {
         // One confirmation of the map serves all these queries.
-        self.basis.confirmed = Arc::default();
+        let basis = Basis { unstored: self.worked_out.unstored.clone(), ..Basis::default() };
         let turn_of = |source: &&mut Source| (source.next_ms(), source.track.version.places[0]);
         while let Some(source) = self.sources.iter_mut().flatten().min_by_key(turn_of)
             && source.next_ms() <= time_ms
             && !self.ruler.writes_work()
         {
-            if self.ruler.stand_in_bytes.load(Relaxed) > self.ruler.config.alert_bytes / 2 {
-                return Err(Error::Limit("this node has no room for unstored samples".into()));
-            }
+            self.worked_out.check_room()?;
             let Source { stored, track } = source;
             let recorder = track.version.recorder;
             let times = Grid {
@@ -83,7 +130,7 @@ impl StandIn {
                 step: recorder.interval_ms,
                 len: 1,
             };
-            let evaluation = Evaluation::new(track, times, self.basis.clone());
+            let evaluation = Evaluation::new(track, times, basis.clone());
             // The node's own rounds have stopped, so these queries take their place.
             let _turn = self.ruler.rounds.acquire().await;
             let evaluated = evaluation.run(self.ruler.clone(), stored.clone()).await?;
@@ -91,11 +138,7 @@ impl StandIn {
             if let Some(error) = revisions.unread {
                 return Err(error);
             }
-            let metric = &track.version.metric;
-            let bytes =
-                self.basis.unstored.add(&stored.key.tenant, metric, recorder, &revisions.series);
-            self.bytes += bytes;
-            self.ruler.stand_in_bytes.fetch_add(bytes, Relaxed);
+            self.worked_out.add(&stored.key.tenant, &track.version, &revisions)?;
             track.note_answer(times, revisions.series_count, revisions.fault.as_ref());
             track.finish(times, true, true);
         }
@@ -110,13 +153,7 @@ impl StandIn {
 
     /// A backend that shows what has been worked out.
     pub fn backend(&self) -> Arc<dyn Backend> {
-        self.basis.unstored.over(self.ruler.config.backend.clone())
-    }
-}
-
-impl Drop for StandIn {
-    fn drop(&mut self) {
-        self.ruler.stand_in_bytes.fetch_sub(self.bytes, Relaxed);
+        self.worked_out.backend()
     }
 }
 
@@ -167,7 +204,7 @@ async fn find_sources(
 }
 
 /// Whether a rule may select what one of a group's rules records.
-fn is_read(group: &Group, reader: &Rule) -> bool {
+pub(super) fn is_read(group: &Group, reader: &Rule) -> bool {
     let reads = reader.reads();
     let mut records =
         group.rules.iter().filter(|rule| !rule.record.is_empty() && reader.may_read(&rule.record));
@@ -175,7 +212,10 @@ fn is_read(group: &Group, reader: &Rule) -> bool {
 }
 
 /// Gives `None` if the group's evaluator knew of a later edit than this node does.
-async fn last_checkpoint(ruler: &Arc<Ruler>, stored: &Stored) -> Result<Option<Checkpoint>> {
+pub(super) async fn last_checkpoint(
+    ruler: &Arc<Ruler>,
+    stored: &Stored,
+) -> Result<Option<Checkpoint>> {
     let stream = stream(stored);
     let since_ms = ruler.now_millis() - super::backfilled_for_ms(stored);
     let found = ruler.query(&stored.key.tenant, async move |ruler, query| {

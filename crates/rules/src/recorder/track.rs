@@ -144,6 +144,10 @@ impl Track {
             .time_at(end_ms.map_or(self.reached_ms, |end_ms| self.reached_ms.min(end_ms - 1)))
     }
 
+    pub fn last_time(&self) -> Grid {
+        Grid { start: self.last_ms(), step: self.version.recorder.interval_ms, len: 1 }
+    }
+
     /// The first time that a pass has reached and that is not recorded.
     pub fn missing_ms(&self) -> Option<i64> {
         Some(self.version.recorder.time_from(self.next_ms))
@@ -178,7 +182,7 @@ impl Track {
     }
 
     /// Marks those of these times for revision that have been reached.
-    fn distrust(&mut self, times: Range<i64>) {
+    pub fn distrust(&mut self, times: Range<i64>) {
         let version = &self.version;
         let start = version.recorder.time_from(times.start.max(version.span.start));
         self.stale.add(start..version.recorder.time_at(self.reached_ms.min(times.end - 1)) + 1);
@@ -273,6 +277,15 @@ impl Track {
         self.round.add(missing.unwrap_or_default());
     }
 
+    /// Has the round take the stale times from `from_ms` on. Returns those that it did not have.
+    pub fn add_stale_to_round(&mut self, from_ms: i64) -> Times {
+        let from_ms = self.version.recorder.time_from(from_ms);
+        let mut added = self.stale.take(from_ms..self.last_ms() + 1);
+        added.remove(&self.round);
+        self.round.extend(added.clone());
+        added
+    }
+
     /// The next time that the round under way has for it.
     pub fn round_ms(&self) -> Option<i64> {
         self.round.first().map(|stretch| stretch.start)
@@ -284,9 +297,14 @@ impl Track {
 
     /// The next times of the round under way.
     pub fn take_past(&mut self) -> Option<Grid> {
+        self.take_past_up_to(usize::MAX)
+    }
+
+    pub fn take_past_up_to(&mut self, most_times: usize) -> Option<Grid> {
         let step = self.version.recorder.interval_ms;
         let start = self.version.recorder.time_from(self.round.first()?.start);
-        let limit_ms = (self.last_ms() + 1).min(start + self.times_at_once(start) as i64 * step);
+        let most_times = self.times_at_once(start).min(most_times);
+        let limit_ms = (self.last_ms() + 1).min(start + most_times as i64 * step);
         let mut end_ms = start;
         while let Some(next) = self
             .round
@@ -317,6 +335,11 @@ impl Track {
         let look_back_ms =
             if self.series_count == 0 { interval_ms.max(LOOKBACK_MS) } else { interval_ms };
         Known { look_back_ms, next_ms: self.next_ms }
+    }
+
+    /// How long before each of its times it has been seen to read a signal.
+    pub fn reach_back_ms(&self, signal: Signal) -> i64 {
+        self.reaches.get(&signal).map_or(0, |reach| reach.before_ms)
     }
 
     pub fn note_reach(&mut self, signal: Signal, reach: Reach) {

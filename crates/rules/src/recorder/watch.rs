@@ -53,6 +53,13 @@ impl Noting {
         self.deriving.set(tenants).expect("one backend serves one evaluation");
     }
 
+    /// The first millisecond of any sample that a query has read so far.
+    pub fn first_sample_ms(&self, query: &Query, times: Grid) -> Option<i64> {
+        let reads = self.reads(query, times).into_iter();
+        let of_samples = reads.filter(|read| read.source.1 == Signal::Metrics);
+        of_samples.map(|read| times.start - read.reach.before_ms).min()
+    }
+
     /// What a query of some times has read so far.
     pub fn reads(&self, query: &Query, times: Grid) -> Vec<Read> {
         let margin_nanos = query.stats().margin_nanos;
@@ -121,15 +128,10 @@ impl Reach {
 struct Watched {
     keys: KeySet,
     reach: Reach,
-    /// A database that is not here counts as changed wherever it has ever been written.
-    seen: Seen,
 }
 
-/// The revisions at the last [`Depth::Distant`] look, by a hash of each source, and then by epoch and
-/// range. Checkpoints hold them, or each new evaluator would have to go through a whole day. A database
-/// that is not here counts as unchanged.
-pub type SeenDistant = BTreeMap<u64, Seen>;
-type Seen = BTreeMap<u32, BTreeMap<u32, Revision>>;
+/// The revisions at a look, by a hash of each source, and then by epoch and range. Checkpoints hold them.
+pub type Seen = BTreeMap<u64, BTreeMap<u32, BTreeMap<u32, Revision>>>;
 
 /// Which times a look is for. Distant ones need more databases, and are looked at less often.
 #[derive(Clone, Copy)]
@@ -141,7 +143,10 @@ pub enum Depth {
 #[derive(Default)]
 pub struct Watch {
     signals: BTreeMap<Source, Watched>,
-    pub seen_distant: SeenDistant,
+    /// A database that is not here counts as changed wherever it has ever been written.
+    pub seen_recent: Seen,
+    /// One that is not here counts as unchanged, or each new rule would have to go through a whole day.
+    pub seen_distant: Seen,
     pub removals: Arc<Removals>,
     /// The ids by which deletions name the group's rules.
     pub readers: BTreeSet<u32>,
@@ -198,11 +203,12 @@ impl Watch {
             &self.readers,
             [times.start, ruler.now_millis()],
         ));
-        for ((source @ &(_, signal), watched), survey) in self.signals.iter_mut().zip(surveys) {
+        for (source @ &(_, signal), survey) in self.signals.keys().zip(surveys) {
             let (seen, unknown) = match depth {
-                Depth::Recent => (&mut watched.seen, Some(Revision::default())),
-                Depth::Distant => (self.seen_distant.entry(hash(source)).or_default(), None),
+                Depth::Recent => (&mut self.seen_recent, Some(Revision::default())),
+                Depth::Distant => (&mut self.seen_distant, None),
             };
+            let seen = seen.entry(hash(source)).or_default();
             for (id, changes) in &survey.databases {
                 let last = seen.entry(id.epoch).or_default().insert(id.range, changes.revision());
                 let last = last.or(unknown).into_iter();

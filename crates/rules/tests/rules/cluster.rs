@@ -23,6 +23,7 @@ use treering_core::{
     Batch, Confinement, Error, KeyScheme, Labels, Query, QueryLimits, Reason, Refusals, Result,
     Signal, Sink, Survey, Tenant, Timestamp,
     policy::{Deletion, Policy, Terms},
+    setbacks::{Setbacks, Spell, flow},
 };
 use treering_engine::{Backend, Databases, Scope, local::Local};
 use treering_eval::Grid;
@@ -301,6 +302,7 @@ pub struct Cluster {
     nodes: Vec<(String, Arc<Ruler>, JoinHandle<()>)>,
     store: Arc<ThrottledStore<InMemory>>,
     calls: AtomicUsize,
+    setbacks: Setbacks,
     pub faults: Arc<Faults>,
     pub alertmanager: Alertmanager,
     /// Whose requests these are.
@@ -334,6 +336,7 @@ impl Cluster {
             nodes: Default::default(),
             store,
             calls: Default::default(),
+            setbacks: Default::default(),
             faults,
             world,
             alertmanager,
@@ -356,6 +359,7 @@ impl Cluster {
             alertmanagers: vec![self.alertmanager.url.clone()],
             http: reqwest::Client::builder().no_proxy().build().unwrap(),
             alert_bytes: 64 << 20,
+            setbacks: self.setbacks.clone(),
         });
         self.nodes.push((address.into(), ruler.clone(), tokio::spawn(ruler.run())));
     }
@@ -530,10 +534,28 @@ impl Cluster {
 
     /// Writes samples of a series, whether or not writes fail.
     pub async fn write(&self, labels: &[(&str, &str)], samples: &[(i64, f64)]) {
+        self.write_at_once([(Labels::from_pairs(labels.iter().copied()), samples.to_vec())]).await;
+    }
+
+    /// Writes several series in one request.
+    pub async fn write_at_once(&self, all: impl IntoIterator<Item = (Labels, Vec<(i64, f64)>)>) {
         let mut batch = SampleBatch::new(&self.tenant);
-        batch.series(Labels::from_pairs(labels.iter().copied()).iter());
-        samples.iter().for_each(|&(millis, value)| batch.float(millis, value));
+        for (labels, samples) in all {
+            batch.series(labels.iter());
+            samples.into_iter().for_each(|(millis, value)| batch.float(millis, value));
+        }
         assert!(self.world.metrics.write(Arc::new(batch)).await.unwrap().is_empty());
+    }
+
+    /// A gateway answers one of the tenant's senders with 503.
+    pub fn turn_away(&self, signal: Signal) {
+        let spell = Spell { first_ms: self.now_ms(), last_ms: self.now_ms() };
+        self.setbacks.note_refusal(flow(&self.tenant, signal), spell);
+    }
+
+    /// As when all nodes restart at once.
+    pub fn forget_refusals(&mut self) {
+        self.setbacks = Setbacks::default();
     }
 
     /// Writes a line, whether or not writes fail.

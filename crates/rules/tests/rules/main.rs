@@ -10,6 +10,7 @@ mod files;
 mod former;
 mod health;
 mod holes;
+mod late_senders;
 mod losses;
 mod model;
 mod order;
@@ -47,6 +48,19 @@ fn record(name: &str, expr: &str) -> Value {
 
 fn file(groups: impl IntoIterator<Item = Value>) -> String {
     json!({"groups": Vec::from_iter(groups)}).to_string()
+}
+
+/// Runs a test for each of 8 seeds. `TREERING_SEEDS=500` runs more, and `TREERING_SEEDS=7..8` one.
+fn run_seeds<F: Future<Output = ()>>(test: impl Fn(u64) -> F + Sync) {
+    let seeds = std::env::var("TREERING_SEEDS").unwrap_or("8".into());
+    let (first, end) = seeds.split_once("..").unwrap_or(("0", &seeds));
+    let fails = |&seed: &u64| {
+        let mut runtime = tokio::runtime::Builder::new_current_thread();
+        let runtime = runtime.enable_all().start_paused(true).build().unwrap();
+        std::thread::scope(|scope| scope.spawn(|| runtime.block_on(test(seed))).join().is_err())
+    };
+    let failed = Vec::from_iter((first.parse().unwrap()..end.parse().unwrap()).filter(fails));
+    assert!(failed.is_empty(), "seeds {failed:?} failed");
 }
 
 /// Holds in these seconds after the start.

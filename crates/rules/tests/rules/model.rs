@@ -1,5 +1,5 @@
 //! Random renames, moves, edits, outages, kills and late senders, judged by a model that knows only when
-//! each condition held. `TREERING_SEEDS=500` runs more seeds, and `TREERING_SEEDS=7..8` one.
+//! each condition held.
 
 use std::{collections::BTreeMap, ops::Range, sync::atomic::Ordering::Relaxed};
 
@@ -8,7 +8,7 @@ use serde_json::{Value, json};
 
 use crate::{
     cluster::{Cluster, START_MS},
-    file, group,
+    file, group, run_seeds,
 };
 
 const NODES: [&str; 3] = ["a", "b", "c"];
@@ -332,26 +332,12 @@ async fn run(seed: u64, inputs: &[Input]) {
     assert_eq!(left, (vec![], 0), "seed {seed}");
 }
 
-fn run_seeds(inputs: &[Input]) {
-    let seeds = std::env::var("TREERING_SEEDS").unwrap_or("8".into());
-    let (first, end) = seeds.split_once("..").unwrap_or(("0", &seeds));
-    let fails = |&seed: &u64| {
-        let mut runtime = tokio::runtime::Builder::new_current_thread();
-        let runtime = runtime.enable_all().start_paused(true).build().unwrap();
-        std::thread::scope(|scope| {
-            scope.spawn(move || runtime.block_on(run(seed, inputs))).join().is_err()
-        })
-    };
-    let failed = Vec::from_iter((first.parse().unwrap()..end.parse().unwrap()).filter(fails));
-    assert!(failed.is_empty(), "seeds {failed:?} failed");
-}
-
 #[test]
 fn alerts_on_senders_series_follow_their_conditions() {
-    run_seeds(&[Input::Level, Input::Presence, Input::Level, Input::Presence]);
+    run_seeds(|seed| run(seed, &[Input::Level, Input::Presence, Input::Level, Input::Presence]));
 }
 
 #[test]
 fn alerts_on_recorded_series_follow_their_conditions() {
-    run_seeds(&[Input::RecordedBefore, Input::RecordedElsewhere]);
+    run_seeds(|seed| run(seed, &[Input::RecordedBefore, Input::RecordedElsewhere]));
 }

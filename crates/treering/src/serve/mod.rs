@@ -297,6 +297,7 @@ fn write_routes(
         tenant_records_per_sec: args.tenant_rate,
         overrides,
         ledger,
+        setbacks: node.setbacks(),
         otlp_suffixes: args.otlp_suffixes,
         otlp_promoted: args.otlp_promote.clone(),
         replica_labels: args.replica_labels.clone(),

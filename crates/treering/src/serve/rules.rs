@@ -83,6 +83,7 @@ impl RuleArgs {
             alertmanagers: self.alertmanager.clone(),
             http: crate::client::http_builder(None)?.build()?,
             alert_bytes: shares.alerts as usize,
+            setbacks: node.setbacks(),
         }))
     }
 }
