@@ -8,6 +8,9 @@ use crate::{Error, METRIC_NAME, Matcher, Result, Timestamp};
 
 /// As in Tempo, a series is there for this long after its last span, with a rate of zero.
 pub const STALE_AFTER: Duration = Duration::from_secs(15 * 60);
+/// No span that starts later than this after a call of the service graph has a say in that call.
+/// Otherwise each new span could change any recorded time. It covers two clocks that are 90 s wrong.
+pub const CALL_SETTLED_AFTER: Duration = Duration::from_secs(180);
 /// The labels that `traces_spanmetrics_*` have besides their dimensions.
 const FIXED_LABELS: [&str; 5] = ["service", "span_name", "span_kind", "status_code", "le"];
 const MAX_DIMENSIONS: usize = 16;
@@ -20,17 +23,19 @@ pub struct Connector {
     histograms: &'static [&'static str],
 }
 
+pub const SERVICE_GRAPH: Connector = Connector {
+    prefix: "traces_service_graph_",
+    counters: &["request_total", "request_failed_total"],
+    histograms: &["request_server_seconds", "request_client_seconds"],
+};
+
 pub const CONNECTORS: [Connector; 2] = [
     Connector {
         prefix: "traces_spanmetrics_",
         counters: &["calls_total"],
         histograms: &["latency"],
     },
-    Connector {
-        prefix: "traces_service_graph_",
-        counters: &["request_total", "request_failed_total"],
-        histograms: &["request_server_seconds", "request_client_seconds"],
-    },
+    SERVICE_GRAPH,
 ];
 
 impl Connector {

@@ -264,6 +264,13 @@ impl Local {
         }
     }
 
+    /// Marks each database as a backup of an open one is. It is for the caller to hide what that lacks.
+    pub fn note_restore(&self) {
+        for (database, _) in self.databases() {
+            database.changes.lock().mark_loss();
+        }
+    }
+
     async fn run_jobs(&self, plan: impl Fn(&[FileMeta]) -> Vec<Job>) -> Result<()> {
         for (database, _) in self.databases() {
             loop {

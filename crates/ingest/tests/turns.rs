@@ -37,6 +37,7 @@ fn gateway(on_decoding: impl Fn() + Send + Sync + 'static) -> Router {
         headroom: Default::default(),
         tenant_records_per_sec: 10,
         overrides: Default::default(),
+        setbacks: Default::default(),
         ledger: Default::default(),
         otlp_suffixes: true,
         otlp_promoted: Vec::new(),

@@ -26,7 +26,7 @@ pub use inspect::{
 };
 pub use replica_list::hide as hide_replica_lists;
 pub use scan::{
-    Dependence, Growth, asked_by, copies_samples, edges_of, lists_metrics, scan_task,
+    Dependence, Growth, asked_by, copies_samples, is_look_up, lists_metrics, scan_task,
     with_matchers, work,
 };
 pub use timing::Timing;

@@ -44,6 +44,11 @@ pub fn lists_metrics(task: &[u8]) -> Result<bool> {
     Ok(matches!(Task::decode(task)?, Task::Labels(Some(label), _) if label == METRIC_NAME))
 }
 
+/// Whether a task asks only which series there are, and for no sample.
+pub fn is_look_up(task: &[u8]) -> Result<bool> {
+    Ok(!matches!(Task::decode(task)?, Task::Columns(..) | Task::Samples(..) | Task::Raw(..)))
+}
+
 /// Whether a task copies samples as they are stored, as remote read does.
 pub fn copies_samples(task: &[u8]) -> Result<bool> {
     Ok(matches!(Task::decode(task)?, Task::Raw(..)))

@@ -10,7 +10,7 @@ use std::{
 };
 
 use futures::{StreamExt, stream};
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, sleep, timeout_at};
 use treering_core::{
     Error, Labels, METRIC_NAME, Matcher, Query, Result, Signal, TENANT_LABEL, Tenant, Timestamp,
     policy::Deletion,
@@ -28,9 +28,8 @@ use crate::{
 };
 
 /// A deletion must go ahead even if queries fail.
-const PATIENCE: Duration = Duration::from_secs(5);
-/// Every node keeps the ids for as long as the deletion stands.
-const MAX_IDS: usize = 200;
+const PATIENCE: Duration = Duration::from_secs(30);
+const RETRY_AFTER: Duration = Duration::from_secs(1);
 const MAX_LISTED: usize = 1000;
 const LOOK_UPS_AT_ONCE: usize = 16;
 
@@ -62,10 +61,11 @@ struct Candidate {
 }
 
 impl Ruler {
-    /// Takes a few seconds at most, and never fails.
+    /// Takes half a minute at most, and never fails.
     pub async fn readers_of(self: &Arc<Self>, tenant: &Tenant, deletion: &Deletion) -> Readers {
         let deadline = Instant::now() + PATIENCE;
-        let knows_all = timeout_at(deadline, self.catalog.check_and_finish()).await == Ok(Ok(()));
+        let knows_all =
+            timeout_at(deadline, persist(|| self.catalog.check_and_finish())).await == Ok(Ok(()));
         let deletion = Arc::new(deletion.clone());
         let find = {
             let groups = self.catalog.with_deleted(|_| true);
@@ -89,7 +89,7 @@ impl Ruler {
             .copied()
             .filter(unspared)
             .map(|(_, candidate)| reader_id(&candidate.rule));
-        let ids = Some(BTreeSet::from_iter(ids)).filter(|ids| knows_all && ids.len() <= MAX_IDS);
+        let ids = Some(BTreeSet::from_iter(ids)).filter(|_| knows_all);
         if ids.is_some() {
             frozen.retain(unspared);
         }
@@ -123,16 +123,28 @@ impl Ruler {
                 spared.insert(place);
                 continue;
             }
-            let candidate = candidate.clone();
-            let deletion = deletion.clone();
-            let look_up = self.query(tenant, async move |ruler, query| {
-                candidate.reads(&ruler, &query, &deletion).await
+            let look_up = persist(move || {
+                let candidate = candidate.clone();
+                let deletion = deletion.clone();
+                self.query(tenant, async move |ruler, query| {
+                    candidate.reads(&ruler, &query, &deletion).await
+                })
             });
             look_ups.push(async move { (look_up.await == Ok(false)).then_some(place) });
         }
         let mut answers = stream::iter(look_ups).buffer_unordered(LOOK_UPS_AT_ONCE);
         while let Some(place) = answers.next().await {
             spared.extend(place);
+        }
+    }
+}
+
+/// Tries again for as long as the failure may pass.
+async fn persist<T, F: Future<Output = Result<T>>>(attempt: impl Fn() -> F) -> Result<T> {
+    loop {
+        match attempt().await {
+            Err(error) if error.is_transient() => sleep(RETRY_AFTER).await,
+            outcome => return outcome,
         }
     }
 }

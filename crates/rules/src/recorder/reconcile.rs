@@ -191,6 +191,9 @@ impl Reconciler<'_> {
         let now_ms = self.config.host.time().millis() + KNOWN_WITHIN_MS;
         let eroded = (self.removals.zip(version.rule.as_ref()))
             .map(|(removals, rule)| removals.eroded(rule, &out.inputs, self.verified, now_ms));
+        let has_restored_samples = self
+            .removals
+            .is_some_and(|removals| removals.has_restored_samples(self.query.tenant()));
         let mut living = stored
             .range(..times.start)
             .next_back()
@@ -253,12 +256,20 @@ impl Reconciler<'_> {
             if is_recorded && !is_over && !changes.is_empty() {
                 if eroded.as_ref().is_none_or(|eroded| eroded.contains(time_ms)) {
                     out.kept.add(time_ms..time_ms + times.step);
-                    living = stored.living();
                     out.fault = None;
                     out.is_deferred = eroded.is_none();
-                    continue;
+                    let may_be_lost = has_restored_samples
+                        && eroded
+                            .as_ref()
+                            .is_some_and(|eroded| !eroded.by_removal.contains(time_ms));
+                    changes
+                        .retain(|(labels, _)| may_be_lost && !stored.recorded.contains_key(labels));
+                    living = stored.living();
+                    let added = changes.iter().filter(|(_, (_, sample))| sample.is_value());
+                    living.extend(added.map(|(labels, _)| labels.clone()));
+                } else {
+                    out.changed_ms.push(time_ms);
                 }
-                out.changed_ms.push(time_ms);
             }
             changes
                 .into_iter()
@@ -289,7 +300,8 @@ impl Reconciler<'_> {
         let input = |Read { source, reach: Reach { before_ms, after_ms }, .. }| {
             (source, Reach { before_ms: before_ms + more_ms, after_ms: after_ms + more_ms })
         };
-        self.input.reads(self.query, times).into_iter().map(input).collect()
+        let reads = self.input.reads(self.query, times).into_iter();
+        reads.filter(|read| !read.is_only_watched).map(input).collect()
     }
 
     /// What the rule gives at some times of its span. The inner errors are its own.

@@ -2,7 +2,8 @@
 //!
 //! A recorded sample stays as it is if its input may have lost records since it was evaluated. A
 //! retention takes records all the time. A deletion or a repair takes them once, and so cannot concern
-//! a time that comes after the group has noticed it, or that has been found right since.
+//! a time that comes after the group has noticed it, or that has been found right since. So does a
+//! restore, but that takes recorded samples too, and those are recorded again.
 
 use std::{
     cell::LazyCell,
@@ -12,7 +13,7 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 use treering_core::{
-    Matcher, Signal, Subject, Survey, Tenant, TimeRange, Timestamp,
+    Matcher, Revision, Signal, Subject, Survey, Tenant, Territory, TimeRange, Timestamp,
     policy::{Deletion, Policy},
 };
 use xxhash_rust::xxh3::xxh3_64;
@@ -106,8 +107,12 @@ struct Floors {
     retention: Timestamp,
     /// The highest that it has been.
     expired: Timestamp,
+    /// No record has ever lain before this, so none has expired there.
+    first_record: Timestamp,
     /// Databases may have given up or deleted records before this.
     removed: Timestamp,
+    /// Whether a database comes from a backup that lacked its unflushed records, of whatever times.
+    is_restored: bool,
 }
 
 /// What a group's sources had lost at its last look.
@@ -142,15 +147,22 @@ impl Removals {
             }
             let expired = noticed.note_floor(source, survey.floor, now_ms);
             let mut removed = Timestamp::MIN;
+            let mut is_restored = false;
             for (id, changes) in &survey.databases {
                 let loss = changes.last_loss();
-                let end = loss.map_or(changes.removed_below(), |_| Timestamp::MAX);
-                if end > Timestamp::MIN {
+                let end = changes.removed_below();
+                if loss.is_some() || end > Timestamp::MIN {
                     noticed.note((id, signal), (changes.last_removal(), loss), now_ms);
                     removed = removed.max(end);
+                    is_restored |= loss.is_some() && end < Timestamp::MAX;
                 }
             }
-            floors.insert(source.clone(), Floors { retention: survey.floor, expired, removed });
+            let first_record = first_record(survey);
+            let retention = survey.floor;
+            floors.insert(
+                source.clone(),
+                Floors { retention, expired, first_record, removed, is_restored },
+            );
         }
         noticed.last.retain(|_, removal| removal.1 >= oldest_ms);
         noticed
@@ -167,6 +179,11 @@ impl Removals {
         self.floors.get(source).map_or(0, |floors| floors.retention.millis())
     }
 
+    /// Whether a tenant's recorded samples come from a backup, which may lack any of them.
+    pub fn has_restored_samples(&self, tenant: &Tenant) -> bool {
+        self.floors.get(&(tenant.clone(), Signal::Metrics)).is_some_and(|floors| floors.is_restored)
+    }
+
     /// The times of a rule that may have lost input by `now_ms`. It has found the `verified` ones
     /// right since the last deletion or repair.
     pub fn eroded(
@@ -175,10 +192,10 @@ impl Removals {
         inputs: &[(Source, Reach)],
         verified: &Times,
         now_ms: i64,
-    ) -> Times {
+    ) -> Eroded {
         let selection = LazyCell::new(|| rule.selection());
         let all = Subject::default();
-        let before = |end| TimeRange::new(Timestamp::MIN, end);
+        let mut is_restored = false;
         let mut ongoing = Times::default();
         let mut past = Times::default();
         for (source @ (tenant, signal), reach) in inputs {
@@ -187,10 +204,17 @@ impl Removals {
                     times.add(reach.touched_by(time));
                 }
             };
-            if let Some(Floors { expired, removed, .. }) = self.floors.get(source) {
+            let floors = self.floors.get(source);
+            let first_record = floors.map_or(Timestamp::MIN, |floors| floors.first_record);
+            let before = |end| TimeRange::new(first_record, end);
+            if let Some(floors) = floors {
                 let risen = Timestamp::from_millis(now_ms - self.looked_ms).0;
-                ongoing.add(reach.touched_by(before(expired.plus_nanos(risen))));
-                add(&mut past, &all, before(*removed));
+                let expired = before(floors.expired.plus_nanos(risen));
+                if !expired.is_empty() {
+                    ongoing.add(reach.touched_by(expired));
+                }
+                add(&mut past, &all, TimeRange::new(Timestamp::MIN, floors.removed));
+                is_restored |= floors.is_restored;
             }
             let terms = self.policy.terms(tenant);
             for expiry in terms.expiries.iter().filter(|expiry| expiry.signal == *signal) {
@@ -215,10 +239,41 @@ impl Removals {
                 }
             }
         }
-        past.remove(verified);
-        ongoing.extend(past.take(i64::MIN..self.noticed.at_ms + 1));
-        ongoing
+        let unverified = |mut times: Times| {
+            times.remove(verified);
+            times.take(i64::MIN..self.noticed.at_ms + 1)
+        };
+        ongoing.extend(unverified(past));
+        let mut by_restore = Times::default();
+        by_restore.add(if is_restored { i64::MIN..i64::MAX } else { 0..0 });
+        Eroded { by_removal: ongoing, by_restore: unverified(by_restore) }
     }
+}
+
+/// The times of a rule that may have lost input.
+pub struct Eroded {
+    pub by_removal: Times,
+    by_restore: Times,
+}
+
+impl Eroded {
+    pub fn contains(&self, time_ms: i64) -> bool {
+        self.by_removal.contains(time_ms) || self.by_restore.contains(time_ms)
+    }
+}
+
+/// A time before which the surveyed times have never had a record, as in a young cluster.
+fn first_record(survey: &Survey) -> Timestamp {
+    let reaches_back = |territory: &Territory| territory.time.start <= survey.time.start;
+    if survey.first_epoch > 0 && !survey.territories.iter().any(reaches_back) {
+        // Those of deleted epochs have left no mark.
+        return Timestamp::MIN;
+    }
+    let firsts = survey
+        .databases
+        .iter()
+        .filter_map(|(_, changes)| changes.since(Revision::default()).next());
+    firsts.map(|written| written.start).min().unwrap_or(Timestamp::MAX)
 }
 
 /// Whether a series or stream may belong to a subject and pass a selector too.

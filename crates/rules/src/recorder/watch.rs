@@ -8,6 +8,7 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     ops::Range,
     sync::{Arc, OnceLock},
+    time::Duration,
 };
 
 use async_trait::async_trait;
@@ -15,13 +16,14 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use treering_core::{
     KeySet, Query, Result, Revision, Signal, Tenant, TimeRange, Timestamp, nanos,
-    span_metrics::{STALE_AFTER, are_named_in},
+    span_metrics::{CALL_SETTLED_AFTER, SERVICE_GRAPH, STALE_AFTER, are_named_in},
 };
 use treering_engine::{Backend, Scope};
 
 use treering_eval::Grid;
 
 use super::{
+    WATCHED_FOR_MS,
     reconcile::last_of,
     removals::{Removals, Source, hash},
 };
@@ -39,7 +41,8 @@ const SAVED_TURNS: i64 = 3;
 /// A backend that notes what is read through it.
 pub struct Noting {
     backend: Arc<dyn Backend>,
-    scopes: Mutex<Vec<(Tenant, Scope)>>,
+    /// Each with [`Read::is_only_watched`].
+    scopes: Mutex<Vec<(Tenant, Scope, bool)>>,
     /// The tenants in which reading samples may read spans, since their span metrics are derived.
     deriving: OnceLock<Vec<Tenant>>,
 }
@@ -53,6 +56,10 @@ impl Noting {
         self.deriving.set(tenants).expect("one backend serves one evaluation");
     }
 
+    fn note(&self, tenants: impl Iterator<Item = Tenant>, scope: &Scope, is_only_watched: bool) {
+        self.scopes.lock().extend(tenants.map(|tenant| (tenant, scope.clone(), is_only_watched)));
+    }
+
     /// The first millisecond of any sample that a query has read so far.
     pub fn first_sample_ms(&self, query: &Query, times: Grid) -> Option<i64> {
         let reads = self.reads(query, times).into_iter();
@@ -63,7 +70,8 @@ impl Noting {
     /// What a query of some times has read so far.
     pub fn reads(&self, query: &Query, times: Grid) -> Vec<Read> {
         let margin_nanos = query.stats().margin_nanos;
-        let read = |(tenant, scope): &(Tenant, Scope)| Read {
+        let read = |(tenant, scope, is_only_watched): &(Tenant, Scope, bool)| Read {
+            is_only_watched: *is_only_watched,
             source: (tenant.clone(), scope.signal),
             keys: scope.keys.clone(),
             reach: Reach::of(scope.time.widened(margin_nanos), times),
@@ -77,16 +85,23 @@ impl Backend for Noting {
     async fn scatter(&self, query: &Query, scope: Scope, task: Bytes) -> Result<Vec<Bytes>> {
         let keys = if query.tenant().is_federation() { KeySet::all() } else { scope.keys.clone() };
         let read = Scope { keys, ..scope };
-        self.scopes.lock().extend(query.tenant().members().map(|tenant| (tenant, read.clone())));
-        if let Some(deriving) = self.deriving.get().filter(|tenants| !tenants.is_empty())
-            && treering_promql::asked_by(&task)?.0.iter().any(|selector| are_named_in(selector))
-        {
-            let time =
-                TimeRange::new(scope.time.start.plus_nanos(-nanos(STALE_AFTER)), scope.time.end);
-            let spans = Scope { signal: Signal::Traces, keys: KeySet::all(), time };
-            self.scopes
-                .lock()
-                .extend(deriving.iter().map(|tenant| (tenant.clone(), spans.clone())));
+        self.note(query.tenant().members(), &read, false);
+        if let Some(deriving) = self.deriving.get().filter(|tenants| !tenants.is_empty()) {
+            let (selectors, _) = treering_promql::asked_by(&task)?;
+            let spans = |before, after| {
+                let TimeRange { start, end } = scope.time;
+                let time =
+                    TimeRange::new(start.plus_nanos(-nanos(before)), end.plus_nanos(nanos(after)));
+                Scope { signal: Signal::Traces, keys: KeySet::all(), time }
+            };
+            if selectors.iter().any(|selector| are_named_in(selector)) {
+                self.note(deriving.iter().cloned(), &spans(STALE_AFTER, Duration::ZERO), false);
+            }
+            // A call is dated by one of its spans, and the other may be as old as any that is watched.
+            if selectors.iter().flatten().any(|matcher| SERVICE_GRAPH.is_named_by(matcher)) {
+                let watched = Duration::from_millis(WATCHED_FOR_MS as u64);
+                self.note(deriving.iter().cloned(), &spans(watched, CALL_SETTLED_AFTER), true);
+            }
         }
         self.backend.scatter(query, scope, task).await
     }
@@ -96,6 +111,9 @@ pub struct Read {
     pub source: Source,
     pub keys: KeySet,
     pub reach: Reach,
+    /// A write there calls for a revision, but an expiry freezes nothing, or a short retention of
+    /// spans would freeze every time.
+    pub is_only_watched: bool,
 }
 
 /// How far before and after one of its times a rule reads records.
@@ -158,7 +176,7 @@ pub struct Watch {
 }
 
 impl Watch {
-    pub fn note(&mut self, Read { source, keys, reach }: Read) {
+    pub fn note(&mut self, Read { source, keys, reach, .. }: Read) {
         let watched = self.signals.entry(source).or_default();
         watched.reach.widen(reach);
         if watched.keys.intersect(&keys) != keys {

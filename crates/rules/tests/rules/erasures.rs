@@ -437,3 +437,68 @@ async fn samples_outlast_the_input_that_a_subquery_read_at_its_steps() {
         assert!(before.len() >= 20 && total.starts_with(&before), "{input}: {total:?}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_window_that_reaches_past_the_retention_is_revised_while_nothing_has_expired() {
+    for is_of_tenant in [false, true] {
+        let cluster = Cluster::start(1).await;
+        let period = Duration::from_secs(3600);
+        if is_of_tenant {
+            let subject = Arc::default();
+            let expiry = Expiry { signal: Signal::Metrics, subject, period, until: Timestamp::MAX };
+            cluster.change_terms(|terms| terms.expiries.push(expiry));
+        } else {
+            cluster.faults.floor_ms.store(START_MS - period.as_millis() as i64, Relaxed);
+        }
+        send(&cluster, "a", -1).await;
+        let rules = json!([record("total", "sum(sum_over_time(raw[2h]))")]);
+        cluster.store("ns", &group("g", "2s", rules).to_string()).await;
+        cluster.wait(30).await;
+        send(&cluster, "b", -1).await;
+        cluster.wait(60).await;
+        let total = cluster.samples("total").await;
+        assert!(total.len() > 40 && total.iter().all(|sample| sample.1 == 2.0), "{total:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_deletion_spares_a_rule_although_its_first_look_ups_fail_and_many_others_read_it() {
+    let cluster = Cluster::start(1).await;
+    cluster.write_pods(3).await;
+    let readers = (0..250).map(|n| record(&format!("reader{n}"), &format!("count(up) + {n}")));
+    let rules = Vec::from_iter(readers.chain([record("apart", "count(up{pod=~'x.+'})")]));
+    cluster.store("ns", &group("g", "1h", rules.into()).to_string()).await;
+    cluster.faults.refused_samples.store(true, Relaxed);
+    let recover = async {
+        cluster.wait(8).await;
+        cluster.faults.refused_samples.store(false, Relaxed);
+    };
+    let deletion = deletion(&cluster, ("__name__", "up"));
+    let (readers, ()) = tokio::join!(cluster.readers_of(&deletion), recover);
+    assert!(!readers.names.contains("ns/g/apart"));
+    assert_eq!(readers.ids.unwrap().len(), 250);
+}
+
+/// The backup has the checkpoints, no recorded sample of pod b, and no input of pod c.
+#[tokio::test(start_paused = true)]
+async fn samples_that_a_backup_lacks_are_recorded_again_and_those_that_it_has_stay() {
+    let mut cluster = Cluster::start(1).await;
+    send(&cluster, "a", -1).await;
+    send(&cluster, "c", -1).await;
+    let rules = json!([record("copy", "raw"), record("of_b", "raw{pod='b'}")]);
+    cluster.store("ns", &group("g", "2s", rules).to_string()).await;
+    cluster.wait(60).await;
+    cluster.stop("a");
+    let of_c = cluster.samples("copy{pod='c'}").await;
+    send(&cluster, "b", -1).await;
+    let matchers = vec![Matcher::equal("__name__", "raw"), Matcher::equal("pod", "c")];
+    let subject = Arc::new(Subject { matchers, ..Subject::default() });
+    cluster.databases()[0].hide(Erasure { subject, time: TimeRange::ALL });
+    cluster.databases()[0].note_restore();
+    cluster.start_node("a");
+    cluster.wait(200).await;
+    assert_eq!(cluster.samples("copy{pod='c'}").await, of_c);
+    let of_a = cluster.samples("copy{pod='a'}").await;
+    assert_eq!(cluster.samples("copy{pod='b'}").await, of_a);
+    assert_eq!(cluster.samples("of_b").await, of_a);
+}

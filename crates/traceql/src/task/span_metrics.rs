@@ -5,12 +5,15 @@
 
 mod series;
 
-use std::collections::BTreeMap;
+use std::{cell::LazyCell, collections::BTreeMap};
 
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use serde::{Deserialize, Serialize};
 pub use series::{Derivation, SpanSeries};
-use treering_core::{Charge, Labels, Result, TimeRange, Timestamp, span_metrics::Settings};
+use treering_core::{
+    Charge, Labels, Result, TimeRange, Timestamp, nanos,
+    span_metrics::{CALL_SETTLED_AFTER, Settings},
+};
 use treering_engine::Shard;
 use treering_traces::{NAMED_MINUTES, SpanCounts, Steps, TraceId};
 
@@ -183,19 +186,38 @@ impl Sources {
         self.names.iter().position(|&source| !frame.value(source, frame.at(row)).is_nil())
     }
 
-    /// The call that is dated by this span, if any is.
-    fn call(&self, frame: &Frame, row: Row) -> Option<Counted> {
-        let (parent, children) =
-            frame.with_tree(frame.trace_of(row), |tree| (tree.parent(row), tree.child_count(row)));
-        let (client, server) =
-            match (parent.map(|parent| self.kind(frame, parent)), self.kind(frame, row)) {
-                (Some(CLIENT | PRODUCER), SERVER | CONSUMER) => (parent, Some(row)),
-                (None, SERVER) if frame.spans.parent_ids[row as usize] == 0 => (None, Some(row)),
-                (_, CLIENT) if children == 0 && self.peer(frame, row).is_some() => {
-                    (Some(row), None)
-                }
-                _ => return None,
-            };
+    /// The span whose call this one answers, if it does.
+    fn caller(&self, frame: &Frame, row: Row) -> Option<Row> {
+        if !matches!(self.kind(frame, row), SERVER | CONSUMER) {
+            return None;
+        }
+        let parent = frame.with_tree(frame.trace_of(row), |tree| tree.parent(row))?;
+        let is_in_time = |later: Row, dating: Row| {
+            let [later, dating] = [later, dating].map(|row| frame.spans.starts[row as usize]);
+            later <= dating.plus_nanos(nanos(CALL_SETTLED_AFTER))
+        };
+        let is_call = match self.kind(frame, parent) {
+            // Until it is answered, such a span dates a call of its own.
+            CLIENT if self.peer(frame, parent).is_some() => is_in_time(row, parent),
+            kind => matches!(kind, CLIENT | PRODUCER),
+        };
+        (is_call && is_in_time(parent, row)).then_some(parent)
+    }
+
+    /// The call that is dated by this span, if any is. `is_answered` tells the [`Self::caller`]s.
+    fn call(&self, frame: &Frame, row: Row, is_answered: impl Fn(Row) -> bool) -> Option<Counted> {
+        let has_children =
+            || frame.with_tree(frame.trace_of(row), |tree| tree.child_count(row) > 0);
+        let (client, server) = match (self.caller(frame, row), self.kind(frame, row)) {
+            (Some(caller), _) => (Some(caller), Some(row)),
+            (None, SERVER) if frame.spans.parent_ids[row as usize] == 0 => (None, Some(row)),
+            (None, CLIENT)
+                if self.peer(frame, row).is_some() && !(has_children() && is_answered(row)) =>
+            {
+                (Some(row), None)
+            }
+            _ => return None,
+        };
         Some(Counted::Call { client, server })
     }
 
@@ -340,6 +362,9 @@ impl Derive {
         let digest = move |frame: &Frame, rows: Vec<Row>| {
             let has_failed =
                 |row| matches!(frame.value(sources.status, frame.at(row)), Value::Status(ERROR));
+            let callers = LazyCell::new(|| {
+                HashSet::from_iter(frame.all_rows().filter_map(|row| sources.caller(frame, row)))
+            });
             let mut groups = HashMap::<_, (Counted, Cells)>::default();
             let counts =
                 frame.spans.counts.as_ref().map(|counts| cells_of(counts, &edges, &bounds_nanos));
@@ -362,7 +387,7 @@ impl Derive {
                 let counted = if family == Family::Spans {
                     Some(Counted::Span(row))
                 } else {
-                    sources.call(frame, row)
+                    sources.call(frame, row, |row| callers.contains(&row))
                 };
                 let (counted, timed) = match (counted, family) {
                     (None, _) => continue,

@@ -97,15 +97,14 @@ impl SpanMetrics {
         } else if !self.is_apart && windows.is_some() {
             self.refuse_clash(query, &selectors, time).await?;
         }
-        let sampling = match (Growth::of(task)?, treering_promql::edges_of(task)?) {
-            (Some(growth), _) => {
+        let sampling = match Growth::of(task)? {
+            Some(growth) => {
                 // Those edges cost spans to read, and Grafana's service graph has no use for them.
                 let stale_ms = (!self.is_apart).then_some(STALE_AFTER.as_millis() as i64);
                 Sampling::Growth { growth, stale_ms }
             }
-            (None, None) => Sampling::of_look_up(time),
-            (None, Some(samples)) if self.is_apart => Sampling::Totals(samples),
-            (None, Some(_)) => {
+            None if treering_promql::is_look_up(task)? => Sampling::of_look_up(time),
+            None => {
                 return Err(Error::Execution(
                     "span metrics are derived for each query, and have no running total: take \
                      their rate() or increase(), as in absent(rate(…[5m]))"
@@ -213,8 +212,6 @@ impl DerivedExemplars for SpanMetrics {
 enum Sampling {
     /// Without `stale_ms`, a series that has any span is there at every step.
     Growth { growth: Growth, stale_ms: Option<i64> },
-    /// Each sample's time, and the time up to which it counts from the first one's.
-    Totals(Vec<(i64, i64)>),
     /// One sample, if a span lies between the edges.
     Presence { millis: i64, edges: [Timestamp; 2] },
 }
@@ -241,9 +238,6 @@ impl Sampling {
                 let all = std::collections::BTreeSet::from_iter(starts.chain(growth.ends.times()));
                 all.into_iter().map(Timestamp::from_millis).collect()
             }
-            Self::Totals(samples) => {
-                samples.iter().map(|&(_, edge)| Timestamp::from_millis(edge)).collect()
-            }
             Self::Presence { edges, .. } => edges.into(),
         }
     }
@@ -263,11 +257,6 @@ impl Sampling {
                 };
                 growth.ends.times().filter_map(sample).collect()
             }
-            Self::Totals(samples) => samples
-                .iter()
-                .enumerate()
-                .map(|(edge, &(millis, _))| (millis, totals.between(0, edge)))
-                .collect(),
             Self::Presence { millis, .. } => vec![(*millis, 0.0)],
         }
     }

@@ -174,9 +174,21 @@ fn tenants_that_share_names_and_trace_ids_are_neither_mixed_nor_repeated() {
         ("", "count(total{original___tenant_id__!='east'})", "1"),
         ("", "count(pair{original___tenant_id__='east'})", "1"),
         ("", "count(info(up) and on (__tenant_id__, region) target_info)", "2"),
-        ("/span-metrics", "sum(traces_spanmetrics_calls_total{__tenant_id__='a'})", "3"),
-        ("/span-metrics", "sum(traces_spanmetrics_calls_total{__tenant_id__!='a'})", "5"),
-        ("/span-metrics", "count(sum by (__tenant_id__) (traces_spanmetrics_calls_total))", "2"),
+        (
+            "/span-metrics",
+            "sum(increase(traces_spanmetrics_calls_total{__tenant_id__='a'}[5m]))",
+            "3",
+        ),
+        (
+            "/span-metrics",
+            "sum(increase(traces_spanmetrics_calls_total{__tenant_id__!='a'}[5m]))",
+            "5",
+        ),
+        (
+            "/span-metrics",
+            "count(sum by (__tenant_id__) (rate(traces_spanmetrics_calls_total[5m])))",
+            "2",
+        ),
     ] {
         let reply = get(&format!("{prefix}/api/v1/query"), query);
         wrong

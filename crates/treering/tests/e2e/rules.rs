@@ -232,3 +232,33 @@ fn every_node_sees_a_change_of_rules_although_the_store_throttles_its_signal() {
     store_rule(cluster.url(0), "vector(1)");
     assert_eq!(listed()[0]["name"], "g");
 }
+
+#[test]
+fn no_node_ends_an_alert_while_one_gateway_turns_its_senders_away() {
+    let cluster = Cluster::start(2, &[]);
+    let url = cluster.url(0);
+    let limits = "limits: {ingestion_rate: 100}";
+    assert_eq!(deliver(HTTP.put(format!("{url}/admin/limits")).body(limits)).0, 204);
+    let write = |name: &str, samples: &[_]| {
+        deliver(remote_write(url, vec![series(&[("__name__", name)], samples)])).0
+    };
+    assert_eq!(write("flag", &[(now_millis() - 5000, 1.0)]), 204);
+    // So many names are shared between both nodes.
+    let rules =
+        Value::from_iter((0..20).map(|n| json!({"alert": format!("A{n}"), "expr": "flag == 1"})));
+    let group = json!({"name": "g", "interval": "1s", "rules": rules}).to_string();
+    assert_eq!(deliver(HTTP.post(format!("{url}/config/v1/rules/n")).body(group)).0, 202);
+    let firing = || get_json(url, "/api/v1/alerts", &[]).to_string().matches("firing").count();
+    eventually("all alerts", || (firing() == 20).then_some(()));
+
+    let lowered_at = now_millis() + 10_000;
+    assert_eq!(write("flag", &[(lowered_at, 0.0)]), 204);
+    let mut refusals = 0;
+    while now_millis() < lowered_at + 5000 {
+        let flood = Vec::from_iter((0..1000).map(|n| (now_millis() - n, 1.0)));
+        refusals += usize::from(write("flood", &flood) == 503);
+        std::thread::sleep(std::time::Duration::from_millis(200));
+    }
+    assert!(refusals > 0);
+    assert_eq!(firing(), 20);
+}

@@ -387,3 +387,82 @@ fn a_late_span_revises_each_time_by_the_settings_that_it_had() {
     }
     assert_eq!(promql(url, "quick", now_millis()), json!([]));
 }
+
+#[test]
+fn a_counter_that_would_start_with_its_query_is_refused() {
+    let (_cluster, url, _) = with_spans(&[], |end| vec![span("cart", 1, end)]);
+    for query in ["traces_spanmetrics_calls_total", "irate(traces_spanmetrics_calls_total[1h])"] {
+        assert!(error_of(&url, query).contains("no running total"), "{query}");
+    }
+}
+
+const SERVER: u8 = 2;
+const CLIENT: u8 = 3;
+const PRODUCER: u8 = 4;
+const CONSUMER: u8 = 5;
+
+/// The span at `depth` in a trace that is one chain, from 1 on.
+fn link(service: &str, (trace, depth): (u64, u64), kind: u8, millis: i64) -> Value {
+    let mut all = span(service, trace, millis);
+    let only = &mut all["scopeSpans"][0]["spans"][0];
+    only["spanId"] = format!("{depth:016x}").into();
+    only["parentSpanId"] = format!("{:016x}", depth - 1).into();
+    only["kind"] = kind.into();
+    all
+}
+
+#[test]
+fn a_client_calls_the_peer_that_it_names_unless_a_server_answers_it() {
+    let naming = |peer: &str, trace, millis| {
+        let mut all = link("shop", (trace, 1), CLIENT, millis);
+        all["scopeSpans"][0]["spans"][0]["attributes"] =
+            json!([{"key": "db.namespace", "value": {"stringValue": peer}}]);
+        all
+    };
+    let (_cluster, url, end) = with_spans(&[], |end| {
+        let start = end - 500_000;
+        vec![
+            naming("over-http", 1, start),
+            link("shop", (1, 2), CLIENT, start),
+            naming("answered", 2, start),
+            link("traced", (2, 2), SERVER, start + 180_000),
+            naming("answered-late", 3, start),
+            link("late", (3, 2), SERVER, start + 180_001),
+        ]
+    });
+    let calls = promql(&url, "increase(traces_service_graph_request_total[10m])", end);
+    let servers = calls.as_array().unwrap().iter().map(|call| call["metric"]["server"].as_str());
+    let servers = std::collections::BTreeSet::from_iter(servers.flatten());
+    assert_eq!(Vec::from_iter(servers), ["answered-late", "over-http", "traced"]);
+}
+
+#[test]
+fn a_late_span_revises_the_recorded_call_that_it_completes_whatever_its_own_time() {
+    let cluster = Cluster::start(1, &[]);
+    let url = cluster.url(0);
+    assert_eq!(store_limits(url, "limits: {span_metrics: {}}").0, 204);
+    let began = now_millis();
+    let send = |span| assert_eq!(deliver(otlp_spans(url, vec![span])).0, 200);
+    let expr = "sum(increase(traces_service_graph_request_total[10m])) or vector(0)";
+    let group =
+        json!({"name": "g", "interval": "1s", "rules": [{"record": "calls", "expr": expr}]});
+    send(link("worker", (1, 2), CONSUMER, began - 300_000));
+    send(link("worker", (2, 2), CONSUMER, began - 1000));
+    let request = HTTP.post(format!("{url}/config/v1/rules/ns")).body(group.to_string());
+    assert_eq!(deliver(request).0, 202);
+    let recorded_at = eventually("the first count", || {
+        let now = now_millis();
+        (only_value(&promql(url, "calls", now)) == 0.0).then_some(now)
+    });
+    // One message has waited for hours, and the other's producer has a fast clock.
+    for (trace, millis) in [(1, began - 5 * 3_600_000), (2, began + 100_000)] {
+        eventually("later times", || {
+            (only_value(&promql(url, "count_over_time(calls[1h])", now_millis())) > 4.0)
+                .then_some(())
+        });
+        send(link("shop", (trace, 1), PRODUCER, millis));
+        eventually("the revision", || {
+            (only_value(&promql(url, "calls", recorded_at)) == trace as f64).then_some(())
+        });
+    }
+}
