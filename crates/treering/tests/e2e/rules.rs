@@ -239,10 +239,9 @@ fn no_node_ends_an_alert_while_one_gateway_turns_its_senders_away() {
     let url = cluster.url(0);
     let limits = "limits: {ingestion_rate: 100}";
     assert_eq!(deliver(HTTP.put(format!("{url}/admin/limits")).body(limits)).0, 204);
-    let write = |name: &str, samples: &[_]| {
-        deliver(remote_write(url, vec![series(&[("__name__", name)], samples)])).0
-    };
-    assert_eq!(write("flag", &[(now_millis() - 5000, 1.0)]), 204);
+    let request =
+        |name: &str, samples: &[_]| remote_write(url, vec![series(&[("__name__", name)], samples)]);
+    assert_eq!(deliver(request("flag", &[(now_millis() - 5000, 1.0)])).0, 204);
     // So many names are shared between both nodes.
     let rules =
         Value::from_iter((0..20).map(|n| json!({"alert": format!("A{n}"), "expr": "flag == 1"})));
@@ -252,11 +251,11 @@ fn no_node_ends_an_alert_while_one_gateway_turns_its_senders_away() {
     eventually("all alerts", || (firing() == 20).then_some(()));
 
     let lowered_at = now_millis() + 10_000;
-    assert_eq!(write("flag", &[(lowered_at, 0.0)]), 204);
+    assert_eq!(deliver(request("flag", &[(lowered_at, 0.0)])).0, 204);
     let mut refusals = 0;
     while now_millis() < lowered_at + 5000 {
         let flood = Vec::from_iter((0..1000).map(|n| (now_millis() - n, 1.0)));
-        refusals += usize::from(write("flood", &flood) == 503);
+        refusals += usize::from(request("flood", &flood).send().unwrap().status() == 503);
         std::thread::sleep(std::time::Duration::from_millis(200));
     }
     assert!(refusals > 0);
