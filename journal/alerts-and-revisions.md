@@ -16,13 +16,14 @@ but the samples that one query read were of different sets. A group revises rule
 A checkpoint already told a successor the first time that needs a revision. It now also has the databases' revisions at its last look. The alert's evaluator asks those databases what has been written since,
 and so finds the times that the group has yet to notice, or is revising at this moment. It evaluates those, and all that read them, into the memory that alerts already use during an outage.
 
-Three things were not in the first plan.
+Four things were not in the first plan.
 
 - **It gives every sample, in its time's last millisecond.** With only the differences, the group's own next write would take the same place with newer input, for the older times alone, and the counter would fall again.
 - **Rules that read no other are asked at once.** A request can still arrive between their queries, as it can between two selectors of one query. So an alert begins, or ceases to fire, only if the stored samples say so too.
 - **Only news is checked.** An alert that is held through an outage differs from its rule's answer at each evaluation. Checking each of those would have added load just when there is too much.
+- **Thousands of groups may record one metric,** each for its service. Going by names and fixed labels, one service's alert would have evaluated them all. A rule whose every selector excludes the label's value that the alert asks for is left out (`recorder/feeding.rs`).
 
-**What is left.** A check that fails, or takes over 30 s, goes by the stored samples, since an alert that never fires is worse. Queries in templates, and dashboards, read stored samples.
+**What is left.** A check that fails, takes over 30 s or needs over 100 rules goes by the stored samples, since an alert that never fires is worse. Queries in templates, and dashboards, read stored samples.
 
 ## Senders that the cluster turns away
 

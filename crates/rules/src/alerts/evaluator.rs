@@ -555,7 +555,8 @@ impl Evaluator {
             Err(error) if self.is_worth_retrying(&error).await => Err(error),
             Err(error) => {
                 let tenant = &self.shared.name.tenant;
-                tracing::warn!(%tenant, rule = self.rule.name, %error, "an alert changes by samples that may be under revision");
+                tracing::debug!(%tenant, rule = self.rule.name, %error, "an alert changes unchecked");
+                counter!("treering_rule_recheck_failures_total").increment(1);
                 Ok(reading.found)
             }
         }

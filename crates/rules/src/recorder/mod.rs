@@ -9,6 +9,7 @@ mod backlog;
 mod checkpoint;
 mod doubt;
 mod evaluation;
+mod feeding;
 mod former;
 mod holes;
 mod neighbours;

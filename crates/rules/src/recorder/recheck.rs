@@ -6,26 +6,34 @@
 //! the databases what has been written since, and evaluates each time that the alert reads and that may
 //! be out of date. It stores nothing (`unstored`).
 
-use std::{ops::Range, sync::Arc};
+use std::{
+    ops::Range,
+    sync::{Arc, OnceLock},
+};
 
-use futures::future::join_all;
+use foldhash::HashSet;
+use futures::future::{join_all, try_join_all};
 use treering_core::{Error, Result, Signal, Tenant, TimeRange, Timestamp};
 use treering_eval::Grid;
 
 use super::{
     Checkpoint, REVISED_FOR_MS, WATCHED_FOR_MS,
     evaluation::{Basis, Evaluated, Evaluation},
+    feeding::{is_fed_by, is_fed_by_group},
     may_pass, needs_dividing,
     pass::RULES_AT_ONCE,
     readers::reader_ids,
     removals::Removals,
-    stand_in::{WorkedOut, is_read, last_checkpoint},
+    stand_in::{WorkedOut, last_checkpoint},
     succession::Predecessors,
     track::Track,
     versions::{Version, versions},
     watch::{Depth, Watch},
 };
-use crate::{Ruler, catalog::Stored, rule::Rule};
+use crate::{Ruler, catalog::Stored, group::GroupKey, rule::Rule};
+
+/// An alert on more recording rules than these would cost as much at each change as all of them do.
+const MAX_SOURCES: usize = 100;
 
 /// A group that records something which the alert reads, even through other rules.
 struct Producer {
@@ -50,8 +58,12 @@ struct Recheck {
     ruler: Arc<Ruler>,
     /// When the alert's last time was due.
     due_ms: i64,
+    /// The groups whose checkpoints have been sought.
+    asked: HashSet<GroupKey>,
     producers: Vec<Producer>,
     sources: Vec<Source>,
+    /// See [`Basis::confirmed`].
+    confirmed: Arc<OnceLock<u64>>,
     worked_out: WorkedOut,
 }
 
@@ -66,6 +78,8 @@ pub async fn recheck(
     let mut this = Recheck {
         ruler: ruler.clone(),
         due_ms,
+        asked: HashSet::default(),
+        confirmed: Arc::default(),
         producers: Vec::new(),
         sources: Vec::new(),
         worked_out: WorkedOut::new(ruler),
@@ -73,12 +87,26 @@ pub async fn recheck(
     this.find_sources(reader, tenant, from_ms).await?;
     this.look().await?;
     this.plan();
+    // The queries must see every write that the look has.
+    this.confirmed = Arc::default();
     while let batch = this.take_batch()
         && !batch.is_empty()
     {
         this.restate(batch).await?;
     }
     Ok(Some(this.worked_out).filter(|worked_out| !worked_out.is_empty()))
+}
+
+/// Whether the rule's own group would try again after such an error.
+fn is_passing(error: &Error) -> bool {
+    may_pass(error) || matches!(error, Error::Timeout(_))
+}
+
+fn check_count(sources: usize) -> Result<()> {
+    if sources > MAX_SOURCES {
+        return Err(Error::Limit(format!("it reads over {MAX_SOURCES} recording rules")));
+    }
+    Ok(())
 }
 
 impl Recheck {
@@ -124,19 +152,18 @@ impl Recheck {
         let groups = self.ruler.catalog.with_deleted(|stored| {
             let recent = stored.former.iter().filter(|former| from_ms < former.until_ms);
             let mut editions = recent.map(|former| &former.group).chain([&stored.group]);
-            tenants.contains(&stored.key.tenant) && editions.any(|group| is_read(group, rule))
+            tenants.contains(&stored.key.tenant)
+                && editions.any(|group| is_fed_by_group(rule, stored.key.language, group))
         });
-        for stored in groups {
-            if self.producers.iter().all(|producer| producer.stored.key != stored.key) {
-                self.producers.extend(Producer::find(&self.ruler, stored).await?);
-            }
-        }
-        let reads = rule.reads();
+        let groups = groups.into_iter().filter(|stored| self.asked.insert(stored.key.clone()));
+        let find = Vec::from_iter(groups.map(|stored| Producer::find(&self.ruler, stored)));
+        check_count(self.asked.len())?;
+        self.producers.extend(try_join_all(find).await?.into_iter().flatten());
         let is_input = |stored: &Stored, version: &Version| {
             tenants.contains(&stored.key.tenant)
                 && from_ms.max(version.span.start) < version.span.end
                 && version.span.start <= self.due_ms - version.offset_ms
-                && reads(&version.yields())
+                && is_fed_by(rule, version)
         };
         for (at, Producer { stored, checkpoint, unread, .. }) in
             self.producers.iter_mut().enumerate()
@@ -151,6 +178,7 @@ impl Recheck {
                 });
             }
         }
+        check_count(self.sources.len())?;
         let inputs = Vec::from_iter((0..self.sources.len()).filter(|&at| {
             let Source { producer, track, .. } = &self.sources[at];
             is_input(&self.producers[*producer].stored, &track.version)
@@ -177,7 +205,11 @@ impl Recheck {
                     track.note_reach(read.source.1, read.reach);
                     watch.note(read);
                 }
-                let series_count = revisions.map_or(0, |revisions| revisions.series_count);
+                let series_count = match revisions {
+                    Ok(revisions) => revisions.series_count,
+                    Err(error) if is_passing(&error) => return Err(error),
+                    Err(_) => 0,
+                };
                 track.note_answer(track.last_time(), series_count, None);
                 track.is_unrehearsed = false;
             }
@@ -269,7 +301,7 @@ impl Recheck {
                     self.worked_out.add(tenant, &track.version, &revisions)?;
                     track.note_answer(times, revisions.series_count, revisions.fault.as_ref());
                 }
-                Err(error) if may_pass(&error) || matches!(error, Error::Timeout(_)) => {
+                Err(error) if is_passing(&error) => {
                     return Err(error);
                 }
                 // Its group cannot revise that time either.
@@ -287,10 +319,9 @@ impl Recheck {
     ) -> impl Future<Output = Result<Evaluated>> + use<> {
         let Source { producer, track, .. } = &self.sources[at];
         let Producer { stored, watch, .. } = &self.producers[*producer];
-        // Each confirms the map anew, or it might miss a write that the look has seen.
         let unstored = self.worked_out.unstored.clone();
         let removals = restates.then(|| watch.removals.clone());
-        let basis = Basis { unstored, removals, restates, ..Basis::default() };
+        let basis = Basis { confirmed: self.confirmed.clone(), removals, unstored, restates };
         let mut evaluation = Evaluation::new(track, times, basis);
         let recorder = track.version.recorder;
         if restates && times.start == recorder.first_ms {

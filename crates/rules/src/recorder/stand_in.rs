@@ -13,6 +13,7 @@ use treering_eval::Grid;
 use super::{
     Checkpoint, LOOKBACK_MS,
     evaluation::{Basis, Evaluation},
+    feeding::{is_fed_by, is_fed_by_group},
     reconcile::Revisions,
     stream,
     track::Track,
@@ -23,9 +24,7 @@ use crate::{
     Ruler,
     alerts::reads_alerts,
     catalog::{Former, Stored},
-    group::Group,
     rule::Rule,
-    yields::Yield,
 };
 
 /// A recording rule that the reader depends on.
@@ -177,17 +176,18 @@ async fn find_sources(
         }
         let tenants = reader.tenants(&tenant);
         for stored in groups.iter().filter(|stored| tenants.contains(&stored.key.tenant)) {
+            let is_read = |group| is_fed_by_group(&reader, stored.key.language, group);
             let is_recent = |former: &&Former| outage_ms < former.until_ms + LOOKBACK_MS;
-            if stored.former.iter().filter(is_recent).any(|old| is_read(&old.group, &reader)) {
+            if stored.former.iter().filter(is_recent).any(|old| is_read(&old.group)) {
                 return Ok(None);
-            } else if !is_read(&stored.group, &reader) {
+            } else if !is_read(&stored.group) {
                 continue;
             }
             let Some(checkpoint) = last_checkpoint(ruler, stored).await? else {
                 return Ok(None);
             };
             for version in versions(stored, checkpoint.upgrade.from_ms) {
-                let is_input = version.is_current() && reader.reads()(&version.yields());
+                let is_input = version.is_current() && is_fed_by(&reader, &version);
                 if !is_input || !recorders.insert(version.recorder.id) {
                     continue;
                 }
@@ -201,14 +201,6 @@ async fn find_sources(
         }
     }
     Ok(Some(sources))
-}
-
-/// Whether a rule may select what one of a group's rules records.
-pub(super) fn is_read(group: &Group, reader: &Rule) -> bool {
-    let reads = reader.reads();
-    let mut records =
-        group.rules.iter().filter(|rule| !rule.record.is_empty() && reader.may_read(&rule.record));
-    records.any(|rule| reads(&Yield::of_record(group, rule)))
 }
 
 /// Gives `None` if the group's evaluator knew of a later edit than this node does.

@@ -41,6 +41,7 @@ const RECORDED_ELSEWHERE: &[(&str, &str)] = &[
     ("treering_rule_times_evaluated_total", "Times at which recording rules were evaluated, those of backfills and revisions included."),
     ("treering_rule_samples_revised_total", "Recorded samples that were changed or withdrawn."),
     ("treering_rule_rechecks_total", "Changes of alerts for which recorded samples were worked out anew."),
+    ("treering_rule_recheck_failures_total", "Changes of alerts that went by stored samples, since those could not be worked out."),
     ("treering_rule_samples_dropped_total", "Samples of rules that were given up while writes failed."),
     ("treering_alerts_sent_total", "Alerts that an Alertmanager took, resends included."),
     ("treering_alerts_queued", "Alerts that wait for an Alertmanager."),
