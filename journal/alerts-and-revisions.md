@@ -52,4 +52,13 @@ The price is that a tenant which is refused once a minute, after a longer spell,
 
 Its first version found only the refusals. Its thresholds were too far from the true ratio, and its rates looked back over one level of the pace, within which a revision is whole.
 
-COST
+## Cost
+
+The time from an evaluation's due time until the Alertmanager heard of the alert. One node of a test build on a busy machine, the store at 20 to 200 ms, `sum by (job) (rate(x[1m]))` recorded in the alert's group, 6 or 7 changes each:
+
+| Series of `x` | Before, median and range | After |
+| --- | --- | --- |
+| 10 | 1.3 s (1.0 to 1.6) | 2.1 s (1.7 to 2.5) |
+| 20,000 | 1.4 s (1.0 to 1.9) | 2.0 s (1.6 to 2.5) |
+
+It does not grow with the input here, so it is presumably the five steps that each confirm the map. Each rule is evaluated twice, first only to learn what it reads. An alert that does not change, or reads no recorded series, makes no query more.

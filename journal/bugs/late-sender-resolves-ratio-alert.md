@@ -10,4 +10,4 @@
 
 **Test.** `late_senders::alerts_go_as_with_all_records_in_time`, which failed before.
 
-**Cost.** Some queries for each change of an alert on recorded series. The entry above has the figures.
+**Cost.** A change of an alert on recorded series takes some queries more, and came 0.6 to 0.8 s later with the store at 20 to 200 ms.

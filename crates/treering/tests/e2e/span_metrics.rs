@@ -355,6 +355,14 @@ fn rules_read_span_metrics_and_a_late_span_revises_what_they_recorded() {
     });
 }
 
+/// The time of a recorded sample. The node dates it, by a clock that may lag the test's.
+fn await_sample(url: &str, metric: &str) -> i64 {
+    eventually("a recorded sample", || {
+        let seconds = only_value(&promql(url, &format!("timestamp({metric})"), now_millis()));
+        (seconds > 0.0).then_some((seconds * 1000.0).round() as i64)
+    })
+}
+
 /// The bound of the rule goes with the first edit, and all span metrics with the second.
 #[test]
 fn a_late_span_revises_each_time_by_the_settings_that_it_had() {
@@ -373,10 +381,8 @@ fn a_late_span_revises_each_time_by_the_settings_that_it_had() {
           - {record: quick, expr: 'sum(increase(traces_spanmetrics_latency_bucket{le="0.3"}[1h]))'}
     "#;
     assert_eq!(deliver(HTTP.post(format!("{url}/config/v1/rules/ns")).body(group)).0, 202);
-    let recorded_at = eventually("the first count", || {
-        let now = now_millis();
-        (only_value(&promql(url, "quick", now)) == 1.0).then_some(now)
-    });
+    let recorded_at = await_sample(url, "quick");
+    assert_eq!(only_value(&promql(url, "quick", recorded_at)), 1.0);
     let other_buckets = "limits: {span_metrics: {histogram_buckets: [0.25]}}";
     for (spans, limits) in [(2, other_buckets), (3, "limits: {}")] {
         assert_eq!(store_limits(url, limits).0, 204);
@@ -450,10 +456,8 @@ fn a_late_span_revises_the_recorded_call_that_it_completes_whatever_its_own_time
     send(link("worker", (2, 2), CONSUMER, began - 1000));
     let request = HTTP.post(format!("{url}/config/v1/rules/ns")).body(group.to_string());
     assert_eq!(deliver(request).0, 202);
-    let recorded_at = eventually("the first count", || {
-        let now = now_millis();
-        (only_value(&promql(url, "calls", now)) == 0.0).then_some(now)
-    });
+    let recorded_at = await_sample(url, "calls");
+    assert_eq!(promql(url, "calls", recorded_at)[0]["value"][1], "0");
     // One message has waited for hours, and the other's producer has a fast clock.
     for (trace, millis) in [(1, began - 5 * 3_600_000), (2, began + 100_000)] {
         eventually("later times", || {
