@@ -24,7 +24,7 @@ pub use inspect::{
     MayHave, labels_given, may_select, metrics_read, selector, selectors, subquery_steps_ms,
     uncompiled_selector,
 };
-pub use replica_list::hide as hide_replica_lists;
+pub use replica_list::{hide as hide_replica_lists, with_replicas_apart};
 pub use scan::{
     Dependence, Growth, asked_by, copies_samples, is_look_up, lists_metrics, scan_task,
     with_matchers, work,

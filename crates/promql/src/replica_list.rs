@@ -3,14 +3,17 @@
 //! A selector that names a replica gets the list from the shards. It stays within the query, since
 //! only the list makes a pair of what a rule records from both replicas.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use itertools::Itertools;
-use treering_core::{Labels, Matcher};
+use treering_core::{Labels, MatchOp, Matcher, Result};
 use treering_eval::Grouping;
-use treering_metrics::REPLICA_LIST_LABEL;
+use treering_metrics::{REPLICA_LABEL, REPLICA_LIST_LABEL};
 
-use crate::values::Series;
+use crate::{
+    syntax::{Edges, Selector, Shift},
+    values::Series,
+};
 
 /// The names that a series lists, if it has a list.
 fn listed(labels: &Labels) -> Option<impl Iterator<Item = &str>> {
@@ -22,20 +25,41 @@ fn unlisted(labels: &Labels) -> Labels {
     labels.retain(|name| name != REPLICA_LIST_LABEL)
 }
 
-/// What to match the two sides of an operator by, if lists would keep partners apart. That is so
-/// where only one side has lists, or none of the labels that they name are compared.
-pub fn ignoring_lists(grouping: &Grouping, sides: [&[Series]; 2]) -> Option<Grouping> {
+/// Keeps lists from parting series that belong together by the labels that were sent.
+///
+/// If none of the labels that the lists name is compared, this returns a grouping that ignores them.
+/// Otherwise each series that has lost its list, as it does under `by`, takes that of its partners.
+pub fn reconcile<const SIDES: usize>(
+    grouping: &Grouping,
+    sides: [&mut [Series]; SIDES],
+) -> Option<Grouping> {
     let Grouping::Without(ignored) = grouping else { return None };
-    let is_compared = |Series { labels, .. }: &Series| {
+    let all = || sides.iter().flat_map(|side| side.iter()).map(|series| &series.labels);
+    let is_compared = |labels: &Labels| {
         Some(listed(labels)?.any(|name| grouping.keeps(name) && labels.get(name).is_some()))
     };
-    let [left, right] = sides.map(|side| side.iter().filter_map(is_compared).max());
-    let is_needed = !left.max(right)? || left.min(right).is_none();
+    let is_any_compared = all().filter_map(is_compared).max()?;
     // Series from before and after a change of `--replica-labels` overlap for the lookback.
-    let has_twins =
-        |side: &[Series]| !side.iter().map(|series| unlisted(&series.labels)).all_unique();
-    (is_needed && !sides.into_iter().any(has_twins))
-        .then(|| Grouping::Without([&ignored[..], &[REPLICA_LIST_LABEL.into()]].concat()))
+    let twins =
+        sides.iter().flat_map(|side| side.iter().map(|it| unlisted(&it.labels)).duplicates());
+    let groups_of_twins: HashSet<_> = twins.map(|labels| grouping.apply(&labels)).collect();
+    if !is_any_compared {
+        let wider = [&ignored[..], &[REPLICA_LIST_LABEL.into()]].concat();
+        return groups_of_twins.is_empty().then_some(Grouping::Without(wider));
+    }
+    let list_by_group = |labels: &Labels| {
+        Some((grouping.apply(&unlisted(labels)), labels.get(REPLICA_LIST_LABEL)?.to_owned()))
+    };
+    let mut lists: HashMap<_, _> = all().filter_map(list_by_group).collect();
+    lists.retain(|group, _| !groups_of_twins.contains(group));
+    for Series { labels, .. } in sides.into_iter().flatten() {
+        if listed(labels).is_none()
+            && let Some(list) = lists.get(&grouping.apply(labels))
+        {
+            *labels = Labels::from_pairs(labels.iter().chain([(REPLICA_LIST_LABEL, &**list)]));
+        }
+    }
+    None
 }
 
 /// Whether an aggregation's results lie in groups that only a list tells apart.
@@ -67,4 +91,11 @@ pub fn hide<T>(all: &mut [T], labels: impl Fn(&mut T) -> &mut Labels) {
             series_labels.clone_from(shown);
         }
     }
+}
+
+/// A selector that takes the same stored series as this one, and shows each replica by itself.
+pub fn with_replicas_apart(mut matchers: Vec<Matcher>) -> Result<String> {
+    matchers.push(Matcher::new(REPLICA_LABEL, MatchOp::Regex, ".*")?);
+    let shift = Shift::default();
+    Ok(Selector { named: false, matchers, range: None, shift, edges: Edges::Plain }.to_string())
 }

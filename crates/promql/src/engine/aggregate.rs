@@ -53,12 +53,10 @@ impl Engine<'_> {
         }
         let all = group(flow).await?;
         if replica_list::splits_groups(grouping, &all) {
-            let members = self.vector(input, input_frame).await?;
-            if let Some(wider) = replica_list::ignoring_lists(grouping, [&members, &members]) {
-                return self
-                    .group(reduction, &wider, arguments, Flow::Vector(members), frame)
-                    .await;
-            }
+            let mut members = self.vector(input, input_frame).await?;
+            let wider = replica_list::reconcile(grouping, [&mut members]);
+            let grouping = wider.as_ref().unwrap_or(grouping);
+            return self.group(reduction, grouping, arguments, Flow::Vector(members), frame).await;
         }
         if frame.reads_names || !is_split_by_dropped_names(&all, grouping) {
             return Ok(all);

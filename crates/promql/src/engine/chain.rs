@@ -8,7 +8,7 @@ use super::{Engine, Flow, Frame};
 use crate::{
     notes::Notes,
     operator::Operation,
-    replica_list::ignoring_lists,
+    replica_list,
     scan::{Reduce, Step},
     syntax::{Expr, Kind, Link, Operator, Position, Reduction, Type},
     values::{Series, drop_names},
@@ -82,7 +82,7 @@ impl Engine<'_> {
         let operation = Operation { operator: link.operator, return_bool: link.return_bool };
         match (left, right) {
             (Flow::Vector(mut left), Flow::Vector(mut right)) => {
-                let wider = ignoring_lists(&link.matching.labels, [&left, &right])
+                let wider = replica_list::reconcile(&link.matching.labels, [&mut left, &mut right])
                     .map(|labels| Box::new(Matching { labels, ..link.matching.clone() }));
                 let matching = wider.as_deref().unwrap_or(&link.matching);
                 let joined = match link.operator {

@@ -234,6 +234,25 @@ fn a_dry_run_takes_as_many_trace_ids_as_the_deletion() {
 }
 
 #[test]
+fn a_dry_run_counts_the_samples_of_every_replica() {
+    let cluster = Cluster::start(1, &[]);
+    let team = shop(&cluster);
+    let replica = |(label, name), ago_ms: i64| {
+        let samples = [45_000, 30_000, 15_000].map(|age_ms| (team.now - age_ms - ago_ms, 1.0));
+        series(&[("__name__", "price"), ("shop.item", label), (label, name)], &samples)
+    };
+    let pairs = ["__replica__", "prometheus_replica"]
+        .map(|label| [replica((label, "a"), 0), replica((label, "b"), 7000)]);
+    assert_eq!(team.send(remote_write(team.url, pairs.concat())).0, 204);
+    for (selector, samples) in
+        [("price", 12), (r#"{"shop.item"="__replica__"}"#, 6), ("price{__replica__='a'}", 3)]
+    {
+        let reply = team.post(SERIES, &[("match[]", selector), ("dry_run", "true")]);
+        assert_eq!(reply, (200, json!([{"match": selector, "samples": samples}]).to_string()));
+    }
+}
+
+#[test]
 fn deleted_samples_stay_hidden_from_a_selector_that_is_asked_for_all_the_time() {
     // It only shortens the wait for `processed`.
     let cluster = Cluster::start(1, &[("TREERING_QUERY_TIMEOUT", "5s")]);

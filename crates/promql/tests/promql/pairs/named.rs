@@ -46,6 +46,11 @@ async fn joins_and_sums_go_by_the_labels_that_were_sent() {
             ("sum(sum without (prometheus_replica) (EACH) * up)", 3.0),
             ("count(EACH / ignoring(cluster) group_left sum by (prometheus_replica) (EACH))", 3.0),
             ("count(EACH + EACH)", 3.0),
+            // One side has series with a list and without.
+            (
+                "count((up{prometheus_replica='a'} or sum by (cluster, prometheus_replica) (EACH)) / EACH)",
+                3.0,
+            ),
         ] {
             let text = text.replace("EACH", "up{prometheus_replica=~'.*'}");
             assert_eq!(ask(&local, &text, Timing::instant(0)).await, [(0, expected)], "{text}");
@@ -94,6 +99,7 @@ async fn named_replicas_share_a_group_with_a_server_that_has_no_twin() {
             ("count(quantile WITHOUT (0.5, EACH))", 1.0),
             ("count_values WITHOUT ('value', EACH)", 3.0),
             ("count(topk WITHOUT (1, EACH))", 1.0),
+            ("count(sum without (cluster) (EACH or sum by (prometheus_replica) (EACH)))", 3.0),
         ] {
             let text = text.replace("WITHOUT", "without (prometheus_replica, cluster)");
             let text = text.replace("EACH", "up{prometheus_replica=~'.*'}");

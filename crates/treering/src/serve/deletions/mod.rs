@@ -164,7 +164,9 @@ async fn series(
     let (window, last_ms) = window_of(time);
     let mut counts = Vec::new();
     for text in texts {
-        let count = format!("sum(count_over_time({text}\n{window}))");
+        // A query shows one replica of a pair, and a deletion takes all.
+        let selector = treering_promql::with_replicas_apart(parse(text)?)?;
+        let count = format!("sum(count_over_time({selector}{window}))");
         let answer =
             treering_promql::evaluate(&*api.backend, &query, &count, Timing::instant(last_ms))
                 .await?;
