@@ -26,8 +26,8 @@ impl Dependence {
                 (scan.source.matchers.clone(), scan.source.time(), margins)
             }
             Task::Samples(matchers, extent) => (matchers, extent.time(), (0, 0)),
-            Task::Raw(matchers, extent, _) => {
-                let needs = replicas::needs_to_merge();
+            Task::Raw(matchers, extent, kind) => {
+                let needs = replicas::needs_to_merge(kind);
                 (matchers, extent.time(), (needs.history_ms, needs.lookahead_ms))
             }
             Task::Series(_) | Task::Labels(..) | Task::Cardinality(_) | Task::Parquet(_) => {

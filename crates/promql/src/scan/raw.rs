@@ -47,7 +47,7 @@ pub async fn read(
     kind: RawKind,
 ) -> Result<Vec<RawSeries>> {
     let mut parts =
-        metrics::select(shard, matchers, extent.time(), replicas::needs_to_merge()).await?;
+        metrics::select(shard, matchers, extent.time(), replicas::needs_to_merge(kind)).await?;
     let millis = extent.ends.start - extent.width + 1..=extent.ends.start;
     let mut all = Vec::new();
     while let Some(part) = parts.try_next().await? {

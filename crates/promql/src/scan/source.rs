@@ -26,7 +26,7 @@ pub struct Source {
 pub enum Read {
     /// Each window's newest sample, unless that is a stale marker.
     Latest(Extent),
-    /// The latest sample, but an HA pair's does not step back at a switch of replica.
+    /// The latest sample, under a subquery that takes a fall for a restart. An HA pair's is of one fixed series.
     Counter(Extent),
     /// The time of the newest sample.
     LatestTime(Extent),
@@ -151,6 +151,15 @@ impl Source {
     }
 }
 
+/// The hint of a counter's histogram, given whether it falls from the one before. Totals alone may not show that.
+pub fn hint_of_step(falls: bool, totals_only: bool) -> Hint {
+    match (falls, totals_only) {
+        (false, _) => Hint::NotReset,
+        (true, true) => Hint::Reset,
+        (true, false) => Hint::Unknown,
+    }
+}
+
 /// Room for one series' samples, kept from one series to the next.
 #[derive(Default)]
 pub struct Buffer {
@@ -173,12 +182,8 @@ impl Buffer {
             // As in Prometheus, resets are found by comparing values, whatever the sender said.
             // Finding them once here saves each window the comparison.
             if histogram.hint != Hint::Gauge {
-                histogram.hint = Hint::Unknown;
-                histogram.hint = match before.map(|before| histogram.is_reset_since(&before)) {
-                    None | Some(false) => Hint::NotReset,
-                    Some(true) if totals_only => Hint::Reset,
-                    Some(true) => Hint::Unknown,
-                };
+                let falls = before.is_some_and(|before| histogram.falls_from(&before));
+                histogram.hint = hint_of_step(falls, totals_only);
             }
             let histogram = Arc::new(histogram);
             self.histogram_times.push(time);

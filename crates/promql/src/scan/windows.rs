@@ -22,7 +22,7 @@ const WINDOW_POINTS: usize = 4;
 const MAX_UNPACED_STEPS: usize = 64;
 const COUNTER_SUFFIXES: [&str; 4] = ["_total", "_sum", "_count", "_bucket"];
 
-pub fn is_named_like_a_counter(metric: &str) -> bool {
+fn is_named_like_a_counter(metric: &str) -> bool {
     COUNTER_SUFFIXES.iter().any(|suffix| metric.ends_with(suffix))
 }
 

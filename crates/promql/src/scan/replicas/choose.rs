@@ -9,8 +9,6 @@ use itertools::Itertools;
 use treering_eval::Grid;
 use treering_metrics::{Series, is_stale};
 
-use super::order::MAX_SKEW_MS;
-
 /// The longest that one replica is waited for while another has samples.
 pub const MAX_HOLE_MS: i64 = 60_000;
 /// How far ahead a replica's next scrape is looked for. A slower one has left PromQL's lookback by then.
@@ -26,6 +24,14 @@ pub fn with_jitter(interval_ms: i64) -> i64 {
 /// Whether a window's edge is so near to a sample that `rate` extrapolates all the way to it.
 pub fn is_reached(distance_ms: i64, interval_ms: i64) -> bool {
     distance_ms < interval_ms + interval_ms / 10
+}
+
+/// How near to a sample another replica's is the same scrape again.
+///
+/// It is just under half an interval, so that jitter cannot rule out both samples in the hole of one scrape.
+/// Slow scrapes get less, since that would leave a hole of over [`MAX_HOLE_MS`].
+fn same_scrape_ms(interval_ms: i64) -> i64 {
+    (MAX_HOLE_MS - with_jitter(interval_ms)).clamp(interval_ms / 8, interval_ms * 9 / 20)
 }
 
 /// When one replica had samples.
@@ -107,21 +113,19 @@ impl<'a> Timeline<'a> {
         &self,
         [before, after]: [Option<i64>; 2],
         (start, end): (i64, i64),
-        (interval_ms, is_counter): (i64, bool),
+        interval_ms: i64,
     ) -> impl Iterator<Item = (i64, i64)> {
         let from = before.unwrap_or(start);
         let to = after.unwrap_or(end);
         let longest_ms = with_jitter(interval_ms);
-        let hole_ms = longest_ms.max(MAX_HOLE_MS);
-        let near_ms = (longest_ms - interval_ms) / 2;
-        let cuts_rate =
-            is_counter && before.and(after).is_none() && !is_reached(to - from, interval_ms);
-        let is_hole = to - from > hole_ms || before.or(after).is_none() || cuts_rate;
-        // A sample that is this near to one that is read is the same scrape again.
-        let first = before.map(|read_ms| read_ms + near_ms);
-        let last = after.map(|read_ms| read_ms - near_ms - 1);
-        let within = between(&self.values, first.unwrap_or(start), last.unwrap_or(end));
-        // So is one that merely saw the series end or begin at another point of the same interval.
+        let near_ms = same_scrape_ms(interval_ms);
+        let is_hole = match (before, after) {
+            (Some(_), Some(_)) => to - from > longest_ms,
+            (None, None) => true,
+            _ => !is_reached(to - from, interval_ms),
+        };
+        let within = if is_hole { between(&self.values, from, to) } else { 0..0 };
+        // A replica adds nothing that merely saw the series end or begin at another point of the same interval.
         let adds = move |&(first_ms, last_ms): &(i64, i64)| {
             let only_ends =
                 before.is_some() && last_ms - from < interval_ms && to - last_ms > longest_ms;
@@ -129,7 +133,12 @@ impl<'a> Timeline<'a> {
                 after.is_some() && to - first_ms < interval_ms && first_ms - from > longest_ms;
             !only_ends && !only_begins
         };
-        self.runs(if is_hole { within } else { 0..0 }, hole_ms).filter(adds)
+        let free_start = before.map_or(start, |read_ms| read_ms + near_ms);
+        let free_end = after.map_or(end, |read_ms| read_ms - near_ms - 1);
+        self.runs(within, longest_ms).filter(adds).filter_map(move |(first_ms, last_ms)| {
+            let kept = between(&self.values, free_start.max(first_ms - 1), free_end.min(last_ms));
+            Some((*self.values[kept.clone()].first()?, self.values[kept.end - 1]))
+        })
     }
 }
 
@@ -147,7 +156,20 @@ fn around(times: &[i64], start: i64, end: i64) -> (Option<i64>, Option<i64>) {
 
 impl<'a> Timelines<'a> {
     pub fn of(series: &Series<'a>) -> Self {
-        let mut all = Vec::from_iter(series.replicas().map(|replica| Timeline::of(&replica)));
+        Self::new(series.replicas().map(|replica| Timeline::of(&replica)).collect())
+    }
+
+    /// The values in a window, if each replica's were dated earlier by how far its clock is ahead.
+    pub fn redated(&self, (start, end): (i64, i64), ahead_ms: &[i64]) -> Timelines<'static> {
+        let redate = |(timeline, &ahead_ms): (&Timeline<'_>, &i64)| {
+            let within = between(&timeline.values, start + ahead_ms, end + ahead_ms);
+            let values = timeline.values[within].iter().map(|time| time - ahead_ms).collect();
+            Timeline { values, markers: Vec::new(), pauses: Vec::new() }
+        };
+        Timelines::new(self.all.iter().zip_eq(ahead_ms).map(redate).collect())
+    }
+
+    fn new(mut all: Vec<Timeline<'a>>) -> Self {
         let shortest_ms = all.iter().flat_map(Timeline::steps_ms).min().unwrap_or_default();
         for timeline in &mut all {
             timeline.pauses =
@@ -173,9 +195,8 @@ impl<'a> Timelines<'a> {
     /// The samples that a range selector reads after `start`, up to and including `end`.
     ///
     /// They are those of the first replica that missed no scrape. If each missed one, they are those
-    /// of the fullest, with its holes of over a minute filled from the others. A counter's shorter
-    /// holes are filled at the edges, where they would lower its rate.
-    pub fn window(&self, (start, end): (i64, i64), is_counter: bool, out: &mut Vec<Run>) {
+    /// of the fullest, with its holes filled from the others.
+    pub fn window(&self, (start, end): (i64, i64), out: &mut Vec<Run>) {
         out.clear();
         let present =
             self.all.iter().map(|timeline| between(&timeline.values, start, end)).enumerate();
@@ -199,11 +220,7 @@ impl<'a> Timelines<'a> {
             for at in 0..=known {
                 let before = at.checked_sub(1).map(|at| out[at].last_ms);
                 let after = out[..known].get(at).map(|run| run.first_ms);
-                let runs = self.all[replica].fill(
-                    [before, after],
-                    (start, end),
-                    (interval_ms, is_counter),
-                );
+                let runs = self.all[replica].fill([before, after], (start, end), interval_ms);
                 out.extend(runs.map(|(first_ms, last_ms)| Run { replica, first_ms, last_ms }));
             }
             out.sort_by_key(|run| run.first_ms);
@@ -238,22 +255,8 @@ impl<'a> Timelines<'a> {
                 next_marker_ms.is_none_or(|marker_ms| next < marker_ms)
                     && (next <= end + MAX_HOLE_MS || is_next_scrape(latest, next))
             };
-            // Two endings are one if only the scrapes' phases part them, or if the clocks could and
-            // no replica has the series again, as it would after a failed scrape.
-            let is_same_ending = |marker_ms: i64| {
-                let is_gone = |other: &Timeline<'_>| {
-                    let since_ms = ending(other).unwrap_or(marker_ms);
-                    between(&other.values, since_ms, ended_ms + LOOKAHEAD_MS).is_empty()
-                };
-                marker_ms <= ended_ms + MAX_HOLE_MS
-                    || marker_ms <= ended_ms + MAX_HOLE_MS + MAX_SKEW_MS
-                        && self
-                            .all
-                            .iter()
-                            .filter(|other| ending(other).is_some())
-                            .chain([replica])
-                            .all(is_gone)
-            };
+            // Two endings are one if only the scrapes' phases part them.
+            let is_same_ending = |marker_ms: i64| marker_ms <= ended_ms + MAX_HOLE_MS;
             ending(replica).is_none()
                 && !next_marker_ms.is_some_and(is_same_ending)
                 && latest_ms.is_some_and(|latest| {
@@ -275,45 +278,11 @@ impl<'a> Timelines<'a> {
     }
 
     /// The shortest of the replicas' intervals after `start`, up to and including `end`.
-    fn interval_ms(&self, start: i64, end: i64) -> Option<i64> {
+    pub fn interval_ms(&self, start: i64, end: i64) -> Option<i64> {
         self.all
             .iter()
             .filter_map(|timeline| timeline.interval_ms(&between(&timeline.values, start, end)))
             .min()
-    }
-
-    /// The last sample of each other replica that [`Self::instant`] chose within `reach_ms` before
-    /// `chosen`. It looks only at samples after `start`.
-    pub fn shown_before(
-        &self,
-        chosen: Pick,
-        reach_ms: i64,
-        (start, lookback_ms): (i64, i64),
-    ) -> Vec<Pick> {
-        let since_ms = start.max(chosen.1 - reach_ms);
-        // A replica later in the order is left only as it ends, or as an earlier one begins or resumes.
-        let returns = self.all.iter().flat_map(|timeline| {
-            let within = between(&timeline.values, since_ms, chosen.1);
-            let runs =
-                timeline.runs(within.start.saturating_sub(1)..within.end, 0).map(|run| run.0);
-            let slow = if self.shortest_ms > MAX_HOLE_MS { &timeline.values[within] } else { &[] };
-            runs.chain(slow.iter().copied())
-                .map(|time| time - 1)
-                .filter(move |&time| time >= since_ms)
-        });
-        let returns = returns.chain(self.markers(since_ms, chosen.1).map(|time| time - 1));
-        let picks =
-            returns.filter_map(|at| Some((self.instant(start.max(at - lookback_ms), at)?.0, at)));
-        let shown = picks.chain([chosen]).flat_map(|(last, at)| {
-            let others = (0..=last).filter(|&replica| replica != chosen.0);
-            others.filter_map(move |replica| {
-                Some((replica, around(&self.all[replica].values, since_ms, at).0?))
-            })
-        });
-        let mut shown = Vec::from_iter(shown);
-        shown.sort_unstable_by_key(|&pick| Reverse(pick));
-        shown.dedup_by_key(|pick| pick.0);
-        shown
     }
 
     /// The samples after `start`, up to and including `end`, that stand for a scrape which no
@@ -346,7 +315,7 @@ impl<'a> Timelines<'a> {
             let after =
                 near.enumerate().filter_map(|(replica, neighbours)| Some((replica, neighbours.1?)));
             let after = after.filter(|pick| pick.1 <= to).min_by_key(|pick| pick.1);
-            let near_ms = (with_jitter(interval_ms) - interval_ms) / 2;
+            let near_ms = same_scrape_ms(interval_ms);
             let is_missed = match (before, after) {
                 (Some(before), Some((_, after))) => {
                     let values = &self.all[replica].values;
@@ -377,15 +346,17 @@ impl<'a> Timelines<'a> {
             .copied()
     }
 
-    /// The times of all replicas' values that follow a stale marker, in the same range.
-    pub fn after_markers(&self, start: i64, end: i64) -> impl Iterator<Item = i64> {
-        let each = self.all.iter().map(move |timeline| {
+    /// All replicas' values that follow a stale marker, in the same range.
+    pub fn after_markers(&self, start: i64, end: i64) -> impl Iterator<Item = Pick> {
+        let each = self.all.iter().enumerate().map(move |(replica, timeline)| {
             let markers = &timeline.markers[between(&timeline.markers, start - LOOKAHEAD_MS, end)];
-            markers.iter().filter_map(|&ms| {
-                around(&timeline.values, ms, ms).1.filter(|&value_ms| value_ms <= ms + LOOKAHEAD_MS)
+            markers.iter().filter_map(move |&marker_ms| {
+                let value_ms = around(&timeline.values, marker_ms, marker_ms).1?;
+                (value_ms <= marker_ms + LOOKAHEAD_MS).then_some((replica, value_ms))
             })
         });
-        each.kmerge().filter(move |&time| start < time && time <= end)
+        each.kmerge_by(|a: &Pick, b: &Pick| a.1 < b.1)
+            .filter(move |pick| start < pick.1 && pick.1 <= end)
     }
 
     /// Whether a replica's latest sample is over a minute old, and its next scrape is late.

@@ -1,146 +1,128 @@
-//! Keeps a counter from stepping back where a window or an instant selector switches replicas.
+//! Judges a counter's step from one replica's reading to another's.
+//!
+//! Only a function that takes a fall for a restart asks this. No name or shape makes a series a counter.
 
 use std::collections::HashMap;
 
 use super::{
-    choose::{Pick, Run, Timelines},
-    order::{CONTEXT_MS, MAX_SKEW_MS, Readings, falls, size},
-    skew,
+    choose::{LOOKAHEAD_MS, Pick, Timelines},
+    skew::{self, MAX_SKEW_MS, Reading},
 };
+use crate::{functions::Samples, values::Value};
 
-/// Bounds the work for a series whose replicas take turns at every scrape.
-const MAX_SWITCHES_TRACED: usize = 8;
+/// How long before a switch the readings lie that judge it. They end [`LOOKAHEAD_MS`] after it.
+const NEAR_EVIDENCE_MS: i64 = 2 * MAX_SKEW_MS;
+/// The same where those prove no skew, as after an outage. The nearer go first, since a clock can be set.
+pub const FAR_EVIDENCE_MS: i64 = 6 * MAX_SKEW_MS;
+/// Evidence begins and ends at multiples of this, so that switches which are close share one measurement.
+const EVIDENCE_GRID_MS: i64 = 20_000;
 
-/// What [`catch_up`] gave, by its arguments. Most windows that have a switch see all that decides it.
-#[derive(Default)]
-pub struct Switches(HashMap<(usize, Pick, [i64; 2]), (i64, i64)>);
-
-impl Switches {
-    fn catch_up(&mut self, readings: Readings<'_>, replica: usize, other: Pick) -> (i64, i64) {
-        let reach_ms = MAX_SKEW_MS + CONTEXT_MS;
-        let near = readings.between(other.1 - reach_ms, other.1 + reach_ms);
-        let known = self.0.entry((replica, other, [near.start, near.end]));
-        *known.or_insert_with(|| catch_up(near, replica, other))
-    }
+/// Each replica's readings of one counter. A histogram is read as its count.
+pub struct Counter {
+    readings: Vec<Vec<Reading>>,
+    /// No verdict rests on readings outside these times.
+    pub sight: (i64, i64),
+    /// What [`skew::ahead_ms`] gave, by the replicas and the times that it looked at.
+    skews: HashMap<([usize; 2], (i64, i64)), Option<i64>>,
 }
 
-/// Has each of a window's runs begin with its first reading that is no older than those before.
-///
-/// Returns with each run how much later the clock of the first run would have dated it.
-pub fn in_order(readings: Readings<'_>, runs: &[Run], switches: &mut Switches) -> Vec<(Run, i64)> {
-    let mut ordered = Vec::<(Run, i64)>::new();
-    let mut shifts = vec![None; readings.replicas.len()];
-    let mut newest: Option<(Pick, i64)> = None;
-    for &(mut run) in runs {
-        let (from_ms, shift_ms) = newest.map_or((run.first_ms, 0), |(pick, shift_ms)| {
-            match switches.catch_up(readings, run.replica, pick) {
-                // It has no reading that old, but the other replica may have one as new as its first.
-                (i64::MIN, behind_ms) => {
-                    let ahead_ms =
-                        switches.catch_up(readings, pick.0, (run.replica, run.first_ms)).1;
-                    (i64::MIN, shift_ms + behind_ms.max(-ahead_ms))
-                }
-                (from_ms, behind_ms) => (from_ms, shift_ms + behind_ms),
-            }
-        });
-        let shift_ms =
-            *shifts[run.replica].get_or_insert(shift_ms.clamp(-MAX_SKEW_MS, MAX_SKEW_MS));
-        let clocks_differ = from_ms > i64::MIN && newest.is_some_and(|newest| newest.1 != shift_ms);
-        run.first_ms = if clocks_differ { from_ms } else { run.first_ms.max(from_ms) };
-        if run.first_ms <= run.last_ms {
-            newest = Some(((run.replica, run.last_ms), shift_ms));
+/// What PromQL takes for the increase over some readings.
+fn growth(readings: &[Reading]) -> f64 {
+    let step = |[before, now]: &[Reading; 2]| {
+        if now.count < before.count { now.count } else { now.count - before.count }
+    };
+    readings.array_windows().map(step).sum()
+}
+
+fn has_fall(readings: &[Reading]) -> bool {
+    readings.array_windows().any(|[before, now]| now.count < before.count)
+}
+
+fn between(readings: &[Reading], (start, end): (i64, i64)) -> &[Reading] {
+    let until = &readings[..readings.partition_point(|reading| reading.time <= end)];
+    &until[until.partition_point(|reading| reading.time <= start)..]
+}
+
+impl Counter {
+    pub fn of(replicas: &[Samples<'_>]) -> Self {
+        let reading = |(time, value)| match value {
+            Value::Float(count) => Reading { time, count },
+            Value::Histogram(histogram) => Reading { time, count: histogram.count },
+        };
+        let readings = replicas.iter().map(|samples| samples.iter().map(reading).collect());
+        Self { readings: readings.collect(), sight: (i64::MIN, i64::MAX), skews: HashMap::new() }
+    }
+
+    fn evidence(&self, near_ms: i64, before_ms: i64) -> (i64, i64) {
+        let floor = |time: i64| time - time.rem_euclid(EVIDENCE_GRID_MS);
+        let start = self.sight.0.max(near_ms - before_ms);
+        let end = self.sight.1.min(near_ms + LOOKAHEAD_MS);
+        (-floor(-start), floor(end))
+    }
+
+    /// A replica's readings from one of them on.
+    fn from(&self, (replica, time): Pick) -> &[Reading] {
+        between(&self.readings[replica], (time - 1, i64::MAX))
+    }
+
+    /// How far one replica's clock is ahead of another's, if their readings near a time prove a skew.
+    pub fn ahead_ms(&mut self, replicas: [usize; 2], near_ms: i64) -> Option<i64> {
+        [NEAR_EVIDENCE_MS, FAR_EVIDENCE_MS].into_iter().find_map(|before_ms| {
+            let evidence = self.evidence(near_ms, before_ms);
+            let readings = replicas.map(|replica| between(&self.readings[replica], evidence));
+            *self.skews.entry((replicas, evidence)).or_insert_with(|| skew::ahead_ms(readings))
+        })
+    }
+
+    /// Whether the replicas' own samples speak against a step across a switch, which may then add a whole counter.
+    ///
+    /// They do if it grows more than each replica that has samples on both sides, and one of those saw no
+    /// restart there. A rise can be a step back only beside a restart, to the count from before it.
+    /// Only samples within `sight` count. `ahead_ms` has how far each replica's clock is taken to be ahead.
+    pub fn is_denied(
+        &self,
+        [before, now]: [Pick; 2],
+        sight: (i64, i64),
+        ahead_ms: impl Fn(usize) -> i64,
+    ) -> bool {
+        let [from_ms, to_ms] = [before, now].map(|(replica, time)| time - ahead_ms(replica));
+        let around = |(replica, readings): (usize, &'_ Vec<Reading>)| {
+            let readings = between(readings, sight);
+            let ahead_ms = ahead_ms(replica);
+            let first = readings.partition_point(|it| it.time - ahead_ms <= from_ms);
+            let last = readings.partition_point(|it| it.time - ahead_ms < to_ms);
+            let around = readings.get(first.checked_sub(1)?..=last)?;
+            Some((growth(around), has_fall(around)))
+        };
+        let step = [self.from(before)[0], self.from(now)[0]];
+        let mut witnesses = self.readings.iter().enumerate().filter_map(around);
+        let near = (sight.0.max(before.1 - MAX_SKEW_MS), sight.1.min(now.1 + MAX_SKEW_MS));
+        // Sums of fractions are rounded.
+        witnesses.clone().all(|(grown, _)| growth(&step) > grown * (1.0 + 1e-9))
+            && witnesses.any(|(_, fell)| !fell)
+            && (has_fall(&step) || self.readings.iter().any(|all| has_fall(between(all, near))))
+    }
+
+    /// Whether a sample was read from the target before another replica's that has an earlier date.
+    ///
+    /// It was if a proven skew says so. And a scrape may read the target up to an interval after its
+    /// date, so within that time a fall that the replicas deny is no restart.
+    pub fn is_older(&mut self, timelines: &Timelines<'_>, late: Pick, early: Pick) -> bool {
+        let ahead_ms = self.ahead_ms([late.0, early.0], early.1).unwrap_or(0);
+        let later_ms = late.1 - ahead_ms - early.1;
+        if later_ms <= 0 {
+            return true;
         }
-        ordered.push((run, shift_ms));
-    }
-    ordered
-}
-
-/// From when a replica's readings are no older than another's, and by how much its clock is seen to be behind.
-fn catch_up(readings: Readings<'_>, replica: usize, other @ (_, other_ms): Pick) -> (i64, i64) {
-    let doubt_ends_ms = skew::most_ahead_ms(readings, replica, other).map(|ms| other_ms + ms);
-    let may_be_older =
-        |time: i64| Some(time) <= doubt_ends_ms || readings.is_older((replica, time), other);
-    let near = readings.between(other_ms - MAX_SKEW_MS, other_ms + MAX_SKEW_MS);
-    let near = Vec::from_iter(near.of(replica).iter());
-    let (older, newer) = near.split_at(near.partition_point(|(time, _)| may_be_older(*time)));
-    let [before, after] = [older.last(), newer.first()];
-    let mut own_ms = other_ms.clamp(
-        before.map_or(i64::MIN, |sample| sample.0),
-        after.map_or(i64::MAX, |sample| sample.0),
-    );
-    if own_ms != other_ms
-        && let (Some(before), Some(value), Some(after)) = (before, readings.value(other), after)
-        && !falls(&before.1, &after.1)
-        && let share = (size(&value) - size(&before.1)) / (size(&after.1) - size(&before.1))
-        && 0.0 < share
-        && share < 1.0
-    {
-        own_ms = before.0 + ((after.0 - before.0) as f64 * share).round() as i64;
-    }
-    (before.map_or(i64::MIN, |sample| sample.0 + 1), other_ms - own_ms)
-}
-
-/// Decides what the steps of an instant selector show in place of the samples that they have chosen.
-pub struct Holder<'a> {
-    timelines: &'a Timelines<'a>,
-    lookback_ms: i64,
-    /// What [`skew::most_ahead_ms`] gave, by its arguments. All steps after a switch ask the same.
-    skews: HashMap<(usize, Pick, i64), Option<i64>>,
-}
-
-impl<'a> Holder<'a> {
-    pub fn new(timelines: &'a Timelines<'a>, lookback_ms: i64) -> Self {
-        Self { timelines, lookback_ms, skews: HashMap::new() }
-    }
-
-    /// The newest reading that was lately shown, until the chosen replica has caught up.
-    pub fn show(
-        &mut self,
-        readings: Readings<'_>,
-        chosen: Pick,
-        is_counter: impl FnOnce() -> bool,
-    ) -> Pick {
-        let shown = self.shown_before(readings, chosen);
-        if shown.is_empty() || !is_counter() {
-            return chosen;
-        }
-        self.newest(readings, chosen, shown, MAX_SWITCHES_TRACED)
-    }
-
-    fn shown_before(&self, readings: Readings<'_>, chosen: Pick) -> Vec<Pick> {
-        self.timelines.shown_before(chosen, MAX_SKEW_MS, (readings.start, self.lookback_ms))
-    }
-
-    fn newest(
-        &mut self,
-        readings: Readings<'_>,
-        chosen: Pick,
-        shown: Vec<Pick>,
-        switches: usize,
-    ) -> Pick {
-        if let Some(&last) = shown.iter().max_by_key(|(_, time)| *time)
-            && switches > 0
-            && self.most_ahead_ms(readings, chosen.0, last).is_some()
-        {
-            // The replica that was left may itself have been waiting to catch up.
-            let held = self.newest(readings, last, self.shown_before(readings, last), switches - 1);
-            let may_be_older = match self.most_ahead_ms(readings, chosen.0, held) {
-                Some(ahead_ms) => chosen.1 <= held.1 + ahead_ms,
-                None => readings.is_older(chosen, held),
-            };
-            return if may_be_older { held } else { chosen };
-        }
-        let newer = |newest, other| if readings.is_older(newest, other) { other } else { newest };
-        shown.into_iter().fold(chosen, newer)
-    }
-
-    fn most_ahead_ms(
-        &mut self,
-        readings: Readings<'_>,
-        replica: usize,
-        other: Pick,
-    ) -> Option<i64> {
-        let known = self.skews.entry((replica, other, skew::evidence(readings, other.1).start));
-        *known.or_insert_with(|| skew::most_ahead_ms(readings, replica, other))
+        let (start, end) = self.evidence(early.1, FAR_EVIDENCE_MS);
+        let early_count = self.from(early)[0].count;
+        let since = between(self.from(late), (start, end));
+        since.first().is_some_and(|reading| reading.count < early_count)
+            && since
+                .get(1)
+                .is_none_or(|next| next.count >= early_count || next.count < since[0].count)
+            && timelines.interval_ms(start, end).is_some_and(|interval_ms| later_ms < interval_ms)
+            && self.is_denied([early, late], (start, end), |replica| {
+                if replica == late.0 { ahead_ms } else { 0 }
+            })
     }
 }

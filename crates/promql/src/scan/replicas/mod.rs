@@ -1,40 +1,40 @@
 //! Reads the replicas of an HA pair as one series.
 //!
-//! Replicas scrape at different instants and their clocks differ, so interleaving them would double
-//! counts and show counters going back. Each step therefore reads one replica if it can, and gives
-//! the answer that this replica would. `journal/ha-by-window.md` compares the other ways.
+//! Replicas scrape at different instants, so interleaving them would double counts. Each step therefore
+//! reads one replica if it can, and otherwise a splice that the dates alone decide. Values matter only to a
+//! function that takes a fall for a restart: see [`counter`]. `journal/ha-right-clocks.md` has the reasons.
 
 mod choose;
 mod counter;
 mod merge;
-mod order;
 mod skew;
+mod splice;
 mod thinned;
 
-use std::sync::{Arc, OnceLock};
+use std::sync::OnceLock;
 
 use choose::{LOOKAHEAD_MS, Pick, Run, Timelines};
+use counter::{Counter, FAR_EVIDENCE_MS};
 use itertools::Itertools;
-use order::{CONTEXT_MS, MAX_SKEW_MS, Readings};
+use skew::MAX_SKEW_MS;
+use splice::Spliced;
 use thinned::{Choice, Reader};
 use treering_core::Result;
 use treering_eval::Column;
 use treering_metrics::{Millis, Needs, Series};
 
-use super::{
-    Context, Extent, RawKind, Read, Source, Windows, source::Buffer,
-    windows::is_named_like_a_counter,
-};
+use super::{Context, Extent, RawKind, Read, Source, Windows, source::Buffer};
 use crate::{
     functions::{Samples, seconds},
-    histogram::{Hint, Histogram},
-    values::{Value, Values, metric_name},
+    values::{Value, Values},
 };
 
 /// What choosing costs for one step and replica, in points.
 const CHOICE_POINTS: usize = 16;
-/// How long before a window the samples lie that decide what a counter shows in it.
-const HISTORY_MS: i64 = MAX_SKEW_MS + CONTEXT_MS;
+/// How long before a window the samples lie that decide which of the fixed series' are in it.
+const HISTORY_MS: i64 = 2 * LOOKAHEAD_MS;
+/// The same for a counter's, once two replicas are in sight.
+const COUNTER_HISTORY_MS: i64 = LOOKAHEAD_MS + FAR_EVIDENCE_MS;
 
 /// A series that has several replicas.
 struct Pair<'a> {
@@ -43,18 +43,7 @@ struct Pair<'a> {
     timelines: OnceLock<Timelines<'a>>,
     /// Each replica's, without stale markers.
     samples: Vec<Samples<'a>>,
-    is_named_like_a_counter: bool,
-}
-
-/// The samples of one window, from several replicas.
-#[derive(Default)]
-struct Spliced {
-    times: Vec<i64>,
-    floats: Vec<f64>,
-    histogram_times: Vec<i64>,
-    histograms: Vec<Arc<Histogram>>,
-    /// Kept from one window to the next.
-    switches: counter::Switches,
+    totals_only: bool,
 }
 
 /// Makes the column of a selector, or else returns the times at which summaries do not do for that.
@@ -75,10 +64,10 @@ pub async fn read(
             pair.read_merged(windows, out, context).await?;
         }
         Read::Windows(windows) => pair.read_windows(source, windows, choices, out, context).await?,
-        Read::Latest(extent)
-        | Read::Counter(extent)
-        | Read::LatestTime(extent)
-        | Read::InfoTime(extent) => pair.read_latest(source, extent, choices, out, context).await?,
+        Read::Counter(extent) => pair.read_latest_of_merged(extent, out, context).await?,
+        Read::Latest(extent) | Read::LatestTime(extent) | Read::InfoTime(extent) => {
+            pair.read_latest(source, extent, choices, out, context).await?;
+        }
     }
     Ok(Vec::new())
 }
@@ -88,7 +77,7 @@ pub fn margins_ms(read: &Read) -> (i64, i64) {
     match read {
         Read::Windows(windows) if windows.looks_for_resets() => (MAX_SKEW_MS, MAX_SKEW_MS),
         Read::Windows(windows) if !windows.is_counter => (0, 0),
-        Read::Counter(_) => (MAX_SKEW_MS, LOOKAHEAD_MS),
+        Read::Windows(_) | Read::Counter(_) => (COUNTER_HISTORY_MS - HISTORY_MS, LOOKAHEAD_MS),
         _ => (0, LOOKAHEAD_MS),
     }
 }
@@ -105,25 +94,14 @@ pub fn points(series: &Series<'_>, extent: &Extent) -> Result<Vec<(i64, Value)>>
     let mut spliced = Spliced::default();
     let pair = Pair::new(series, &mut buffers, false)?;
     let (ends, width) = extent.with_margins();
-    let readings = pair.readings(ends.start - width, ends.start);
-    pair.timelines().window((readings.start, readings.end), false, &mut runs);
-    let is_counter = |run: &Run| {
-        pair.looks_like_a_counter(
-            readings.between(run.first_ms - CONTEXT_MS, run.first_ms + CONTEXT_MS),
-        )
-    };
-    for (run, (ordered, _)) in
-        runs.iter().zip(counter::in_order(readings, &runs, &mut spliced.switches))
-    {
-        let hides_some = ordered.first_ms > run.first_ms && is_counter(run);
-        spliced.add(&pair.samples, if hides_some { ordered } else { *run }, 0);
-    }
-    extent.points(spliced.samples())
+    pair.timelines().window((ends.start - width, ends.start), &mut runs);
+    extent.points(spliced.of(&pair, &runs, |_| 0)?)
 }
 
 /// What [`merged`] looks at.
-pub fn needs_to_merge() -> Needs {
-    Needs { history_ms: HISTORY_MS, lookahead_ms: LOOKAHEAD_MS, ..Needs::default() }
+pub fn needs_to_merge(kind: RawKind) -> Needs {
+    let history_ms = if kind == RawKind::Counter { COUNTER_HISTORY_MS } else { HISTORY_MS };
+    Needs { history_ms, lookahead_ms: LOOKAHEAD_MS, ..Needs::default() }
 }
 
 /// A pair's samples as those of one series. `None` is a stale marker, where an instant selector ends it.
@@ -139,44 +117,35 @@ pub fn merged(
     let start = extent.ends.start - extent.width;
     let end = extent.ends.start;
     let pair = Pair::new(series, &mut buffers, false)?;
-    let is_counter =
-        |readings: Readings<'_>| kind == RawKind::Counter || pair.looks_like_a_counter(readings);
-    let shows = |time: i64| pair.timelines().instant(time - LOOKAHEAD_MS, time).is_some();
-    let picks = merge::samples(
-        pair.timelines(),
-        &pair.samples,
-        (start - MAX_SKEW_MS, end + MAX_SKEW_MS),
-        extent.width + HISTORY_MS,
-        is_counter,
-    );
-    let values = picks
-        .iter()
-        .copied()
-        .filter(|pick| start < pick.1 && pick.1 <= end)
-        .filter(|pick| extent.lookback == 0 || shows(pick.1));
-    let mut last_return = None;
-    let returns = pair.timelines().after_markers(start, end).filter_map(|time| {
-        let shown = pair.timelines().instant(time - LOOKAHEAD_MS, time)?;
-        let at = picks.partition_point(|pick| pick.1 < time);
-        let before = picks[..at].last().copied();
-        let shown = before.filter(|pick| pick.1 > shown.1).unwrap_or(shown);
-        // By a wrong clock, it could be out of order with the samples around it.
-        let returned = last_return.filter(|&(time, _)| before.is_none_or(|pick| pick.1 < time));
-        let steps = [
-            before.map(|pick| (shown, pick)),
-            returned.map(|(_, pick)| (shown, pick)),
-            picks.get(at).map(|&pick| (pick, shown)),
-        ];
-        let falls = |(late, early)| merge::may_step_back(&pair.samples, late, early, is_counter);
-        if extent.lookback == 0 || shows(time - 1) || steps.into_iter().flatten().any(falls) {
-            return None;
+    let timelines = pair.timelines();
+    let shows = |time: i64| timelines.instant(time - LOOKAHEAD_MS, time).is_some();
+    let mut counter = (kind == RawKind::Counter).then(|| Counter::of(&pair.samples));
+    let reach_ms = extent.width + HISTORY_MS;
+    let mut picks = match &mut counter {
+        Some(counter) => merge::of_counter(timelines, counter, (start, end), reach_ms),
+        None => merge::by_dates(timelines, (start, end), reach_ms),
+    };
+    if extent.lookback > 0 {
+        picks.retain(|pick| shows(pick.1));
+        let returns = timelines.after_markers(start, end);
+        for pick in returns.filter(|pick| shows(pick.1) && !shows(pick.1 - 1)) {
+            let Err(at) = picks.binary_search_by_key(&pick.1, |known| known.1) else { continue };
+            let steps = [
+                picks[..at].last().map(|&early| (pick, early)),
+                picks.get(at).map(|&late| (late, pick)),
+            ];
+            let steps_back = |counter: &mut Counter| {
+                let mut switches =
+                    steps.into_iter().flatten().filter(|(late, early)| late.0 != early.0);
+                switches.any(|(late, early)| counter.is_older(timelines, late, early))
+            };
+            if !counter.as_mut().is_some_and(steps_back) {
+                picks.insert(at, pick);
+            }
         }
-        last_return = Some((time, shown));
-        last_return
-    });
-    let values = values.map(|pick| (pick.1, pick)).merge_by(returns, |a, b| a.0 <= b.0);
-    let values = values.map(|(time, pick)| (time, pair.readings(i64::MIN, end).value(pick)));
-    let markers = pair.timelines().markers(start, end).dedup();
+    }
+    let values = picks.into_iter().map(|pick| (pick.1, pair.value(pick)));
+    let markers = timelines.markers(start, end).dedup();
     let markers = markers.filter(|&time| !shows(time)).map(|time| (time, None));
     Ok(values.merge_by(markers, |a, b| a.0 <= b.0).dedup_by(|a, b| a.0 == b.0).collect())
 }
@@ -191,8 +160,7 @@ impl<'a> Pair<'a> {
         let samples = buffers.iter_mut().zip(series.replicas());
         let samples =
             samples.map(|(buffer, replica)| buffer.live(&replica, totals_only)).try_collect()?;
-        let is_named_like_a_counter = is_named_like_a_counter(metric_name(&series.labels));
-        Ok(Self { series, timelines: OnceLock::new(), samples, is_named_like_a_counter })
+        Ok(Self { series, timelines: OnceLock::new(), samples, totals_only })
     }
 
     fn timelines(&self) -> &Timelines<'a> {
@@ -207,10 +175,7 @@ impl<'a> Pair<'a> {
             return Err(vec![Millis::ALL]);
         }
         let (windows, reader) = match read {
-            Read::Windows(windows) => {
-                let is_counter = windows.looks_for_resets();
-                (windows.extent.with_margins(), Reader::Range { is_counter })
-            }
+            Read::Windows(windows) => (windows.extent.with_margins(), Reader::Range),
             Read::Latest(extent)
             | Read::Counter(extent)
             | Read::LatestTime(extent)
@@ -221,12 +186,12 @@ impl<'a> Pair<'a> {
         if doubts.is_empty() { Ok(Some(choices)) } else { Err(doubts) }
     }
 
-    fn readings(&self, start: i64, end: i64) -> Readings<'_> {
-        Readings { replicas: &self.samples, start, end }
+    fn replica(&self, replica: usize) -> Series<'a> {
+        self.series.replicas().nth(replica).expect("it was chosen among the series' replicas")
     }
 
-    fn looks_like_a_counter(&self, readings: Readings<'_>) -> bool {
-        readings.look_like_a_counter(self.is_named_like_a_counter)
+    fn value(&self, (replica, time): Pick) -> Option<Value> {
+        self.samples[replica].between(time - 1, time).last().map(|sample| sample.1)
     }
 
     /// Makes the column of the replica that most steps read, and says which that is.
@@ -240,8 +205,7 @@ impl<'a> Pair<'a> {
         let mut counts = vec![0; self.samples.len()];
         chosen.for_each(|replica| counts[replica] += 1);
         let usual = counts.iter().position_max().unwrap_or_default();
-        let series = self.series.replicas().nth(usual).expect("each replica has a count");
-        source.read(&series, out, context).await?;
+        source.read(&self.replica(usual), out, context).await?;
         Ok(usual)
     }
 
@@ -254,67 +218,61 @@ impl<'a> Pair<'a> {
         context: &mut Context,
     ) -> Result<()> {
         let mut picks = Vec::with_capacity(ends.len);
-        let is_counter = matches!(source.read, Read::Counter(_));
-        let mut holder = None;
-        // The steps of a counter's subquery read one fixed series, so that none goes back behind another.
-        let mut fixed = Vec::new();
-        if is_counter {
-            let time = (ends.start - width - MAX_SKEW_MS, ends.end());
-            fixed = merge::samples(self.timelines(), &self.samples, time, LOOKAHEAD_MS, |_| true);
-            context
-                .budget
-                .pace(CHOICE_POINTS * self.samples.iter().map(Samples::len).sum::<usize>())
-                .await?;
-        }
         for (step, end) in ends.times().enumerate() {
-            match choices.as_ref().map_or(Choice::Open, |choices| choices[step]) {
-                Choice::Open => {}
-                Choice::Empty => {
-                    picks.push(None);
-                    continue;
-                }
+            picks.push(match choices.as_ref().map_or(Choice::Open, |choices| choices[step]) {
+                Choice::Empty => None,
                 Choice::Replica(replica) => {
                     let latest = self.samples[replica].between(end - width, end).times.last();
-                    picks.push(latest.map(|&time| ((replica, time), (replica, time))));
-                    continue;
+                    latest.map(|&time| (replica, time))
                 }
-            }
-            let holder =
-                holder.get_or_insert_with(|| counter::Holder::new(self.timelines(), width));
-            let readings = self.readings(
-                end - width - if is_counter { HISTORY_MS } else { 0 },
-                end + LOOKAHEAD_MS,
-            );
-            picks.push(self.timelines().instant(end - width, end).and_then(|chosen| {
-                let latest = fixed[..fixed.partition_point(|pick| pick.1 <= end)].last();
-                // The older readings that it hides keep the series within the lookback for that much longer.
-                let is_held =
-                    |pick: &&Pick| pick.1 > end - width || (chosen.1 - pick.1).abs() <= MAX_SKEW_MS;
-                if let Some(&shown) = latest.filter(is_held) {
-                    return Some((chosen, shown));
-                } else if is_counter
-                    && merge::is_passed_over(self.timelines(), &self.samples, chosen)
-                {
-                    return None;
+                Choice::Open => {
+                    context.budget.pace(CHOICE_POINTS * self.samples.len()).await?;
+                    self.timelines().instant(end - width, end)
                 }
-                let is_counter = || is_counter || self.looks_like_a_counter(readings);
-                Some((chosen, holder.show(readings, chosen, is_counter)))
-            }));
-            context.budget.pace(CHOICE_POINTS * self.samples.len()).await?;
+            });
         }
-        let chosen = picks.iter().flatten().map(|(chosen, _)| chosen.0);
+        let chosen = picks.iter().flatten().map(|pick| pick.0);
         let usual = self.read_usual(chosen, source, out, context).await?;
-        let value = |shown: Pick| match source.read {
-            Read::Latest(_) | Read::Counter(_) => self.readings(i64::MIN, i64::MAX).value(shown),
-            _ => Some(seconds(shown.1).into()),
+        let value = |pick: Pick| match source.read {
+            Read::Latest(_) => self.value(pick),
+            _ => Some(seconds(pick.1).into()),
         };
         for (step, pick) in picks.into_iter().enumerate() {
-            let is_usual = pick.is_some_and(|(chosen, shown)| chosen == shown && shown.0 == usual);
-            if !(is_usual && out.has(step)) {
-                out.set(step, pick.and_then(|(_, shown)| value(shown)));
+            if !(pick.is_some_and(|pick| pick.0 == usual) && out.has(step)) {
+                out.set(step, pick.and_then(value));
             }
         }
         Ok(())
+    }
+
+    /// The fixed series that all steps under a counter's subquery read, so that none goes back behind another.
+    async fn merge(&self, time: (i64, i64), context: &mut Context) -> Result<Vec<Pick>> {
+        let counter = &mut Counter::of(&self.samples);
+        let picks = merge::of_counter(self.timelines(), counter, time, LOOKAHEAD_MS);
+        let count: usize = self.samples.iter().map(Samples::len).sum();
+        context.budget.pace(CHOICE_POINTS * count).await?;
+        Ok(picks)
+    }
+
+    async fn read_latest_of_merged(
+        &self,
+        &Extent { ends, width, .. }: &Extent,
+        out: &mut Values,
+        context: &mut Context,
+    ) -> Result<()> {
+        let picks = self.merge((ends.start - width, ends.end()), context).await?;
+        out.drops_name = false;
+        out.reset(ends.len);
+        for (step, end) in ends.times().enumerate() {
+            let latest = picks[..picks.partition_point(|pick| pick.1 <= end)].last();
+            if let Some(&pick) = latest.filter(|pick| pick.1 > end - width)
+                && self.timelines().instant(end - width, end).is_some()
+            {
+                out.set(step, self.value(pick));
+            }
+            context.budget.pace(CHOICE_POINTS * self.samples.len()).await?;
+        }
+        context.budget.check(out.memory_bytes())
     }
 
     async fn read_merged(
@@ -324,17 +282,22 @@ impl<'a> Pair<'a> {
         context: &mut Context,
     ) -> Result<()> {
         let (ends, width) = windows.extent.with_margins();
+        let picks = self.merge((ends.start - width, ends.end()), context).await?;
+        // A run would take in the samples that were left out between two picks.
+        let follows = |&(replica, time): &Pick, next: &Pick| {
+            replica == next.0 && self.samples[replica].between(time, next.1).len() == 1
+        };
+        let run = |picks: &[Pick]| Run {
+            replica: picks[0].0,
+            first_ms: picks[0].1,
+            last_ms: picks[picks.len() - 1].1,
+        };
+        let runs = picks.chunk_by(follows).map(run).collect_vec();
         let mut spliced = Spliced::default();
-        let time = (ends.start - width, ends.end());
-        for (replica, time) in
-            merge::samples(self.timelines(), &self.samples, time, LOOKAHEAD_MS, |_| true)
-        {
-            spliced.add(&self.samples, Run { replica, first_ms: time, last_ms: time }, 0);
-        }
+        let samples = spliced.of(self, &runs, |_| 0)?;
         let Context { notes, budget, frames, .. } = context;
-        budget.pace(CHOICE_POINTS * self.samples.iter().map(Samples::len).sum::<usize>()).await?;
         out.drops_name = false;
-        windows.fill(&self.series.labels, spliced.samples(), out, notes, (budget, frames)).await
+        windows.fill(&self.series.labels, samples, out, notes, (budget, frames)).await
     }
 
     async fn read_windows(
@@ -355,7 +318,7 @@ impl<'a> Pair<'a> {
         let mut spliced = Spliced::default();
         let mut of_spliced = Values::absent(ends.len);
         let labels = &self.series.labels;
-        let is_counter = windows.looks_for_resets();
+        let mut counter = None;
         for (step, choice) in choices.into_iter().enumerate() {
             if choice != Choice::Open {
                 chosen.push(if let Choice::Replica(replica) = choice {
@@ -366,7 +329,7 @@ impl<'a> Pair<'a> {
                 continue;
             }
             let end = ends.time(step);
-            self.timelines().window((end - width, end), is_counter, &mut runs);
+            self.timelines().window((end - width, end), &mut runs);
             // Two samples of different replicas can be a moment apart, and a skew would be all their difference.
             if let [_, .., last] = runs[..]
                 && windows.reads_last_two()
@@ -376,7 +339,13 @@ impl<'a> Pair<'a> {
             }
             chosen.push(runs.iter().exactly_one().ok().map(|run| run.replica));
             if runs.len() > 1 {
-                let samples = self.window(&runs, (end - width, end), &mut spliced, is_counter);
+                let samples = if windows.looks_for_resets() {
+                    let counter = counter.get_or_insert_with(|| Counter::of(&self.samples));
+                    let ahead_ms = self.revise(counter, (end - width, end), &mut runs);
+                    spliced.of(self, &runs, |replica| ahead_ms[replica])?
+                } else {
+                    spliced.of(self, &runs, |_| 0)?
+                };
                 windows.redo(step, labels, samples, &mut of_spliced, context).await?;
             }
             context.budget.pace(CHOICE_POINTS * (self.samples.len() + runs.len())).await?;
@@ -396,68 +365,47 @@ impl<'a> Pair<'a> {
         Ok(())
     }
 
-    /// The samples of a window that has several runs. A counter's are dated by the first run's clock.
-    fn window<'s>(
+    /// Revises a counter's runs, which the dates chose. Returns how far each replica's clock is taken to be ahead.
+    ///
+    /// Under a proven skew it chooses again, by the clock of the replica that ends the window. Then, if the
+    /// replicas deny a step across a switch, it reads the fullest alone.
+    fn revise(
         &self,
-        runs: &[Run],
+        counter: &mut Counter,
         (start, end): (i64, i64),
-        spliced: &'s mut Spliced,
-        is_counter: bool,
-    ) -> Samples<'s> {
-        spliced.clear();
-        if !is_counter {
-            runs.iter().for_each(|&run| spliced.add(&self.samples, run, 0));
-            return spliced.samples();
-        }
-        let mut last_ms = start;
-        for (mut run, shift_ms) in counter::in_order(
-            self.readings(start - MAX_SKEW_MS, end + MAX_SKEW_MS),
-            runs,
-            &mut spliced.switches,
-        ) {
-            if runs.last().is_some_and(|last| last.last_ms == run.last_ms)
-                && self.samples[run.replica].between(run.last_ms, end).is_empty()
-            {
-                run.last_ms = i64::MAX;
-            }
-            run.first_ms = run.first_ms.max(last_ms + 1 - shift_ms);
-            run.last_ms = run.last_ms.min(end - shift_ms);
-            spliced.add(&self.samples, run, shift_ms);
-            last_ms = spliced.samples().last().map_or(last_ms, |sample| sample.0);
-        }
-        spliced.samples()
-    }
-}
-
-impl Spliced {
-    fn clear(&mut self) {
-        self.times.clear();
-        self.floats.clear();
-        self.histogram_times.clear();
-        self.histograms.clear();
-    }
-
-    /// Adds a run, dated `later_ms` later.
-    fn add(&mut self, replicas: &[Samples<'_>], run: Run, later_ms: i64) {
-        let samples = replicas[run.replica].between(run.first_ms - 1, run.last_ms);
-        let known = self.histograms.len();
-        self.times.extend(samples.times.iter().map(|time| time + later_ms));
-        self.floats.extend_from_slice(samples.floats);
-        self.histogram_times.extend(samples.histogram_times.iter().map(|time| time + later_ms));
-        self.histograms.extend_from_slice(samples.histograms);
-        // A hint speaks of the sample before it, which was one of its own replica.
-        if let ([.., before], [first, ..]) = self.histograms.split_at_mut(known)
-            && first.hint != Hint::Gauge
-        {
-            let hint = if first.falls_from(before) { Hint::Reset } else { Hint::NotReset };
-            if first.hint != hint {
-                Arc::make_mut(first).hint = hint;
+        runs: &mut Vec<Run>,
+    ) -> Vec<i64> {
+        counter.sight = (start - MAX_SKEW_MS, end + MAX_SKEW_MS);
+        let last = runs[runs.len() - 1].replica;
+        let mut proven = vec![None; self.samples.len()];
+        for [before, after] in runs.array_windows().rev() {
+            for (replica, near_ms) in itertools::iproduct!(
+                [before.replica, after.replica],
+                [before.last_ms, after.first_ms]
+            ) {
+                if replica != last && proven[replica].is_none() {
+                    proven[replica] = counter.ahead_ms([replica, last], near_ms);
+                }
             }
         }
-    }
-
-    fn samples(&self) -> Samples<'_> {
-        let Self { times, floats, histogram_times, histograms, .. } = self;
-        Samples { times, floats, histogram_times, histograms, ..Samples::default() }
+        let ahead_ms = proven.iter().map(|ahead_ms| ahead_ms.unwrap_or(0)).collect_vec();
+        if proven.iter().any(Option::is_some) {
+            self.timelines().redated((start, end), &ahead_ms).window((start, end), runs);
+            for run in runs.iter_mut() {
+                run.first_ms += ahead_ms[run.replica];
+                run.last_ms += ahead_ms[run.replica];
+            }
+        }
+        let is_denied = |[before, after]: &[Run; 2]| {
+            let step = [(before.replica, before.last_ms), (after.replica, after.first_ms)];
+            counter.is_denied(step, counter.sight, |replica| ahead_ms[replica])
+        };
+        if runs.array_windows().any(is_denied) {
+            let counts = self.samples.iter().map(|samples| samples.between(start, end).len());
+            let replica = counts.map(std::cmp::Reverse).position_min().unwrap_or_default();
+            *runs = vec![Run { replica, first_ms: start + 1, last_ms: end }];
+            return vec![0; self.samples.len()];
+        }
+        ahead_ms
     }
 }

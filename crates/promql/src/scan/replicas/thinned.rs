@@ -10,10 +10,7 @@ use itertools::Itertools;
 use treering_eval::Grid;
 use treering_metrics::{Fidelity, Millis, Pace, Series, is_stale};
 
-use super::{
-    choose::{MAX_HOLE_MS, is_reached, with_jitter},
-    order::MAX_SKEW_MS,
-};
+use super::choose::{MAX_HOLE_MS, is_reached, with_jitter};
 use crate::functions::Samples;
 
 #[derive(Clone, Copy, PartialEq)]
@@ -30,7 +27,7 @@ pub enum Choice {
 #[derive(Clone, Copy)]
 pub enum Reader {
     Instant,
-    Range { is_counter: bool },
+    Range,
 }
 
 /// Some steps in a row, each from one of a replica's values to the next.
@@ -211,8 +208,8 @@ impl Window<'_> {
                 None
             }
             ([only], _) => Some(only),
-            ([first, ..], Reader::Instant) => self.was_shown_throughout(first).then_some(first),
-            (_, Reader::Range { is_counter }) => self.only_run(is_counter),
+            ([first, ..], Reader::Instant) => self.is_on_time(first).then_some(first),
+            (_, Reader::Range) => self.only_run(),
         };
         chosen.map_or(Choice::Open, |chosen| Choice::Replica(chosen.replica))
     }
@@ -225,18 +222,15 @@ impl Window<'_> {
         least_ms.zip(most_ms).unwrap_or((self.end - self.start, self.end - self.start))
     }
 
-    /// Whether a replica was not overdue at any time that an instant selector looks back to.
-    fn was_shown_throughout(&self, first: &Present) -> bool {
-        let since_ms = first.last_ms - MAX_SKEW_MS;
-        let oldest_age_ms = first.longest_at_most_ms().max(self.end - first.last_ms);
-        let had_two_values = first.first_ms + first.longest_at_most_ms() <= since_ms;
-        first.first_ms <= since_ms
-            && (oldest_age_ms <= MAX_HOLE_MS
-                || had_two_values && oldest_age_ms <= with_jitter(self.interval_ms().0))
+    /// Whether an instant selector is sure not to find a replica overdue.
+    fn is_on_time(&self, first: &Present) -> bool {
+        let age_ms = self.end - first.last_ms;
+        age_ms <= MAX_HOLE_MS
+            || first.steps.is_some() && age_ms <= with_jitter(self.interval_ms().0)
     }
 
     /// The replica that a range selector reads, if it is sure to take no sample of another.
-    fn only_run(&self, is_counter: bool) -> Option<&Present> {
+    fn only_run(&self) -> Option<&Present> {
         let (least_ms, most_ms) = self.interval_ms();
         for present in self.present {
             let edge_ms = (present.first_ms - self.start).max(self.end - present.last_ms);
@@ -257,20 +251,18 @@ impl Window<'_> {
             values.len() + values.skipped_count()
         };
         let fullest = self.present.iter().rev().max_by_key(count)?;
-        let hole_ms = with_jitter(least_ms).max(MAX_HOLE_MS);
         // Each distance is from the window's edge to a replica's nearest value.
         let adds_nothing = |fullest_ms: i64, other_ms: i64| {
-            let is_no_hole =
-                fullest_ms <= hole_ms && (!is_counter || is_reached(fullest_ms, least_ms));
             let is_same_scrape =
                 fullest_ms - other_ms < least_ms && other_ms > with_jitter(most_ms);
-            is_no_hole || other_ms >= fullest_ms || is_same_scrape
+            is_reached(fullest_ms, least_ms) || other_ms >= fullest_ms || is_same_scrape
         };
         let is_not_needed = |other: &Present| {
             adds_nothing(fullest.first_ms - self.start, other.first_ms - self.start)
                 && adds_nothing(self.end - fullest.last_ms, self.end - other.last_ms)
         };
-        (fullest.longest_at_most_ms() <= hole_ms && self.present.iter().all(is_not_needed))
-            .then_some(fullest)
+        (fullest.longest_at_most_ms() <= with_jitter(least_ms)
+            && self.present.iter().all(is_not_needed))
+        .then_some(fullest)
     }
 }

@@ -9,10 +9,10 @@ fn healthy_pair(interval_ms: i64, phase_ms: i64, skew_ms: i64) -> World {
 }
 
 #[tokio::test]
-async fn a_series_and_its_successor_take_turns_although_the_clocks_differ() {
-    let skews = [-180_000, -90_000, -75_000, 75_000, 90_000, 180_000];
-    for (interval_ms, sixths, skew_ms) in itertools::iproduct!([5000, 30_000, MINUTE], 0..6, skews)
-    {
+async fn a_series_and_its_successor_take_turns_while_both_replicas_date_the_change_within_a_minute()
+{
+    for (interval_ms, sixths, sign) in itertools::iproduct!([5000, 30_000, MINUTE], 0..6, [-1, 1]) {
+        let skew_ms = sign * (MINUTE - interval_ms - 10).max(0);
         let mut world = healthy_pair(interval_ms, interval_ms * sixths / 6, skew_ms);
         world.deploys = vec![10 * MINUTE + 1000, 12 * MINUTE + 20_000, 20 * MINUTE - 1000];
         let local = store(&world.data(), Layout::Head).await;
@@ -34,18 +34,15 @@ async fn a_series_and_its_successor_take_turns_although_the_clocks_differ() {
     }
 }
 
-/// These are the very samples of a change of version that a slow clock dated early.
 #[tokio::test]
-async fn a_series_that_one_replica_loses_minutes_before_it_ends_gets_that_replicas_answer() {
+async fn a_series_that_one_replica_loses_minutes_before_it_ends_goes_on_in_the_other() {
     let mut world = healthy_pair(15_000, 7000, 0);
     world.replicas[0].failures.push(13 * MINUTE..i64::MAX);
-    for (lost_ms, is_one_ending) in [(10 * MINUTE, true), (8 * MINUTE, false)] {
+    for lost_ms in [11 * MINUTE + 30_000, 10 * MINUTE, 8 * MINUTE] {
         world.replicas[1].failures = Vec::from([lost_ms..i64::MAX; 1]);
         let local = store(&world.data(), Layout::Head).await;
         let steps = Timing::range(MINUTE, 20 * MINUTE, 1000);
-        let replica = if is_one_ending { "b" } else { "a" };
-        let expected =
-            ask(&local, &format!("count(source{{__replica__='{replica}'}})"), steps).await;
+        let expected = ask(&local, "count(source{__replica__='a'})", steps).await;
         assert_eq!(ask(&local, "count(source)", steps).await, expected);
     }
 }

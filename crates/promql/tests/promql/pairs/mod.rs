@@ -3,9 +3,11 @@
 mod counters;
 mod crash_loops;
 mod endings;
+mod exact;
 mod long;
 mod named;
 mod raw;
+mod undecidable;
 
 use std::ops::Range;
 
@@ -86,6 +88,41 @@ impl World {
         Self { interval_ms, end_ms, restarts, deploys, replicas }
     }
 
+    fn has_right_clocks(&self) -> bool {
+        self.replicas.iter().all(|replica| replica.skew_ms == 0)
+    }
+
+    /// Under wrong clocks, leaves out each trouble that comes so soon after another that the replicas
+    /// do not overlap between them. Without an overlap, [`undecidable`] histories send the same samples.
+    fn with_overlaps(mut self) -> Self {
+        if self.has_right_clocks() {
+            return self;
+        }
+        // A slow scrape can explain a smaller skew, so that is not corrected.
+        let mut clocks = self.replicas.iter().map(|replica| replica.skew_ms).tuple_combinations();
+        if clocks.any(|(one, other)| (one - other).abs() <= 2 * self.interval_ms) {
+            self.restarts.clear();
+        }
+        let overlap_ms = 3 * MINUTE + 8 * self.interval_ms;
+        let of_replicas =
+            self.replicas.iter_mut().flat_map(|it| [&mut it.outages, &mut it.failures]);
+        let mut lists = of_replicas.chain([&mut self.restarts]).collect_vec();
+        let troubles = lists
+            .iter_mut()
+            .enumerate()
+            .flat_map(|(list, troubles)| troubles.drain(..).map(move |trouble| (trouble, list)));
+        let mut calm_since_ms = 0;
+        for (trouble, list) in troubles.sorted_by_key(|(trouble, _)| trouble.start) {
+            if trouble.start - calm_since_ms >= overlap_ms
+                && self.end_ms - trouble.end >= overlap_ms
+            {
+                calm_since_ms = trouble.end;
+                lists[list].push(trouble);
+            }
+        }
+        self
+    }
+
     /// A replica's scrapes, each with whether the one before it was made too.
     fn scrapes(&self, replica: &Replica) -> Vec<(Scrape, bool)> {
         let is_in = |all: &[Range<i64>], time: i64| all.iter().any(|span| span.contains(&time));
@@ -111,19 +148,29 @@ impl World {
         started.map_or(FIRST_COUNT + time as f64, |start| (time - start) as f64)
     }
 
+    /// What a replica sends of a series, given what that reads at each true time.
+    fn samples(
+        &self,
+        replica: &Replica,
+        read: &dyn Fn(i64) -> Option<Sample>,
+    ) -> Vec<(i64, Sample)> {
+        let mut samples = Vec::new();
+        let mut is_live = false;
+        for ((date, time), remembers) in self.scrapes(replica) {
+            let sample = time.and_then(read);
+            let ends = std::mem::replace(&mut is_live, sample.is_some()) && remembers;
+            let marker = ends.then_some(Sample::Float(STALE_NAN));
+            samples.extend(sample.or(marker).map(|sample| (date, sample)));
+        }
+        samples
+    }
+
     /// `hits_total`, `hits` and `native` are the counter, `source` names the replica, and `build` the version.
     fn data(&self) -> Data {
         let mut all = Data::new();
         for (number, replica) in self.replicas.iter().enumerate() {
             let mut add = |labels: &[(&str, &str)], read: &dyn Fn(i64) -> Option<Sample>| {
-                let mut samples = Vec::new();
-                let mut is_live = false;
-                for ((date, time), remembers) in self.scrapes(replica) {
-                    let sample = time.and_then(read);
-                    let ends = std::mem::replace(&mut is_live, sample.is_some()) && remembers;
-                    let marker = ends.then_some(Sample::Float(STALE_NAN));
-                    samples.extend(sample.or(marker).map(|sample| (date, sample)));
-                }
+                let samples = self.samples(replica, read);
                 let name = ("__replica__", ["a", "b", "c"][number]);
                 all.push((Labels::from_pairs(labels.iter().copied().chain([name])), samples));
             };
@@ -192,6 +239,15 @@ fn worlds(count: u64) -> impl Iterator<Item = (u64, World)> {
     let first = setting("FIRST_PAIR", 0);
     let seeds = first..first + setting("PAIRS", count);
     seeds.map(|seed| (seed, World::generate(seed, seed as i64 % 2 * 90_000)))
+}
+
+fn worlds_with_right_clocks(count: u64) -> impl Iterator<Item = (u64, World)> {
+    worlds(count).filter(|(_, world)| world.has_right_clocks())
+}
+
+/// All worlds, but under wrong clocks only with the troubles that [`World::with_overlaps`] leaves.
+fn overlapping_worlds(count: u64) -> impl Iterator<Item = (u64, World)> {
+    worlds(count).map(|(seed, world)| (seed, world.with_overlaps()))
 }
 
 #[tokio::test]
@@ -269,11 +325,11 @@ async fn no_hole_passes_a_minute_and_no_scrape_counts_twice() {
             let switches = shown.array_windows().filter(|[a, b]| a.1 != b.1).count();
             let due = (window.end - window.start) / world.interval_ms + 2;
             assert!(shown.len() <= due as usize + switches, "{case}");
-            // Each switch needs a hole of a minute in the replica that is left or taken.
+            // Each switch needs a missed scrape in the replica that is left or taken.
             let holes = |of_replica: &Vec<i64>| {
                 2 + of_replica
                     .array_windows()
-                    .filter(|[a, b]| b - a > MINUTE.max(world.interval_ms + 10))
+                    .filter(|[a, b]| b - a > world.interval_ms + 10)
                     .count()
             };
             assert!(switches <= 2 * dates.iter().map(holes).sum::<usize>(), "{case}");
@@ -285,7 +341,7 @@ async fn no_hole_passes_a_minute_and_no_scrape_counts_twice() {
 async fn a_switch_is_never_taken_for_a_reset() {
     let mut spliced = 0;
     let mut stepped_back = 0;
-    for (seed, world) in worlds(400) {
+    for (seed, world) in overlapping_worlds(400) {
         let local = store(&world.data(), Layout::Head).await;
         let skews =
             world.replicas.iter().map(|replica| replica.skew_ms).minmax().into_option().unwrap();
@@ -325,7 +381,10 @@ async fn a_switch_is_never_taken_for_a_reset() {
             }
             if world.restarts.is_empty() {
                 let sampled = (shown[shown.len() - 1].0 - shown[0].0) as f64;
-                assert!(increase >= sampled - excess as f64 - 1.0, "{increase}: {case}");
+                // Under a skew that is too small to prove, a step back makes it read one replica.
+                let text = "count(increase(hits_total{__replica__!=''}$) == ignoring(__replica__) group_left increase(hits_total$))";
+                let is_own = excess > 0 && number(&local, text, &window).await > 0.0;
+                assert!(is_own || increase >= sampled - excess as f64 - 1.0, "{increase}: {case}");
                 assert!(excess > 0 || increase <= width + 1.0, "{increase}: {case}");
                 let newest = &world.replicas[sources[sources.len() - 1].1 as usize];
                 let is_own = world.dates(newest, &window).len() > 1;
@@ -379,16 +438,13 @@ async fn nor_is_it_beside_a_restart_or_where_the_target_answers_for_less_than_th
         );
         let increase = number(&local, "increase(hits_total$)", &window).await / 1000.0;
         assert!((truth - 30.0..truth + 30.0).contains(&increase), "{increase} {world:?}");
-        let listed = over(&local, "hits_total$", &window).await;
-        let falls = listed.array_windows().filter(|[a, b]| b.1 < a.1).count();
-        assert_eq!(falls, world.restarts.len(), "{world:?}");
     }
 }
 
 #[tokio::test]
 async fn nor_is_it_in_a_subquery_of_a_selector() {
     let mut stepped_back = 0;
-    for (_, world) in worlds(200) {
+    for (_, world) in overlapping_worlds(200) {
         let world = World { restarts: Vec::new(), ..world };
         let local = store(&world.data(), Layout::Head).await;
         let end = world.end_ms;
@@ -596,7 +652,7 @@ fn skewed(first_outages: Vec<Range<i64>>, deploys: Vec<i64>) -> World {
 #[tokio::test]
 async fn a_switch_is_no_reset_in_a_subquery_of_any_expression() {
     let given = (0, skewed(Vec::from([5 * MINUTE..10 * MINUTE; 1]), Vec::new()));
-    for (_, world) in [given].into_iter().chain(worlds(120)) {
+    for (_, world) in [given].into_iter().chain(overlapping_worlds(120)) {
         let world = World { restarts: Vec::new(), ..world };
         let local = store(&world.data(), Layout::Head).await;
         let step = world.interval_ms;

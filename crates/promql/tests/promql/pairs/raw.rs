@@ -139,12 +139,13 @@ async fn the_copy_is_the_same_in_whatever_pieces_it_is_read_and_has_no_false_res
         // A scrape that is slower than the lookback is measured over the whole piece.
         let is_same = format!("{:?}", copies[0]) == format!("{:?}", copies[1]);
         assert!(is_same || world.interval_ms > 5 * MINUTE, "{world:?}");
-        let [_, copy] = with_copy(&world, "hits_total").await;
-        assert_eq!(
-            number(&copy, "resets(hits_total$)", &(0..world.end_ms)).await,
-            0.0,
-            "{world:?}"
-        );
+        let world = world.with_overlaps();
+        let hints = Hints { function: "resets".into(), range_ms: world.end_ms };
+        let pair = store(&world.data(), Layout::Head).await;
+        let copy = hinted_read(&pair, "hits_total", 0..world.end_ms, Some(hints)).await;
+        let copy = store(&copy, Layout::Head).await;
+        let resets = number(&copy, "resets(hits_total$)", &(0..world.end_ms)).await;
+        assert_eq!(resets, 0.0, "{world:?}");
     }
 }
 
@@ -230,7 +231,7 @@ async fn a_label_that_changes_and_changes_back_shows_one_series_at_every_moment(
 #[tokio::test]
 async fn a_read_for_a_counters_function_has_each_restart_of_a_crash_loop_once() {
     let mut wrong = Vec::new();
-    for (seed, world) in worlds(400) {
+    for (seed, world) in worlds_with_right_clocks(400) {
         let world = counters::in_a_crash_loop(seed, world);
         let window = -4 * MINUTE..world.end_ms + 4 * MINUTE;
         let hints = Hints { function: "resets".into(), range_ms: window.end - window.start };

@@ -1,0 +1,327 @@
+//! With right clocks, a pair's answer is PromQL's over one replica, or over the splice by dates.
+//!
+//! The series `source` has its replica's number for a value, so only dates can decide what a reader
+//! gets of it. That is the splice, which every other series must follow, whatever its name and shape.
+
+use std::collections::BTreeMap;
+
+use super::{
+    counters::in_a_crash_loop,
+    raw::{Hints, hinted_read},
+    *,
+};
+
+/// Each has a counter's name, or is a native histogram.
+const SHAPES: [&str; 7] = [
+    "steady_total",
+    "rare_total",
+    "warm_total",
+    "noise_count",
+    "heap_sum",
+    "native",
+    "moving_native",
+];
+
+/// A world whose scrapes can take up to an interval, and what its replicas sent.
+struct Case {
+    seed: u64,
+    world: World,
+    data: Data,
+    /// The values by name, replica and date.
+    sent: BTreeMap<(&'static str, usize, i64), Sample>,
+}
+
+/// The same for every call with these arguments.
+fn noise(seed: u64, at: i64, below: i64) -> i64 {
+    SmallRng::seed_from_u64(seed << 40 ^ at as u64).random_range(0..below)
+}
+
+fn size(sample: &Sample) -> f64 {
+    match sample {
+        Sample::Float(value) => *value,
+        Sample::Histogram(histogram) => histogram.count,
+    }
+}
+
+impl Case {
+    fn generate(seed: u64) -> Self {
+        let mut world = World::generate(seed, 0);
+        if seed.is_multiple_of(3) {
+            world = in_a_crash_loop(seed, world);
+        }
+        let slowest_ms = if seed % 4 == 1 { world.interval_ms - 10 } else { 1 };
+        let mut data = Data::new();
+        let mut sent = BTreeMap::new();
+        for (number, replica) in world.replicas.iter().enumerate() {
+            for name in SHAPES.into_iter().chain(["source"]) {
+                let samples = world.samples(replica, &|time| {
+                    let read_ms = time + noise(seed, time, slowest_ms);
+                    Some(Self::read(&world, seed, name, number, read_ms))
+                });
+                let values = samples.iter().filter(|(_, sample)| !size(sample).is_nan());
+                sent.extend(values.map(|(date, sample)| ((name, number, *date), sample.clone())));
+                let labels = [("__name__", name), ("__replica__", ["a", "b", "c"][number])];
+                data.push((Labels::from_pairs(labels), samples));
+            }
+        }
+        Self { seed, world, data, sent }
+    }
+
+    fn read(world: &World, seed: u64, name: &str, replica: usize, time: i64) -> Sample {
+        let age_ms = world.count(time);
+        let life = world.restarts.iter().filter(|restart| restart.end <= time).count() as i64;
+        let pace_ms = (1 + noise(seed, life, 6)) * world.interval_ms / 2;
+        let events = ((age_ms % FIRST_COUNT) / pace_ms as f64).floor();
+        Sample::Float(match name {
+            "steady_total" => age_ms,
+            "rare_total" => events,
+            // Most of its count is made as it starts.
+            "warm_total" => 1e6 + age_ms % FIRST_COUNT,
+            "noise_count" => noise(seed, time / 1000, 11) as f64,
+            "heap_sum" => (time % (50_300 + noise(seed, 0, 200_000))) as f64,
+            "native" => return native(age_ms),
+            // Each life fills other buckets, so that a restart can show in them alone.
+            "moving_native" => {
+                let Sample::Histogram(mut histogram) = native(events + 4.0) else { unreachable!() };
+                histogram.positive_spans[0].offset = 2 * (life as i32 % 3);
+                return Sample::Histogram(histogram);
+            }
+            _ => replica as f64,
+        })
+    }
+
+    /// What the replicas sent of a series at the dates of a splice.
+    fn spliced(&self, name: &'static str, splice: &[(i64, f64)]) -> Vec<(i64, Sample)> {
+        let sample = |&(date, replica): &(i64, f64)| {
+            (date, self.sent[&(name, replica as usize, date)].clone())
+        };
+        splice.iter().map(sample).collect()
+    }
+
+    fn sizes(&self, name: &'static str, splice: &[(i64, f64)]) -> Vec<(i64, f64)> {
+        self.spliced(name, splice).iter().map(|(date, sample)| (*date, size(sample))).collect()
+    }
+
+    /// A server that was sent just that splice of each series.
+    async fn server(&self, splice: &[(i64, f64)]) -> Local {
+        let series = |name| (Labels::from_pairs([("__name__", name)]), self.spliced(name, splice));
+        store(&SHAPES.map(series).into(), Layout::Head).await
+    }
+
+    /// Its usual windows, and some short ones around the places where a replica begins or ends a hole.
+    fn windows(&self) -> Vec<Range<i64>> {
+        let World { interval_ms, replicas, .. } = &self.world;
+        let holes = replicas.iter().flat_map(|replica| replica.outages.iter());
+        let edges =
+            holes.chain(self.world.restarts.iter().take(3)).flat_map(|it| [it.start, it.end]);
+        let around = |time: i64| {
+            let end = time + noise(self.seed, time, 10 * interval_ms);
+            end - 10 * interval_ms..end
+        };
+        self.world.windows(self.seed).into_iter().chain(edges.map(around)).collect()
+    }
+
+    fn is_gauge(name: &str) -> bool {
+        matches!(name, "noise_count" | "heap_sum")
+    }
+}
+
+fn cases(count: u64) -> impl Iterator<Item = Case> {
+    worlds(count).map(|(seed, _)| Case::generate(seed))
+}
+
+/// A remote read of floats, without its stale markers.
+async fn copy(pair: &Local, name: &str, time: &Range<i64>, function: &str) -> Vec<(i64, f64)> {
+    let hints = Hints { function: function.into(), range_ms: MINUTE };
+    let all = hinted_read(pair, name, time.clone(), Some(hints)).await;
+    let samples = all.iter().flat_map(|series| &series.1).map(|(date, it)| (*date, size(it)));
+    samples.filter(|(_, value)| !value.is_nan()).collect()
+}
+
+#[tokio::test]
+async fn a_window_reads_one_replica_or_the_splice() {
+    let mut spliced = 0;
+    for case in cases(120) {
+        let pair = store(&case.data, Layout::Head).await;
+        for window in case.windows() {
+            let splice = over(&pair, "source$", &window).await;
+            let server = case.server(&splice).await;
+            spliced += usize::from(!splice.iter().map(|point| point.1).all_equal());
+            for name in SHAPES {
+                let place = format!("seed {}, {window:?}", case.seed);
+                let listed = over(&pair, &format!("{name}$"), &window).await;
+                assert_eq!(listed, case.sizes(name, &splice), "{name}: {place}");
+                let texts: &[_] = match name.ends_with("native") {
+                    true => &["increase(@$)", "histogram_count(increase(@$))", "resets(@$)"],
+                    false => &["increase(@$)", "resets(@$)", "irate(@$)", "max_over_time(@$)"],
+                };
+                for text in texts {
+                    let shown = over(&pair, &text.replace('@', name), &window).await;
+                    let mut is_exact =
+                        shown == over(&server, &text.replace('@', name), &window).await;
+                    for replica in ["a", "b", "c"] {
+                        let text = text.replace('@', &format!("{name}{{__replica__='{replica}'}}"));
+                        is_exact = is_exact
+                            || !text.contains("_over_time")
+                                && shown == over(&pair, &text, &window).await;
+                    }
+                    assert!(is_exact, "{text} of {name} is {shown:?}: {place}");
+                }
+            }
+        }
+    }
+    assert!(spliced > 200, "{spliced}");
+}
+
+/// The check of a counter's switches may choose one replica. That must stay the rare case.
+#[tokio::test]
+async fn a_counter_that_is_read_promptly_and_seldom_restarts_always_reads_the_splice() {
+    for case in cases(240).filter(|case| case.seed % 4 != 1 && case.world.restarts.len() < 2) {
+        let pair = store(&case.data, Layout::Head).await;
+        for window in case.windows() {
+            let server = case.server(&over(&pair, "source$", &window).await).await;
+            for text in ["increase(steady_total$)", "resets(native$)"] {
+                let expected = over(&server, text, &window).await;
+                assert_eq!(over(&pair, text, &window).await, expected, "seed {}", case.seed);
+            }
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_window_lacks_no_scrape_that_a_replica_made() {
+    for case in cases(200).filter(|case| case.world.replicas.len() == 2) {
+        let World { interval_ms, replicas, .. } = &case.world;
+        let pair = store(&case.data, Layout::Head).await;
+        for window in case.windows() {
+            let dates = replicas.iter().map(|replica| case.world.dates(replica, &window));
+            let dates = dates.collect_vec();
+            // Where most scrapes fail, a hole looks like a slower scrape.
+            let due = (window.end - window.start) / interval_ms;
+            if dates.iter().all(|made| 4 * (made.len() as i64) < 3 * due + 4) {
+                continue;
+            }
+            let shown = over(&pair, "source$", &window).await;
+            for [(before, _), (after, _)] in shown.array_windows() {
+                let reach_ms = interval_ms + 10;
+                let mut inside = dates.iter().map(|made| {
+                    made.iter().copied().filter(|date| before < date && date < after).collect_vec()
+                });
+                let bridges = |made: Vec<i64>| {
+                    let all = [*before].into_iter().chain(made).chain([*after]);
+                    all.tuple_windows().all(|(a, b)| b - a <= reach_ms)
+                };
+                assert!(
+                    after - before < 2 * interval_ms - 20 || !inside.any(bridges),
+                    "{before} to {after}: seed {}, {window:?}",
+                    case.seed
+                );
+            }
+        }
+    }
+}
+
+#[tokio::test]
+async fn each_step_of_a_graph_shows_the_sample_that_the_dates_choose_in_any_range() {
+    for case in cases(100) {
+        let pair = store(&case.data, Layout::Head).await;
+        let step = case.world.end_ms / 150;
+        let steps = Timing::range(0, case.world.end_ms + 6 * MINUTE, step);
+        let replicas = ask(&pair, "source", steps).await;
+        let dates = ask(&pair, "timestamp(source)", steps).await;
+        let chosen = dates.iter().zip_eq(&replicas);
+        let splice = chosen.map(|(date, replica)| ((date.1 * 1e3).round() as i64, replica.1));
+        let splice = splice.collect_vec();
+        for name in SHAPES {
+            let graph = ask(&pair, name, steps).await;
+            let expected = replicas.iter().zip(case.sizes(name, &splice));
+            let expected = expected.map(|(step, sample)| (step.0, sample.1)).collect_vec();
+            assert_eq!(graph, expected, "{name}: seed {}", case.seed);
+            for &point in graph.iter().step_by(17) {
+                assert_eq!(ask(&pair, name, Timing::instant(point.0)).await, [point]);
+            }
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_remote_read_gets_the_splice_and_a_counters_subquery_reads_it() {
+    let mut left_out = 0;
+    let mut copied = 0;
+    for case in cases(150) {
+        let pair = store(&case.data, Layout::Head).await;
+        let World { interval_ms, end_ms, .. } = case.world;
+        let all = -MINUTE..end_ms + MINUTE;
+        let splice = copy(&pair, "source", &all, "").await;
+        for name in SHAPES.into_iter().filter(|name| !name.ends_with("native")) {
+            let place = format!("{name}: seed {}", case.seed);
+            let expected = case.sizes(name, &splice);
+            assert_eq!(copy(&pair, name, &all, "").await, expected, "{place}");
+            if Case::is_gauge(name) {
+                continue;
+            }
+
+            // A slow scrape can read the target after one that is dated later. Such a step is no restart.
+            let for_rate = copy(&pair, name, &all, "rate").await;
+            let is_in_order = |at: usize| {
+                let steps = expected[at.saturating_sub(2)..expected.len().min(at + 3)].windows(2);
+                steps.into_iter().all(|it| it[0].1 <= it[1].1 || it[1].0 - it[0].0 > interval_ms)
+            };
+            for (at, sample) in expected.iter().enumerate() {
+                assert!(for_rate.contains(sample) || !is_in_order(at), "{sample:?} {place}");
+            }
+            assert!(for_rate.iter().all(|sample| expected.contains(sample)), "{place}");
+            if case.world.restarts.is_empty() && interval_ms <= MINUTE {
+                assert!(for_rate.is_sorted_by_key(|sample| sample.1), "a false restart: {place}");
+            }
+            left_out += expected.len() - for_rate.len();
+            copied += expected.len();
+
+            if interval_ms > MINUTE {
+                continue;
+            }
+            let samples = for_rate.iter().map(|&(date, value)| (date, Sample::Float(value)));
+            let data = vec![(Labels::from_pairs([("__name__", name)]), samples.collect())];
+            let server = store(&data, Layout::Head).await;
+            let steps = Timing::range(0, end_ms, end_ms / 20);
+            let range = format!("[{}ms:{interval_ms}ms]", 12 * interval_ms);
+            let text = format!("increase(last_over_time({name}[2m]){range})");
+            assert_eq!(ask(&pair, &text, steps).await, ask(&server, &text, steps).await, "{place}");
+        }
+    }
+    assert!(left_out * 1000 < copied, "{left_out} of {copied} samples were left out");
+}
+
+#[tokio::test]
+async fn a_step_after_both_replicas_stop_is_the_same_in_a_graph_and_an_instant_query() {
+    for skew_ms in [0, -90_000] {
+        let mut world = skewed(Vec::from([10 * MINUTE + 1000..i64::MAX; 1]), Vec::new());
+        world.replicas[1].skew_ms = skew_ms;
+        world.replicas[1].outages.push(11 * MINUTE..i64::MAX);
+        let pair = store(&world.data(), Layout::Head).await;
+        for point in ask(&pair, "hits_total", Timing::range(2000, 20 * MINUTE, 15_000)).await {
+            assert_eq!(ask(&pair, "hits_total", Timing::instant(point.0)).await, [point]);
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_restart_that_shows_only_in_the_buckets_counts_at_a_switch() {
+    let replica = |name, first_ms: i64, first_count: i64, offset| {
+        let sample = |scrape: i64| {
+            let Sample::Histogram(mut histogram) = native((first_count + 8 * scrape) as f64) else {
+                unreachable!()
+            };
+            histogram.positive_spans[0].offset = offset;
+            (first_ms + 30_000 * scrape, Sample::Histogram(histogram))
+        };
+        let labels = Labels::from_pairs([("__name__", "h"), ("__replica__", name)]);
+        (labels, (0..10).map(sample).collect())
+    };
+    let data = vec![replica("a", 20_000, 8, 0), replica("b", 420_000, 160, 3)];
+    let pair = store(&data, Layout::Head).await;
+    let window = 0..12 * MINUTE;
+    let whole = number(&pair, "increase(h$)", &window).await;
+    assert!(whole > 300.0, "{whole}");
+    assert_eq!(number(&pair, "histogram_count(increase(h$))", &window).await, whole);
+}
