@@ -17,13 +17,16 @@ pub const FAR_EVIDENCE_MS: i64 = 6 * MAX_SKEW_MS;
 /// Evidence begins and ends at multiples of this, so that switches which are close share one measurement.
 const EVIDENCE_GRID_MS: i64 = 20_000;
 
+/// The times after the first, up to and including the second.
+type Times = (i64, i64);
+
 /// Each replica's readings of one counter. A histogram is read as its count.
 pub struct Counter {
     readings: Vec<Vec<Reading>>,
     /// No verdict rests on readings outside these times.
-    pub sight: (i64, i64),
+    pub sight: Times,
     /// What [`skew::ahead_ms`] gave, by the replicas and the times that it looked at.
-    skews: HashMap<([usize; 2], (i64, i64)), Option<i64>>,
+    skews: HashMap<([usize; 2], Times), Option<i64>>,
 }
 
 /// What PromQL takes for the increase over some readings.
@@ -38,7 +41,7 @@ fn has_fall(readings: &[Reading]) -> bool {
     readings.array_windows().any(|[before, now]| now.count < before.count)
 }
 
-fn between(readings: &[Reading], (start, end): (i64, i64)) -> &[Reading] {
+fn between(readings: &[Reading], (start, end): Times) -> &[Reading] {
     let until = &readings[..readings.partition_point(|reading| reading.time <= end)];
     &until[until.partition_point(|reading| reading.time <= start)..]
 }
@@ -53,7 +56,7 @@ impl Counter {
         Self { readings: readings.collect(), sight: (i64::MIN, i64::MAX), skews: HashMap::new() }
     }
 
-    fn evidence(&self, near_ms: i64, before_ms: i64) -> (i64, i64) {
+    fn evidence(&self, near_ms: i64, before_ms: i64) -> Times {
         let floor = |time: i64| time - time.rem_euclid(EVIDENCE_GRID_MS);
         let start = self.sight.0.max(near_ms - before_ms);
         let end = self.sight.1.min(near_ms + LOOKAHEAD_MS);
@@ -82,7 +85,7 @@ impl Counter {
     pub fn is_denied(
         &self,
         [before, now]: [Pick; 2],
-        sight: (i64, i64),
+        sight: Times,
         ahead_ms: impl Fn(usize) -> i64,
     ) -> bool {
         let [from_ms, to_ms] = [before, now].map(|(replica, time)| time - ahead_ms(replica));
