@@ -1,6 +1,10 @@
 //! The store as engines see it: reads and writes of files, retried and hedged like any other.
 
-use std::{fmt, sync::Arc, time::Duration};
+use std::{
+    fmt,
+    sync::{Arc, atomic::Ordering},
+    time::Duration,
+};
 
 use async_trait::async_trait;
 use futures::{StreamExt, stream, stream::BoxStream};
@@ -59,7 +63,9 @@ impl ObjectStore for FileStore {
         options: PutOptions,
     ) -> Result<PutResult> {
         let attempt = || self.0.store.put_opts(path, body.clone(), options.clone());
-        self.persist(Transfer::Upload(body.content_length() as u64), attempt).await
+        let stored = self.persist(Transfer::Upload(body.content_length() as u64), attempt).await?;
+        self.0.effort.stored_files.fetch_add(1, Ordering::Relaxed);
+        Ok(stored)
     }
 
     async fn get_opts(&self, path: &Path, options: GetOptions) -> Result<GetResult> {

@@ -51,6 +51,7 @@ pub(super) enum Transfer {
 pub struct Effort {
     pub hedges: AtomicU64,
     pub retries: AtomicU64,
+    pub stored_files: AtomicU64,
     pub(super) slots: Arc<Class>,
     /// The reads that go with them.
     pub(super) looks: Arc<Class>,
@@ -68,7 +69,18 @@ impl Effort {
         let uploads = Class::of_writes(DATA_WRITES);
         let (hedges, retries, link, conditional_writes, listings, jitter) = Default::default();
         let looks = Class::of_reads(CONTROL_REQUESTS);
-        Self { hedges, retries, slots, looks, uploads, link, conditional_writes, listings, jitter }
+        Self {
+            hedges,
+            retries,
+            stored_files: AtomicU64::new(0),
+            slots,
+            looks,
+            uploads,
+            link,
+            conditional_writes,
+            listings,
+            jitter,
+        }
     }
 }
 

@@ -30,6 +30,8 @@ pub struct Heartbeat {
     pub gone: bool,
     /// The member is leaving, but first flushes what its successors would have to replay.
     pub is_flushing: bool,
+    /// The member is the last writer to leave, and would first open and flush these, if they have no owner.
+    pub offers: Vec<DatabaseId>,
     /// The member is starting, and has yet to hear that the current epoch is open.
     pub awaits_open_epoch: bool,
     pub wall: Timestamp,

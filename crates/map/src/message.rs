@@ -81,6 +81,8 @@ pub enum Request {
     ConfirmMap { member: MemberId, generation: u64 },
     /// Gives `()`.
     Ping,
+    /// From a writer that is stopping. Gives the other's [`Departure`].
+    Departure,
     /// From the coordinator. Gives how long the store took.
     Probe(Probe),
     /// Gives `()`.
@@ -383,6 +385,17 @@ pub enum Progress {
     /// An owner has closed the database, or a keeper has come this far with it.
     Released(Dormant),
     Failed,
+}
+
+/// How far a node is with its stop.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Departure {
+    #[default]
+    Staying,
+    /// It hands its databases over, or closes them.
+    Begun,
+    /// It has done so. No writer that finishes later may leave anything to it.
+    Closed,
 }
 
 /// What a part counts for when ranges are cut and dealt. A byte of samples takes about four times

@@ -6,6 +6,7 @@ mod commands;
 mod demand;
 mod followers;
 mod gateway;
+mod last_flush;
 mod lifecycle;
 mod locality;
 mod membership;
@@ -358,6 +359,7 @@ impl Parts {
                 reply(self.cx.confirm_for(member, generation).await)
             }
             Request::Ping => reply(Ok(())),
+            Request::Departure => reply(Ok(self.membership.departure())),
             Request::Probe(probe) => reply(Ok(time_probe(&self.cx, probe).await)),
             Request::Configure(change) => reply(self.coordinator.request_settings(change)),
             Request::Quotas(writer, uses) => reply(Ok(self.quotas.lock().deal(

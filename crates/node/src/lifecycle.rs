@@ -12,14 +12,13 @@ use treering_map::{
     timers::{POLL_EVERY, STORE_LEASE, SUSPECT_AFTER, WRITABLE_FOR},
 };
 
-use super::{Node, Parts};
+use super::{Node, Parts, last_flush};
 
-/// The steps of a shutdown, which together fit the 30 s that Kubernetes allows by default.
+/// With the steps that follow, this fits the 30 s that Kubernetes allows by default.
 const HAND_OVER_WITHIN: Duration = Duration::from_secs(16);
 /// An owner that is killed while it waits for a handoff costs little more than one that
 /// gives up on it, so that wait may go on for this much longer.
 const AWAIT_HANDOFFS_FOR: Duration = Duration::from_secs(80);
-const FLUSH_WITHIN: Duration = Duration::from_secs(5);
 const LEAVE_WITHIN: Duration = Duration::from_secs(3);
 /// A stopping node first flushes the databases that have this much unflushed.
 const SLOW_TO_REPLAY_BYTES: u64 = 8 << 20;
@@ -78,15 +77,17 @@ impl Node {
         self.map().members.get(&self.id()).is_some_and(|member| member.is_relieved)
     }
 
-    /// Hands over every database and leaves the map. Keep calling `handle` until it returns.
+    /// Hands over every database, or flushes it if no writer stays, and leaves the map. Keep calling `handle`
+    /// until it returns. An error names the databases whose records may be only in logs.
     ///
     /// The node can still route writes and reads afterwards, so that its last requests finish.
-    pub async fn shutdown(&self) {
+    pub async fn shutdown(&self) -> Result<()> {
         let Parts { cx, writer, membership, .. } = &*self.0;
         // This node's cores are free from now on, while those that stay have ever more to do.
         let mut large = writer.open_databases();
         large.retain(|(_, database)| database.usage().unflushed_bytes >= SLOW_TO_REPLAY_BYTES);
-        let deadline = Instant::now() + HAND_OVER_WITHIN;
+        let signalled_at = Instant::now();
+        let deadline = signalled_at + HAND_OVER_WITHIN;
         membership.set_leaving(!large.is_empty());
         let flushes = large.into_iter().map(async |(_, database)| database.flush_all().await);
         let _ = timeout(HAND_OVER_WITHIN / 2, join_all(Vec::from_iter(flushes))).await;
@@ -112,10 +113,11 @@ impl Node {
             }
         };
         let _ = timeout(AWAIT_HANDOFFS_FOR, handoffs).await;
-        let _ = timeout(FLUSH_WITHIN, writer.close_all()).await;
+        let flushed = last_flush::run(&self.0, signalled_at).await;
         membership.finish_leaving();
         let has_left = |map: &Map| !map.members.contains_key(&cx.id);
         let _ = timeout(LEAVE_WITHIN, cx.view.until(has_left)).await;
+        flushed
     }
 }
 

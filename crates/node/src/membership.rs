@@ -11,7 +11,7 @@ use treering_map::{
     Lease, Member,
     health::Delays,
     heartbeat::{Heartbeat, HeartbeatReply, Lapses},
-    message::{Needs, Request},
+    message::{Departure, Needs, Request},
     timers::{CALL_TIMEOUT, HEARTBEAT_EVERY, LEASE, SUSPECT_AFTER},
 };
 
@@ -31,7 +31,7 @@ const SPARE_SECONDS: usize = 5;
 
 #[derive(Default)]
 struct State {
-    is_leaving: bool,
+    departure: Departure,
     is_flushing: bool,
     is_gone: bool,
     has_seen_open_epoch: bool,
@@ -120,7 +120,7 @@ impl Membership {
     /// The node's databases are handed over once it no longer `is_flushing`.
     pub fn set_leaving(&self, is_flushing: bool) {
         let mut state = self.state.lock();
-        state.is_leaving = true;
+        state.departure = Departure::Begun;
         state.is_flushing = is_flushing;
         self.writer.news.notify_one();
     }
@@ -128,6 +128,14 @@ impl Membership {
     /// Whether the coordinator has once said that all current databases are loaded.
     pub fn has_seen_open_epoch(&self) -> bool {
         self.state.lock().has_seen_open_epoch
+    }
+
+    pub fn departure(&self) -> Departure {
+        self.state.lock().departure
+    }
+
+    pub fn note_closed(&self) {
+        self.state.lock().departure = Departure::Closed;
     }
 
     pub fn finish_leaving(&self) {
@@ -220,7 +228,7 @@ impl Membership {
 
 impl Candidate for Membership {
     fn is_leaving(&self) -> bool {
-        self.state.lock().is_leaving
+        self.departure() != Departure::Staying
     }
 
     fn is_gone(&self) -> bool {
@@ -265,6 +273,7 @@ impl Candidate for Membership {
             },
             gone: self.is_gone(),
             is_flushing,
+            offers: self.writer.offers(),
             awaits_open_epoch: !self.has_seen_open_epoch(),
             wall: cx.env.clock.wall(),
             map_age: cx.view.age(),

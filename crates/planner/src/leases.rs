@@ -22,6 +22,22 @@ pub(super) fn update(map: &mut Map, roster: &mut Roster, now: Duration) {
     settle_all(map, roster);
 }
 
+/// Gives the databases that no staying writer has taken to those that offer to flush them as they leave.
+pub(super) fn accept_offers(map: &mut Map, roster: &Roster) {
+    let token = Token(map.generation);
+    for (&member, peer) in &roster.peers {
+        // A cordon would end the lease with the next map.
+        if map.members.get(&member).is_none_or(|member| member.cordon.is_some()) {
+            continue;
+        }
+        for &id in &peer.last.offers {
+            if map.holding(id) == Some(Holding::Vacant) {
+                map.set_holding(id, Holding::owned(Lease { member, token }));
+            }
+        }
+    }
+}
+
 /// The databases that can hold records from before `floor`. One that was never opened holds none.
 pub(super) fn straddling(map: &Map, floor: Timestamp) -> impl Iterator<Item = DatabaseId> {
     let older = map.databases().take_while(move |database| database.bounds.time.start < floor);

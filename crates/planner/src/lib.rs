@@ -260,6 +260,7 @@ impl Planner {
         if is_gathered {
             self.placer.place(map, roster, now);
         }
+        leases::accept_offers(map, roster);
         if is_cut || map.floor < base.floor {
             leases::renew_tokens(map, map.floor.max(base.floor));
             map.changed = map.generation;

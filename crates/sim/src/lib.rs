@@ -61,6 +61,7 @@ mod slow_store;
 mod staging;
 mod standby_memory;
 mod stopped_rounds;
+mod stops;
 mod store;
 mod tail;
 mod toy;

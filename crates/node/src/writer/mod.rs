@@ -1,5 +1,6 @@
 //! The writer role: opens the databases that the map grants, and serves their writes and reads.
 
+mod closing;
 mod feed;
 mod inbox;
 mod incoming;
@@ -17,10 +18,10 @@ use std::{
     sync::Arc,
 };
 
-use futures::future::join_all;
 use peers::PeerTasks;
 use tenure::Tenure;
 use tokio::sync::Notify;
+use tokio_util::sync::CancellationToken;
 use treering_context::{Context, Lane};
 use treering_core::{DatabaseId, Result, Timestamp, budget::Lock, nanos};
 use treering_database::{Database, Shared};
@@ -45,6 +46,8 @@ struct Tenures {
     /// Of each database, the last lease under which this node stopped following without having served.
     retired: BTreeMap<DatabaseId, Token>,
     keepers: keepers::Keepers,
+    /// The only databases that it still opens once it is closing.
+    offers: BTreeSet<DatabaseId>,
 }
 
 impl Tenures {
@@ -68,6 +71,8 @@ pub(crate) struct Writer {
     /// Dormant databases have long waited for room, which all but these open ones are taking.
     pub others_wait: Lock<Option<BTreeSet<DatabaseId>>>,
     tenures: Lock<Tenures>,
+    /// Cancelled when the node stops. Each database then closes as soon as it is open.
+    closing: CancellationToken,
     /// Notified when this node has given up a database.
     failures: Notify,
     /// How late signs of life, and this node's own timers, have been.
@@ -96,6 +101,7 @@ impl Writer {
             news: Notify::new(),
             others_wait: Lock::default(),
             tenures: Lock::default(),
+            closing: CancellationToken::new(),
             failures: Notify::new(),
             delays: Lock::default(),
             inbox: inbox::Inbox::default(),
@@ -135,6 +141,9 @@ impl Writer {
                     let follower = self.followers.get(database.id).filter(|_| is_standby);
                     let tenure =
                         Arc::new(Tenure::new(target, follower, self.cx.stop.child_token()));
+                    if self.closing.is_cancelled() && !tenures.offers.remove(&database.id) {
+                        tenures.decline(&tenure);
+                    }
                     let run = tenure.clone().run(self.clone());
                     self.cx.spawn_until(&tenure.stop, Lane::Takeover, run);
                     tenure
@@ -203,13 +212,6 @@ impl Writer {
             let databases = self.open_databases().into_iter().map(|opened| opened.1);
             treering_database::relieve_memory(&self.shared, &Vec::from_iter(databases));
         }
-    }
-
-    /// Stops and flushes what no other node took, so that the next start has little to replay.
-    pub async fn close_all(self: &Arc<Self>) {
-        // A dismissed standby must first retire, or it could not tell its owner that it never served.
-        self.follow(&self.cx.view.map());
-        join_all(self.all_tenures().iter().map(|tenure| tenure.release())).await;
     }
 
     pub fn lease_reports(&self) -> Vec<LeaseReport> {

@@ -58,6 +58,8 @@ pub(super) struct Tenure {
     pub manifest_checks: Rounds<bool>,
     /// The database, which holds its memory until it has closed.
     opened: OnceLock<Weak<Database>>,
+    /// Whether the database was closed, once [`Self::run`] is done with it.
+    outcome: Watched<Option<Result<()>>>,
 }
 
 impl Tenure {
@@ -76,6 +78,7 @@ impl Tenure {
             owed_arrivals: Default::default(),
             manifest_checks: Default::default(),
             opened: Default::default(),
+            outcome: Watched::new(None),
         }
     }
 
@@ -106,6 +109,11 @@ impl Tenure {
     /// Whether it is a standby that has shown and acknowledged nothing of its own.
     pub fn is_following(&self) -> bool {
         self.stage.read(|stage| matches!(stage, Stage::Following(_) | Stage::Receiving))
+    }
+
+    /// Whether it is a standby that has not even claimed the manifest.
+    pub fn is_only_following(&self) -> bool {
+        self.stage.read(|stage| matches!(stage, Stage::Following(_)))
     }
 
     /// Ends the tenure if it is a standby that is still following, and returns whether it was.
@@ -193,7 +201,7 @@ impl Tenure {
         })
     }
 
-    fn report(&self, outcome: Progress) {
+    pub fn report(&self, outcome: Progress) {
         self.stage.update(|stage| {
             if let Stage::Ended { progress, .. } = stage {
                 *progress = outcome;
@@ -230,13 +238,34 @@ impl Tenure {
     }
 
     /// Stops and flushes, so that the database needs no owner.
-    pub async fn release(&self) -> Result<Option<Dormant>> {
+    async fn release(&self) -> Result<Option<Dormant>> {
         let Some(database) = self.end(self.target.moved()) else { return Ok(None) };
         tokio::select! {
             biased;
             error = database.failure() => Err(error),
             dormant = database.close() => dormant.map(Some),
         }
+    }
+
+    /// Closes the database because the node is stopping, and fails if its files still lack records.
+    ///
+    /// It is not reported as dormant, since a standby may serve, and damage may keep a log.
+    async fn close(&self, database: &Database) -> Result<()> {
+        tokio::select! {
+            biased;
+            error = database.failure() => return Err(error),
+            confirmed = database.confirmed() => confirmed?,
+        }
+        if self.release().await?.is_some() && !database.manifest().logs.is_empty() {
+            return Err(Error::Corrupt(database.usage().damage.join("; ")));
+        }
+        self.report(Progress::HandedOver);
+        Ok(())
+    }
+
+    /// Waits until the database is closed or has failed, or until the lease has ended.
+    pub async fn until_over(&self) -> Result<()> {
+        self.stop.run_until_cancelled(self.outcome.find(Clone::clone)).await.unwrap_or(Ok(()))
     }
 
     /// Opens the database and watches over it. Cancelled by `stop`.
@@ -264,11 +293,16 @@ impl Tenure {
             tokio::select! {
                 biased;
                 idle = self.until_idle_and_alone(&writer, &database.0) => idle?,
+                () = writer.closing.cancelled() => {
+                    return Box::pin(self.close(&database.0)).await.map(|()| None);
+                }
                 never = self.keep_proving(&writer.cx, &database.0) => never,
             }
             Box::pin(self.release()).await
         };
-        match life.await {
+        let ending = life.await;
+        self.outcome.update(|outcome| *outcome = Some(ending.clone().map(drop)));
+        match ending {
             Ok(Some(dormant)) => self.report(Progress::Released(dormant)),
             Ok(None) => {}
             Err(error) => {

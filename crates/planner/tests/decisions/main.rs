@@ -121,6 +121,7 @@ impl Bench {
             member: Member::new(address, roles),
             gone: false,
             is_flushing: false,
+            offers: Vec::new(),
             awaits_open_epoch: false,
             wall: self.wall(),
             map_age: Duration::ZERO,

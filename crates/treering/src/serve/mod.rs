@@ -152,7 +152,7 @@ async fn run_node(args: &Args, shares: &Shares, threads: &Threads, port: Port) -
         .inspect_err(|error| tracing::error!(%error, "cannot read the limits"))
         .is_err()
     {
-        tokio::select! { () = tokio::time::sleep(Duration::from_secs(1)) => {}, () = &mut stop => return Ok(()) }
+        tokio::select! { () = tokio::time::sleep(Duration::from_secs(1)) => {}, () = &mut stop => return Ok(node.shutdown().await?) }
     }
     threads.control.spawn(limits::keep_following(node.clone(), overrides.clone(), samples.clone()));
     caches.files.attach_authors(authors::Members::new(&node.context(), peers.clone()));
@@ -254,8 +254,8 @@ async fn run_node(args: &Args, shares: &Shares, threads: &Threads, port: Port) -
     port.routes.open(routes, move || served.is_relieved());
     stop.await;
     tracing::info!("handing over and stopping");
-    tokio::join!(tails.close(), node.shutdown());
-    Ok(())
+    let ((), flushed) = tokio::join!(tails.close(), node.shutdown());
+    Ok(flushed?)
 }
 
 fn environment(
