@@ -15,7 +15,7 @@ use futures::{
 };
 use parking_lot::Mutex;
 use tokio::time::timeout;
-use treering_core::{Error, Result, Timestamp, nanos, policy::Age};
+use treering_core::{Error, Result, Timestamp, policy::Age};
 use treering_map::{
     Map, MemberId, layout,
     message::Request,
@@ -74,8 +74,7 @@ impl Context {
     /// Records below this are hidden and refused. After a stop it is above the floor, which deletes
     /// and so never jumps.
     pub fn retained_from(&self, map: &Map) -> Timestamp {
-        let present = self.age(map).present.plus_nanos(-nanos(map.retention));
-        Age { stored: map.floor, present }.for_period(map.retention)
+        map.retained_from(self.age(map).present)
     }
 
     /// By this, tenants' retentions hide and refuse records.

@@ -66,14 +66,16 @@ pub struct Stats {
     pub margin_nanos: i64,
     /// The lowest and highest floor below which its reads left records out.
     pub floors: Option<(Timestamp, Timestamp)>,
+    /// It has read times below this former floor, of which the retention had deleted some records before it was raised.
+    pub holes_below: Option<Timestamp>,
 }
 
 impl Stats {
-    /// Only what tells for how long a result stays true.
+    /// Only what tells how far, and for how long, a result is true.
     #[must_use]
     pub fn without_costs(&self) -> Self {
-        let Self { margin_nanos, floors, .. } = *self;
-        Self { margin_nanos, floors, ..Self::default() }
+        let Self { margin_nanos, floors, holes_below, .. } = *self;
+        Self { margin_nanos, floors, holes_below, ..Self::default() }
     }
 
     pub fn note_floor(&mut self, floor: Timestamp) {
@@ -92,6 +94,7 @@ impl Stats {
         self.requests += other.requests;
         self.bytes_fetched += other.bytes_fetched;
         self.margin_nanos = self.margin_nanos.max(other.margin_nanos);
+        self.holes_below = self.holes_below.max(other.holes_below);
         other.floors.into_iter().flat_map(<[_; 2]>::from).for_each(|floor| self.note_floor(floor));
     }
 }
@@ -128,6 +131,7 @@ struct Whole {
     held_bytes: AtomicU64,
     stats: Mutex<Stats>,
     confirmed_generation: OnceLock<u64>,
+    retention_present: OnceLock<Timestamp>,
     admission: Admission,
 }
 
@@ -376,6 +380,11 @@ impl Query {
     /// Set once its querier knows which map holds all that was acknowledged before it came.
     pub fn confirmed_generation(&self) -> &OnceLock<u64> {
         &self.usage.whole.confirmed_generation
+    }
+
+    /// The time from which retentions count back for all of its reads, on whichever node. Its querier sets it.
+    pub fn retention_present(&self) -> &OnceLock<Timestamp> {
+        &self.usage.whole.retention_present
     }
 
     pub fn admission(&self) -> &Admission {

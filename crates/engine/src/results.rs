@@ -12,6 +12,7 @@ mod known;
 mod page;
 mod spread;
 mod stamp;
+mod stretches;
 #[cfg(test)]
 mod tests;
 mod timeline;
@@ -38,7 +39,8 @@ pub use known::Known;
 pub use page::{Match, Page};
 pub use spread::Helpers;
 pub use stamp::Stamp;
-pub use timeline::{Claim, Stretch, Timed, Timeline};
+pub use stretches::{Stretch, Timed};
+pub use timeline::{Claim, Timeline};
 use treering_core::{Charge, Joint, Result, Signal, Survey, TimeRange, WeakJoint};
 use treering_files::Weigh;
 pub use whole::Whole;
@@ -220,11 +222,12 @@ impl Results {
         let refresh = |survey| self.clone().refresh(question, shard.clone(), task.clone(), survey);
         // Each query has a floor of its own, so no other's run could serve a step that reaches it.
         let floor = TimeRange::around([survey.floor]);
-        let is_all_its_own = task.steps().count() == 1
+        let shares_no_step = task.steps().count() == 1
             && time.overlaps(floor)
             && stamp::may_have_records(&survey, floor);
+        let most_waits = if shares_no_step { 0 } else { MAX_RUNS_WAITED_FOR };
         let mut unspent = Some(survey.clone());
-        for _ in 0..if is_all_its_own { 0 } else { MAX_RUNS_WAITED_FOR } {
+        for _ in 0..most_waits {
             // After a wait, only a new survey is as late as those of the others who have waited.
             let unspent = unspent.take();
             let (run, is_own) = self.join_or_begin(question, || refresh(unspent));
@@ -305,7 +308,7 @@ impl Results {
             .as_ref()
             .map_or_else(|| Known::none(wanted.clone()), |old| old.known.moved_to(&wanted));
         let steps = known.steps();
-        let time = known.time_to_survey(task);
+        let time = known.time_to_survey(&task.at(wanted.clone()));
         let survey = match survey.filter(|survey| survey.time.covers(time)) {
             Some(survey) => survey,
             None => shard.survey(task.signal(), time).await?.expect("it has given a survey").into(),

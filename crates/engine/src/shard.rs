@@ -42,6 +42,12 @@ pub trait Backend: Send + Sync + 'static {
     fn recuts(&self, _scope: &Scope) -> Vec<treering_core::Timestamp> {
         Vec::new()
     }
+
+    /// The time of a query that names none. A backend in one process has only its machine's clock.
+    fn now(&self) -> treering_core::Timestamp {
+        let since_1970 = std::time::SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+        treering_core::Timestamp(treering_core::nanos(since_1970))
+    }
 }
 
 impl dyn Backend {

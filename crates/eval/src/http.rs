@@ -8,7 +8,7 @@ use axum::{
     http::{StatusCode, header::CONTENT_TYPE, request::Parts},
     response::{IntoResponse, Response},
 };
-use treering_core::{Error, Result, Timestamp};
+use treering_core::{Error, Result, Stats, Timestamp};
 
 use crate::times::Grammar;
 
@@ -78,7 +78,15 @@ pub fn is_form(head: &Parts) -> bool {
         .is_some_and(|media_type| media_type.starts_with(b"application/x-www-form-urlencoded"))
 }
 
-/// The time of a query that names none.
+/// What a reply must say if the query has read times that are known to lack records.
+pub fn warning_of_holes(stats: &Stats) -> Option<String> {
+    let below = jiff::Timestamp::from_nanosecond(stats.holes_below?.0.into()).ok()?;
+    Some(format!(
+        "records from before {below:.0} may be missing: they had expired when the retention was raised"
+    ))
+}
+
+/// This machine's clock. A query that names no time takes its backend's instead.
 pub fn now() -> Timestamp {
     Timestamp(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos() as i64)
 }

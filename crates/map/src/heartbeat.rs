@@ -79,6 +79,9 @@ pub struct HeartbeatReply {
     pub light: BTreeSet<DatabaseId>,
     /// For a member that awaits it: no database of the current epoch lacks an owner or is being loaded.
     pub is_epoch_open: bool,
+    /// What the two middle ones of the members' clocks show, if most members have been heard. Of all their
+    /// clocks and the store's, the middle one is the store's, clamped to these.
+    pub middle_clocks: Option<[Timestamp; 2]>,
 }
 
 /// A member's answer to a candidate for coordinator.

@@ -219,6 +219,9 @@ pub struct Map {
     /// Records below this are refused, hidden and in time deleted. It falls only when the
     /// retention is raised.
     pub floor: Timestamp,
+    /// How high the floor has been, while it is lower. Some records between the two may have been deleted.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub former_floor: Option<Timestamp>,
     /// When an epoch last expired.
     pub expired_at: Timestamp,
     /// Until then the horizon keeps close, so that writers that start late soon get ranges.
@@ -289,6 +292,7 @@ impl Map {
             time: Timestamp::MIN,
             horizon: Timestamp::MIN,
             floor: Timestamp::MIN,
+            former_floor: None,
             expired_at: Timestamp::MIN,
             young_until: Timestamp::MIN,
             retention: DEFAULT_RETENTION,
@@ -320,6 +324,12 @@ impl Map {
     pub fn present(&self) -> TimeRange {
         const SECOND: i64 = 1_000_000_000;
         TimeRange::new(self.time.plus_nanos(-10 * SECOND), self.time.plus_nanos(8 * SECOND))
+    }
+
+    /// The floor, or where the `present` has taken it since.
+    pub fn retained_from(&self, present: Timestamp) -> Timestamp {
+        let present = present.plus_nanos(-nanos(self.retention));
+        treering_core::policy::Age { stored: self.floor, present }.for_period(self.retention)
     }
 
     /// Where the floor falls to after the retention was raised, as far as the epochs reach back.

@@ -2,6 +2,7 @@
 
 mod accept_loss;
 mod capacity;
+mod clock_vote;
 mod commands;
 mod demand;
 mod followers;

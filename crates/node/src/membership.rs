@@ -15,7 +15,7 @@ use treering_map::{
     timers::{CALL_TIMEOUT, HEARTBEAT_EVERY, LEASE, SUSPECT_AFTER},
 };
 
-use crate::{capacity::Capacity, pings::Pings, writer::Writer};
+use crate::{capacity::Capacity, clock_vote::correction_nanos, pings::Pings, writer::Writer};
 
 /// The least time between heartbeats, however much news there is.
 const HEARTBEAT_GAP: Duration = Duration::from_millis(20);
@@ -44,6 +44,7 @@ struct State {
     /// When the first heartbeat was sent that has had no reply.
     unanswered_since: Option<Duration>,
     lapses: Lapses,
+    clock_correction_nanos: Option<i64>,
     /// When the process's CPU time was last read, and what it was.
     cpu_read_at: Duration,
     cpu_time: Duration,
@@ -157,6 +158,15 @@ impl Membership {
         state.busy
     }
 
+    /// What to add to this node's clock, by the last reply to a heartbeat. Until there is one, the store's clock decides.
+    pub fn clock_correction_nanos(&self) -> i64 {
+        let voted = self.state.lock().clock_correction_nanos;
+        voted.unwrap_or_else(|| {
+            let any_clocks = [Timestamp::MIN, Timestamp::MAX];
+            correction_nanos(self.cx.env.clock.wall(), self.cx.view.store_time(), any_clocks)
+        })
+    }
+
     /// Sends each heartbeat without waiting for the last, so that one slow reply delays no other.
     pub async fn keep_beating(self: Arc<Self>) {
         let cx = &self.cx;
@@ -201,8 +211,10 @@ impl Membership {
     async fn beat(self: Arc<Self>, coordinator: Lease, address: String, heartbeat: Heartbeat) {
         let sent_at = heartbeat.sent_at;
         let cx = &self.cx;
+        let wall = heartbeat.wall;
+        let store_time = cx.view.store_time();
         let request = Request::Heartbeat(Box::new(heartbeat));
-        let HeartbeatReply { changed, is_wake_overdue, light, is_epoch_open } =
+        let HeartbeatReply { changed, is_wake_overdue, light, is_epoch_open, middle_clocks } =
             match cx.call(&address, &request, LEASE).await {
                 Ok(reply) => reply,
                 Err(Error::Unavailable(_)) => return cx.view.poll_soon(),
@@ -218,6 +230,9 @@ impl Membership {
         }
         let mut state = self.state.lock();
         state.has_seen_open_epoch |= is_epoch_open;
+        if let Some(middle_clocks) = middle_clocks {
+            state.clock_correction_nanos = Some(correction_nanos(wall, store_time, middle_clocks));
+        }
         if state.coordinator == Some(coordinator) {
             state.answered_by = Some(coordinator);
             let since = state.unanswered_since.take().unwrap_or(now);

@@ -7,20 +7,26 @@ use async_trait::async_trait;
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use treering_context::within;
-use treering_core::{DatabaseId, KeySet, Query, Result, Selection, Signal, Survey};
+use treering_core::{DatabaseId, KeySet, Query, Result, Selection, Signal, Survey, Timestamp};
 use treering_engine::{Databases, Scope, Snapshot};
 use treering_files::Cache;
 use treering_map::{Lease, Map, MemberId, Placement, timers::READ_DEADLINE};
 
 use super::{Node, reader::Reader};
 
-/// The generation from which maps have all that a query must see.
+/// What all reads of one query have in common.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Basis(u64);
+pub struct Basis {
+    /// From this generation on, maps have all that the query must see.
+    generation: u64,
+    /// See [`Query::retention_present`].
+    present: Timestamp,
+}
 
 /// The databases, on a node whose map has reached a query's [`Basis`].
 pub struct Reading {
     node: Node,
+    present: Timestamp,
     /// The keys that the task was to read.
     keys: KeySet,
     /// The owners are busy, so followers are asked for unflushed records first.
@@ -34,16 +40,26 @@ impl Node {
         query: &Query,
         read: impl Fn(Basis) -> F,
     ) -> Result<T> {
+        let basis = |generation| {
+            let present =
+                *query.retention_present().get_or_init(|| self.0.cx.age(&self.map()).present);
+            Basis { generation, present }
+        };
         if let Some(&confirmed) = query.confirmed_generation().get() {
-            return read(Basis(confirmed)).await;
+            return read(basis(confirmed)).await;
         }
         let read = |map: Arc<Map>| {
-            let reading = read(Basis(map.changed));
+            let reading = read(basis(map.changed));
             async move { Ok((reading.await?, map.changed)) }
         };
         let (outcome, confirmed) = self.0.cx.on_current_map(read).await?;
         query.confirmed_generation().get_or_init(|| confirmed);
         Ok(outcome)
+    }
+
+    /// This node's clock, unless most others say that it is wrong.
+    pub fn corrected_time(&self) -> Timestamp {
+        self.0.cx.env.clock.wall().plus_nanos(self.0.membership.clock_correction_nanos())
     }
 
     /// The lease that serves a database, which is its standby's if that is known to have taken over.
@@ -95,11 +111,12 @@ impl Node {
     }
 
     /// Begins a task on some `keys`. This mostly waits, and computes next to nothing.
-    pub async fn reading(&self, Basis(generation): Basis, keys: &KeySet) -> Result<Reading> {
+    pub async fn reading(&self, basis: Basis, keys: &KeySet) -> Result<Reading> {
+        let Basis { generation, present } = basis;
         let reached = self.0.cx.view.poll_until(|seen| seen.map.generation >= generation);
         within(READ_DEADLINE, "the map that the querier has", reached).await?;
         self.0.writer.begin_task(keys).await;
-        Ok(Reading { node: self.clone(), keys: keys.clone(), spares_owners: false })
+        Ok(Reading { node: self.clone(), present, keys: keys.clone(), spares_owners: false })
     }
 }
 
@@ -107,7 +124,7 @@ impl Reading {
     /// On this, another node sees all that this one has seen so far, which may be more than the
     /// query must. Cached results, and queries that share its run, rest on that.
     pub fn basis(&self) -> Basis {
-        Basis(self.node.map().changed)
+        Basis { generation: self.node.map().changed, present: self.present }
     }
 
     /// A read beyond the task's keys has had no proof.
@@ -122,11 +139,13 @@ impl Reading {
 #[async_trait]
 impl Databases for Reading {
     async fn snapshots(&self, query: &Query, selection: Selection) -> Result<Vec<Snapshot>> {
-        self.reader_of(&selection.keys).snapshots(query, selection, self.spares_owners).await
+        self.reader_of(&selection.keys)
+            .snapshots(query, selection, self.present, self.spares_owners)
+            .await
     }
 
     async fn changes(&self, query: &Query, scope: &Scope) -> Result<Option<Survey>> {
-        self.reader_of(&scope.keys).changes(query, scope).await.map(Some)
+        self.reader_of(&scope.keys).changes(query, scope, self.present).await.map(Some)
     }
 
     fn cache(&self) -> Option<Cache> {

@@ -173,7 +173,18 @@ impl Roster {
         let awaits_open_epoch = heartbeat.awaits_open_epoch;
         self.hear(heartbeat, now);
         let is_epoch_open = awaits_open_epoch && self.is_epoch_open(map);
-        HeartbeatReply { changed: map.changed, is_wake_overdue, light, is_epoch_open }
+        // A tie goes to the later clock, by which a query misses less.
+        let middle_clocks = self.member_clocks(map, now).map(|times| {
+            let middle = times.len() / 2;
+            [times[middle], middle.checked_sub(1).map_or(Timestamp::MAX, |later| times[later])]
+        });
+        HeartbeatReply {
+            changed: map.changed,
+            is_wake_overdue,
+            light,
+            is_epoch_open,
+            middle_clocks,
+        }
     }
 
     /// A damaged database counts as open, since its repair needs nodes that take requests.
@@ -416,13 +427,19 @@ impl Roster {
 
     /// What the clocks of most members have reached, and of half, if most have been heard.
     pub(super) fn member_times(&self, map: &Map, now: Duration) -> Option<MemberTimes> {
+        let times = self.member_clocks(map, now)?;
+        let members = map.members.len();
+        Some(MemberTimes { most: times[members / 2], half: times[(members - 1) / 2] })
+    }
+
+    /// What the members' clocks have reached, latest first, if most have been heard.
+    fn member_clocks(&self, map: &Map, now: Duration) -> Option<Vec<Timestamp>> {
         let peers = map.members.keys().filter_map(|id| self.peers.get(id));
         let wall =
             |peer: &Peer| peer.last.wall.plus_nanos(nanos(now.saturating_sub(peer.heard_at)));
         let mut times: Vec<_> = peers.map(wall).collect();
         times.sort_unstable_by(|a, b| b.cmp(a));
-        let most = *times.get(map.members.len() / 2)?;
-        Some(MemberTimes { most, half: times[(map.members.len() - 1) / 2] })
+        (times.len() > map.members.len() / 2).then_some(times)
     }
 
     /// How far ahead of `time` senders' records have lately been.

@@ -104,6 +104,7 @@ pub(super) fn advance(map: &mut Map, clocks: Clocks, backed_up: Option<&Map>) {
     let by_members = members.map(|members| members.plus_nanos(-retention));
     let most = most.max(delete_before.min(by_members).unwrap_or(most));
     map.floor = map.floor.max(wanted.min(most));
+    let highest_floor = map.former_floor.max(Some(map.floor));
 
     // After the retention was raised. An expired epoch's times pass to the oldest that is left,
     // but not while a writer may still take records for the expired one.
@@ -117,6 +118,8 @@ pub(super) fn advance(map: &mut Map, clocks: Clocks, backed_up: Option<&Map>) {
         let backed_up_floor = backed_up.map_or(Timestamp::MAX, Map::lowest_floor);
         map.floor = map.lowest_floor().max(backed_up_floor).min(map.floor);
     }
+
+    map.former_floor = highest_floor.filter(|&highest| highest > map.floor);
 
     let expired = map.epoch_at(map.floor).unwrap_or(0);
     if map.epochs.drain(..expired).len() > 0 {

@@ -19,7 +19,10 @@ use treering_core::{
     Charge, Confinement, Error, KeyScheme, Overrides, Query, QueryLimits, Result, Tenant,
     budget::{Budget, Rank, Refusal, Topic, Wait},
 };
-use treering_eval::{Unapplied, http::Params};
+use treering_eval::{
+    Unapplied,
+    http::{Params, warning_of_holes},
+};
 
 use crate::{Patience, Registry, registry::cpu_seconds, topic::topic};
 
@@ -155,6 +158,11 @@ async fn govern(
         response.headers_mut().insert(header::RETRY_AFTER, HeaderValue::from_static("1"));
     }
     record(response.status().as_str());
+    // The APIs of traces have no place for it in their replies.
+    if let Some(warning) = warning_of_holes(&query.stats()) {
+        let warning = HeaderValue::try_from(format!("199 treering \"{warning}\""));
+        response.headers_mut().insert(header::WARNING, warning.expect("it is plain text"));
+    }
     if wants_stats
         && let Some(stats) = stats_as_json(&query)
         && let Ok(stats) = HeaderValue::try_from(stats)

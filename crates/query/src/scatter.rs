@@ -282,6 +282,10 @@ fn after_failure(mut tried: Tried, worker: MemberId) -> Tried {
 
 #[async_trait]
 impl Backend for Scatter {
+    fn now(&self) -> treering_core::Timestamp {
+        self.0.node.corrected_time()
+    }
+
     fn recuts(&self, scope: &Scope) -> Vec<treering_core::Timestamp> {
         super::recuts::recuts(&self.0.node.map(), scope)
     }

@@ -9,7 +9,7 @@ use treering_core::{Error, Result};
 use treering_eval::times::{LOKI_TIME, SECONDS_OR_PROMETHEUS_DURATION};
 use treering_eval::{
     Column, Grid, Series,
-    http::{json_reply, now},
+    http::{json_reply, warning_of_holes},
     json::{Unit, push_matrix, push_point, push_vector},
 };
 
@@ -24,7 +24,7 @@ use crate::{
 const POINT_BYTES: usize = 32;
 
 pub async fn instant(request: Request) -> Result<String> {
-    let time = request.params.read_as("time", LOKI_TIME)?.unwrap_or_else(now);
+    let time = request.params.read_as("time", LOKI_TIME)?.unwrap_or_else(|| request.backend.now());
     match syntax::parse(request.text(), request.query.limits())? {
         Expr::Logs(_) => Err(Error::Invalid(
             "log queries are not supported as an instant query type, \
@@ -93,7 +93,10 @@ fn reply(
     returned: usize,
     result: impl FnOnce(&mut String),
 ) -> String {
-    let mut out = format!(r#"{{"status":"success","data":{{"resultType":"{kind}","#);
+    let warnings = warning_of_holes(&request.query.stats())
+        .map(|warning| format!(r#""warnings":{},"#, json!([warning])));
+    let warnings = warnings.unwrap_or_default();
+    let mut out = format!(r#"{{"status":"success",{warnings}"data":{{"resultType":"{kind}","#);
     // Grafana's parser streams, so the flags must come before the result.
     if kind == "streams" && request.categorizes {
         out.push_str(r#""encodingFlags":["categorize-labels"],"#);

@@ -10,11 +10,7 @@ use axum::{
 use treering_core::{Error, Matcher, Query, Result, TimeRange};
 use treering_engine::Backend;
 use treering_eval::times::{LOKI_TIME, PROMETHEUS_DURATION, SECONDS_OR_PROMETHEUS_DURATION};
-use treering_eval::{
-    Grid,
-    http::{Params, now},
-    options::Unsupported,
-};
+use treering_eval::{Grid, http::Params, options::Unsupported};
 use treering_logs::Order;
 
 use crate::{
@@ -97,9 +93,11 @@ impl Request {
     pub fn time(&self) -> Result<TimeRange> {
         let since =
             self.params.read_as("since", PROMETHEUS_DURATION)?.unwrap_or(DEFAULT_SINCE_NANOS);
-        let end = self.params.read_as("end", LOKI_TIME)?.unwrap_or_else(now);
-        let start =
-            self.params.read_as("start", LOKI_TIME)?.unwrap_or(end.min(now()).plus_nanos(-since));
+        let end = self.params.read_as("end", LOKI_TIME)?.unwrap_or_else(|| self.backend.now());
+        let start = self
+            .params
+            .read_as("start", LOKI_TIME)?
+            .unwrap_or(end.min(self.backend.now()).plus_nanos(-since));
         if start.0 < 0 {
             return Err(Error::Invalid("end and since give a start before 1970: set start".into()));
         } else if end < start {

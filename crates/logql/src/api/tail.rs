@@ -34,7 +34,6 @@ use treering_core::{Error, Overrides, Query, Result, TimeRange, Timestamp};
 use treering_eval::times::{Grammar, LOKI_TIME, PROMETHEUS_DURATION};
 use treering_eval::{
     Column, Grid, Grouping,
-    http::now,
     json::{push_labels, push_list},
     options::Unsupported,
 };
@@ -172,14 +171,15 @@ impl Tail {
         request.params.read_as("delay_for", Grammar { expected: "0 to 5 seconds", parse })?;
         let history = Some(request.entry_limit("limit")?);
         let floor = start.max(Timestamp(0));
-        let distant_end = now().0 / SECOND - PAST_COUNTS;
+        let asked_at = request.backend.now();
+        let distant_end = asked_at.0 / SECOND - PAST_COUNTS;
         Ok(Self {
             request,
             overrides,
             removal: 0,
             logs,
             history,
-            asked_at: now(),
+            asked_at,
             start,
             floor,
             distant_end,
@@ -276,7 +276,7 @@ impl Tail {
 
     /// What is new since the last poll. A failed poll changes nothing.
     async fn poll(&mut self) -> Result<News> {
-        let present = now().0.div_euclid(SECOND);
+        let present = self.request.backend.now().0.div_euclid(SECOND);
         let oldest = self.second_of(self.floor);
         let first = oldest.max(self.distant_end);
         let started = Instant::now();
@@ -371,7 +371,7 @@ impl Tail {
         }
         if let Some(limit) = self.history.take() {
             // What was logged while the client waited for this poll is no history.
-            let waited = TimeRange::inclusive(self.asked_at, now());
+            let waited = TimeRange::inclusive(self.asked_at, self.request.backend.now());
             let oldest = entries.iter().rposition(|entry| waited.contains(entry.time));
             entries.truncate(limit.max(oldest.map_or(0, |place| place + 1)));
         }

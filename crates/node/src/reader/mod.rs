@@ -2,6 +2,7 @@
 
 mod archived;
 mod contents;
+mod holes;
 mod ownerless;
 mod probes;
 mod replicas;
@@ -18,7 +19,7 @@ use treering_context::{Context, Lane};
 use treering_coordinator::Candidate;
 use treering_core::{
     Changes, Cutoffs, DatabaseId, Erased, Error, Extent, FileList, Query, Result, Selection,
-    Signal, Survey, Territory, TimeRange, Timestamp, wire,
+    Signal, Survey, Territory, TimeRange, Timestamp, policy::Age, wire,
 };
 use treering_database::manifest::{Delta, Manifest, Stored, TableEntry, distrusting_old_indexes};
 use treering_engine::{Bounds, Scope, Snapshot};
@@ -63,18 +64,20 @@ impl Reader {
         &self,
         query: &Query,
         mut selection: Selection,
+        present: Timestamp,
         spares_owners: bool,
     ) -> Result<Vec<Snapshot>> {
         let map = self.cx.fresh_map().await?;
         let policy = self.cx.policy(&map).await?;
         let state = &map.policy;
-        let age = self.cx.age(&map);
+        let age = Age { stored: state.aged, present };
         let floor = policy.erased(&selection.tenant, selection.signal, age).floor;
-        let retained = TimeRange::new(self.cx.retained_from(&map).max(floor), Timestamp::MAX);
+        let retained = TimeRange::new(map.retained_from(present).max(floor), Timestamp::MAX);
         query.record(|stats| stats.note_floor(retained.start));
         // An owner may send only some of the records that match, and none of those may be expired.
         selection.time = selection.time.intersect(retained);
         unconfirmed::check(&policy, &map, age, &selection)?;
+        self.note_holes(query, &map, (selection.signal, &selection.keys), selection.time).await?;
         self.forget_unowned(&map);
         let databases = archived::unpruned(&self.cx, query, &map, &selection).await;
         query.record(|stats| stats.databases.extend(databases.iter().map(|found| found.id)));
@@ -132,7 +135,12 @@ impl Reader {
         })
     }
 
-    pub async fn changes(&self, query: &Query, scope: &Scope) -> Result<Survey> {
+    pub async fn changes(
+        &self,
+        query: &Query,
+        scope: &Scope,
+        present: Timestamp,
+    ) -> Result<Survey> {
         let of = move |id| async move {
             Result::<_>::Ok((
                 id,
@@ -146,10 +154,13 @@ impl Reader {
         let first_epoch = map.epochs.first().map_or(0, |epoch| epoch.id);
         let policy = self.cx.policy(&map).await?;
         // Times whose reads are refused count as expired, so that no cache answers for them.
-        let age = self.cx.age(&map);
+        let age = Age { stored: map.policy.aged, present };
         let Erased { floor, erasures } =
             policy.erased(query.tenant(), scope.signal, age.present.max(age.stored));
-        let floor = floor.max(unconfirmed::expired_below(&map, age));
+        let floor =
+            floor.max(unconfirmed::expired_below(&map, age)).max(map.retained_from(present));
+        let time = scope.time.intersect(TimeRange::new(floor, Timestamp::MAX));
+        self.note_holes(query, &map, (scope.signal, &scope.keys), time).await?;
         let ends = erasures.iter().map(|erasure| erasure.time.end).collect();
         let cutoffs = Cutoffs { erased_by: policy.terms(query.tenant()).erased_by, ends };
         let epochs = map.epochs_within(scope.time);
@@ -163,7 +174,7 @@ impl Reader {
         Ok(Survey {
             time: scope.time,
             territories: territories.collect(),
-            floor: self.cx.retained_from(&map).max(floor),
+            floor,
             first_epoch,
             databases,
             cutoffs,

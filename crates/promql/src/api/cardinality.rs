@@ -6,7 +6,7 @@ use axum::response::Response;
 use itertools::Itertools;
 use serde_json::json;
 use treering_core::{Matcher, Result, TimeRange, Timestamp};
-use treering_eval::http::{json_reply, now};
+use treering_eval::http::json_reply;
 
 use super::{
     Call, invalid,
@@ -92,7 +92,7 @@ impl Asked {
 }
 
 async fn count_active(call: &Call, matchers: Vec<Matcher>) -> Result<Cardinality> {
-    let end = now();
+    let end = call.backend.now();
     let time = TimeRange::inclusive(Timestamp::from_millis(end.millis() - ACTIVE_MS), end);
     count(call, Lookup { selectors: vec![matchers], time, limit: usize::MAX }).await
 }

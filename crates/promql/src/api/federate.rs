@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use axum::{http::header, response::IntoResponse};
 use treering_core::{Labels, METRIC_NAME};
-use treering_eval::{Pacer, http::now, text::push_float};
+use treering_eval::{Pacer, text::push_float};
 use treering_metrics::is_stale;
 
 use super::{Call, remote_read::select, reply::Failure};
@@ -12,7 +12,7 @@ use crate::scan::RawKind;
 use crate::{Timing, scan::RawSeries};
 
 pub(super) async fn federate(call: Call) -> Result<impl IntoResponse, Failure> {
-    let Timing { start: now_ms, lookback, .. } = Timing::instant(now().millis());
+    let Timing { start: now_ms, lookback, .. } = Timing::instant(call.backend.now().millis());
     let mut all = Vec::new();
     let mut pacer = Pacer::default();
     for matchers in call.lookup()?.selectors.into_iter().filter(|selector| !selector.is_empty()) {

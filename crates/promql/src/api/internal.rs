@@ -14,7 +14,6 @@ use treering_core::{
     internal::{EXEMPLARS, Exemplar, METADATA, METADATA_LOOKBACK, Metadata},
 };
 use treering_eval::{
-    http::now,
     json::{push_labels, push_list, push_string, push_time},
     text::push_float,
 };
@@ -113,7 +112,7 @@ pub(super) async fn metadata(call: Call) -> Result<Reply, Failure> {
         Some(limit("limit_per_metric")?).filter(|&most| most > 0).unwrap_or(usize::MAX);
     let most_metrics = limit("limit")?;
     let wanted = call.params.get("metric");
-    let since = now().plus_nanos(-(METADATA_LOOKBACK.as_nanos() as i64));
+    let since = call.backend.now().plus_nanos(-(METADATA_LOOKBACK.as_nanos() as i64));
     let time = TimeRange::new(since, Timestamp::MAX);
     let lines = call.metadata_lines(time).await?;
     call.query.charge(lines.len() * size_of::<Metadata>())?;

@@ -5,7 +5,7 @@ use std::time::Duration;
 use treering_core::{Labels, Result};
 use treering_eval::{
     Pacer,
-    http::now,
+    http::warning_of_holes,
     json::{labels_json_bytes, open_series, push_list, push_point, push_string, push_time},
     text::push_float,
 };
@@ -23,7 +23,7 @@ const POINT_BYTES: usize = 37;
 const TEXT_PER_BYTE: usize = 4;
 
 pub(super) async fn instant(call: Call) -> Result<Reply, Failure> {
-    let time = call.time("time")?.unwrap_or_else(|| now().millis());
+    let time = call.time("time")?.unwrap_or_else(|| call.backend.now().millis());
     run(call, Timing::instant(time)).await
 }
 
@@ -69,7 +69,7 @@ async fn run(call: Call, mut timing: Timing) -> Result<Reply, Failure> {
 }
 
 async fn reply(call: &Call, timing: Timing, limit: usize) -> Result<Reply> {
-    let Answer { mut data, warnings, infos } =
+    let Answer { mut data, mut warnings, infos } =
         evaluate(&*call.backend, &call.query, call.text(), timing).await?;
     match &mut data {
         _ if call.text().contains(REPLICA_LIST_LABEL) => {}
@@ -77,6 +77,7 @@ async fn reply(call: &Call, timing: Timing, limit: usize) -> Result<Reply> {
         Data::Matrix(all) => replica_list::hide(all, |series| &mut series.labels),
         Data::Scalar(_) | Data::String(_) => {}
     }
+    warnings.splice(..0, warning_of_holes(&call.query.stats()));
     let mut reply = Reply { warnings, infos, ..Reply::new() };
     let point_bytes = |value: &Value| POINT_BYTES + TEXT_PER_BYTE * value.heap_bytes();
     let (kind, bytes) = match &mut data {

@@ -5,7 +5,6 @@ use std::cmp::Reverse;
 use itertools::Itertools;
 use serde_json::{Value, json};
 use treering_core::{METRIC_NAME, Result, TimeRange, Timestamp};
-use treering_eval::http::now;
 
 use super::{
     Call, invalid,
@@ -18,7 +17,7 @@ pub(super) const ACTIVE_MS: i64 = 300_000;
 const DEFAULT_LIMIT: usize = 10;
 
 pub(super) async fn status(call: Call) -> Result<Reply, Failure> {
-    let end = call.time("end")?.unwrap_or_else(|| now().millis());
+    let end = call.time("end")?.unwrap_or_else(|| call.backend.now().millis());
     let start = call.time("start")?.unwrap_or(end - ACTIVE_MS);
     let time = TimeRange::inclusive(Timestamp::from_millis(start), Timestamp::from_millis(end));
     let lookup = Lookup { time, ..call.lookup()? };

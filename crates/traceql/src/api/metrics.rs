@@ -6,7 +6,7 @@ use serde_json::json;
 use treering_core::{Error, Result, Timestamp};
 use treering_eval::times::{PROMETHEUS_DURATION, SECONDS_OR_GO_DURATION, TEMPO_TIME};
 use treering_eval::{
-    http::{Params, json_reply, now},
+    http::{Params, json_reply},
     is_absent,
     json::push_list,
 };
@@ -26,11 +26,11 @@ const SECOND: i64 = 1_000 * MILLISECOND;
 const DEFAULT_EXEMPLARS: usize = 100;
 const DEFAULT_POINTS: i64 = 240;
 
-fn bounds(params: &Params) -> Result<(Timestamp, Timestamp)> {
+fn bounds(params: &Params, now: Timestamp) -> Result<(Timestamp, Timestamp)> {
     let since = params.read_as("since", PROMETHEUS_DURATION)?.unwrap_or(3_600 * SECOND);
-    let end = params.read_as("end", TEMPO_TIME)?.unwrap_or_else(now);
+    let end = params.read_as("end", TEMPO_TIME)?.unwrap_or(now);
     let start =
-        params.read_as("start", TEMPO_TIME)?.unwrap_or_else(|| end.min(now()).plus_nanos(-since));
+        params.read_as("start", TEMPO_TIME)?.unwrap_or_else(|| end.min(now).plus_nanos(-since));
     time_range(start, end).map(|_| (start, end))
 }
 
@@ -74,7 +74,7 @@ async fn measure(
 }
 
 pub async fn range(querier: Querier, params: Params) -> Reply {
-    let (start, end) = bounds(&params)?;
+    let (start, end) = bounds(&params, querier.backend.now())?;
     let step = params.read_as("step", SECONDS_OR_GO_DURATION)?;
     let step = step.unwrap_or_else(|| default_step_nanos(end.0.saturating_sub(start.0)));
     let steps = Steps::aligned(start, end, step)?;
@@ -108,7 +108,7 @@ pub async fn range(querier: Querier, params: Params) -> Reply {
 }
 
 pub async fn instant(querier: Querier, params: Params) -> Reply {
-    let (start, end) = bounds(&params)?;
+    let (start, end) = bounds(&params, querier.backend.now())?;
     let series = measure(&querier, &params, Steps::instant(start, end), false).await?;
     let mut body = String::from("{\"series\":");
     let one = |s: &Series| json!({ "labels": labels(&s.labels), "value": float(s.values[0]) });

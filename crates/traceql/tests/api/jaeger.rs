@@ -365,6 +365,23 @@ async fn an_array_or_a_map_is_found_by_the_text_that_it_is_shown_as() {
 }
 
 #[tokio::test]
+async fn a_tag_of_bytes_is_found_by_the_base64_that_it_is_shown_as() {
+    let server = Server::new().await;
+    let attributes = json!({ "digest": { "$bytes": "abc?" } });
+    server
+        .write(&[Span { attributes, ..span(1, 1, 0, "web", "get") }, span(2, 2, 0, "web", "get")])
+        .await;
+    for _ in 0..2 {
+        let params = [("service", "web"), ("start", "1"), ("tag", "digest:YWJjPw==")];
+        let found = server.json("/jaeger/api/traces", &params).await;
+        let [trace] = items(&found["data"]) else { panic!("{found}") };
+        let shown = json!({ "key": "digest", "type": "binary", "value": "YWJjPw==" });
+        assert!(items(&trace["spans"][0]["tags"]).contains(&shown), "{trace}");
+        server.local.flush().await.unwrap();
+    }
+}
+
+#[tokio::test]
 async fn a_search_by_a_tag_that_is_only_shown_is_refused() {
     let server = shop().await;
     for key in ["w3c.tracestate", "otel.link.0.why", "otel.dropped_events_count"] {

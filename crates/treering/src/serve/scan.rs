@@ -30,7 +30,7 @@ use treering_core::{
 };
 use treering_engine::{Backend, Scope};
 use treering_eval::{
-    http::{Params, now, status},
+    http::{Params, status},
     times::{Grammar, TEMPO_TIME},
 };
 use treering_promql::TIME;
@@ -91,6 +91,7 @@ struct Outcome {
 struct Scans {
     /// Has the same paths, and answers for one part.
     parts: Router,
+    backend: Arc<dyn Backend>,
     places: Arc<Places>,
     budget: Budget,
 }
@@ -102,8 +103,9 @@ pub fn routes(
     govern: impl Fn(Router) -> Router,
 ) -> Router {
     let parts = PATHS.iter().fold(Router::new(), |all, (path, _)| all.route(path, get(run_part)));
-    let parts = access.require_for_queries(govern(parts.with_state(backend))).with_state(());
-    let scans = Scans { parts, places: Arc::new(Places::new(MAX_SCANS)), budget };
+    let parts =
+        access.require_for_queries(govern(parts.with_state(backend.clone()))).with_state(());
+    let scans = Scans { parts, backend, places: Arc::new(Places::new(MAX_SCANS)), budget };
     let routes = PATHS.iter().fold(Router::new(), |all, &(path, signal)| {
         all.route(path, get(begin).layer(Extension(signal)))
     });
@@ -323,7 +325,7 @@ async fn begin(
 ) -> Result<Response, Denial> {
     let (head, _) = request.into_parts();
     let params = Params::of(&head, &[]);
-    let (columns, time) = read_params(&params, signal).map_err(denial)?;
+    let (columns, time) = read_params(&params, signal, scans.backend.now()).map_err(denial)?;
     let named = HeaderValue::from_str(tenant.as_str()).ok().filter(|_| !tenant.is_federation());
     let one_tenant = "a scan reads one tenant: scan each, and join them in SQL";
     let mut headers = head.headers;
@@ -367,7 +369,7 @@ async fn begin(
     Ok(reply(Body::from_stream(body)))
 }
 
-fn read_params(params: &Params, signal: Signal) -> Result<(Columns, TimeRange)> {
+fn read_params(params: &Params, signal: Signal, now: Timestamp) -> Result<(Columns, TimeRange)> {
     let invalid = |cause: String| Err(Error::Invalid(cause));
     for (name, _) in &params.0 {
         if !PARAMETERS.contains(&name.as_str()) || params.all(name).count() > 1 {
@@ -377,7 +379,7 @@ fn read_params(params: &Params, signal: Signal) -> Result<(Columns, TimeRange)> 
     let Some(start) = params.read_as("start", EXACT_TIME)? else {
         return invalid("a scan needs a start".into());
     };
-    let end = params.read_as("end", EXACT_TIME)?.unwrap_or_else(now);
+    let end = params.read_as("end", EXACT_TIME)?.unwrap_or(now);
     if end <= start {
         return invalid("the start must be before the end".into());
     } else if end > start.plus_nanos(MAX_DAYS * 24 * HOUR_NANOS) {

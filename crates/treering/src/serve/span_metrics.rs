@@ -157,6 +157,10 @@ impl SpanMetrics {
 
 #[async_trait]
 impl Backend for SpanMetrics {
+    fn now(&self) -> Timestamp {
+        self.stored.now()
+    }
+
     fn recuts(&self, scope: &Scope) -> Vec<Timestamp> {
         if self.is_apart { Vec::new() } else { self.stored.recuts(scope) }
     }

@@ -31,6 +31,7 @@ mod otlp_transports;
 mod overload;
 mod page;
 mod policy;
+mod present;
 mod proxied_commands;
 mod queries;
 mod random_imports;

@@ -10,7 +10,7 @@ use itertools::Itertools;
 use serde_json::{Value as JsonValue, json};
 use treering_core::{Error, Result, TimeRange, Timestamp};
 use treering_eval::{
-    http::{Params, json_reply, now, status},
+    http::{Params, json_reply, status},
     times::Grammar,
 };
 use treering_traces::TraceId;
@@ -71,7 +71,7 @@ pub async fn operations(querier: Querier, params: Params) -> Reply {
 }
 
 pub async fn dependencies(querier: Querier, params: Params) -> Reply {
-    let end = params.read_as("endTs", MILLIS)?.unwrap_or_else(|| now().millis());
+    let end = params.read_as("endTs", MILLIS)?.unwrap_or_else(|| querier.backend.now().millis());
     let start = end.saturating_sub(params.read_as("lookback", LOOKBACK)?.unwrap_or(DAY_MILLIS));
     let time = TimeRange::inclusive(Timestamp::from_millis(start), Timestamp::from_millis(end));
     let service = params.get("service");
@@ -112,12 +112,12 @@ pub async fn trace(querier: Querier, Path(id): Path<String>, params: Params) -> 
 pub async fn search(querier: Querier, params: Params) -> Reply {
     let mut ids: Vec<_> = params.all("traceID").map(trace_id).try_collect()?;
     if ids.is_empty() {
-        ids = criteria(&params)?.find(&querier).await?;
+        ids = criteria(&params, querier.backend.now())?.find(&querier).await?;
     }
     Ok(traces(&querier, &ids).await?.0)
 }
 
-fn criteria(params: &Params) -> Result<Criteria<'_>> {
+fn criteria(params: &Params, now: Timestamp) -> Result<Criteria<'_>> {
     let mut tags = Vec::new();
     for tag in params.all("tag") {
         let (key, value) = tag.split_once(':').ok_or_else(|| {
@@ -132,8 +132,8 @@ fn criteria(params: &Params) -> Result<Criteria<'_>> {
     }
     let from_micros = |micros: i64| Timestamp(micros.saturating_mul(1_000));
     let start = params.read_as("start", MICROS)?.map(from_micros);
-    let start = start.unwrap_or_else(|| Timestamp::from_millis(now().millis() - 2 * DAY_MILLIS));
-    let end = params.read_as("end", MICROS)?.map_or_else(now, from_micros);
+    let start = start.unwrap_or_else(|| Timestamp::from_millis(now.millis() - 2 * DAY_MILLIS));
+    let end = params.read_as("end", MICROS)?.map_or(now, from_micros);
     let time = crate::api::time_range(start, end)?;
     Ok(Criteria {
         service: Some(params.get("service").ok_or_else(service_required)?),
