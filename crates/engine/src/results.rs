@@ -220,17 +220,17 @@ impl Results {
         let survey = Arc::new(survey);
         let task = Arc::new(task);
         let refresh = |survey| self.clone().refresh(question, shard.clone(), task.clone(), survey);
-        // Each query has a floor of its own, so no other's run could serve a step that reaches it.
+        // A reply of one step that expiry can change serves only the tasks with the same floor.
         let floor = TimeRange::around([survey.floor]);
-        let shares_no_step = task.steps().count() == 1
+        let depends_on_floor = task.steps().count() == 1
             && time.overlaps(floor)
             && stamp::may_have_records(&survey, floor);
-        let most_waits = if shares_no_step { 0 } else { MAX_RUNS_WAITED_FOR };
+        let queue = if depends_on_floor { question ^ survey.floor.0 as u128 } else { question };
         let mut unspent = Some(survey.clone());
-        for _ in 0..most_waits {
+        for _ in 0..MAX_RUNS_WAITED_FOR {
             // After a wait, only a new survey is as late as those of the others who have waited.
             let unspent = unspent.take();
-            let (run, is_own) = self.join_or_begin(question, || refresh(unspent));
+            let (run, is_own) = self.join_or_begin(queue, || refresh(unspent));
             match run.wait().await {
                 Err(error) if is_own => return Err(error),
                 Ok(entry) if is_own || entry.known.serves(&*task, &survey) => {

@@ -40,10 +40,11 @@ impl Node {
         query: &Query,
         read: impl Fn(Basis) -> F,
     ) -> Result<T> {
-        let basis = |generation| {
-            let present =
-                *query.retention_present().get_or_init(|| self.0.cx.age(&self.map()).present);
-            Basis { generation, present }
+        // In whole seconds, or no two queries that reach the floor could share a result.
+        let present = || Timestamp::from_secs(self.0.cx.age(&self.map()).present.millis() / 1000);
+        let basis = |generation| Basis {
+            generation,
+            present: *query.retention_present().get_or_init(present),
         };
         if let Some(&confirmed) = query.confirmed_generation().get() {
             return read(basis(confirmed)).await;
