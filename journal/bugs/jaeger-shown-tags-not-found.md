@@ -13,4 +13,5 @@
 
 **Cost.** That tag uses no index, and workers of 0.3.0 fail such a search. An attribute that is really named like one of the refused tags is found only by TraceQL.
 
-**Left as it is.** A tag of bytes is not found by its Base64. Most words are Base64, so nearly every search would lose its index.
+**Bytes.** A tag of bytes was left unfound by its Base64, since most words are Base64 and nearly every search would have lost its index. It was mended when [such values got tokens of their own](../api-times-and-odd-values.md).
+`a_tag_of_bytes_is_found_by_the_base64_that_it_is_shown_as` confirms that through Jaeger's API.
