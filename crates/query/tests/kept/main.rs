@@ -42,6 +42,7 @@ struct World {
     pods: i64,
     now_ms: i64,
     floor_ms: i64,
+    deleted_ms: Vec<Range<i64>>,
     /// No record lies at or after this.
     written_until_ms: i64,
     cutovers_ms: Vec<i64>,
@@ -78,6 +79,7 @@ impl World {
             pods: if is_large { MANY_PODS } else { 12 },
             now_ms: START_MS,
             floor_ms: 0,
+            deleted_ms: Vec::new(),
             written_until_ms: START_MS,
             cutovers_ms: Vec::new(),
             step_seconds: *[15, 20, 60].choose(&mut random).unwrap(),
@@ -112,7 +114,13 @@ impl World {
     async fn write(&mut self, pods: Range<i64>, time_ms: Range<i64>) {
         self.note(format!("pods {pods:?} write {time_ms:?}"));
         self.written_until_ms = self.written_until_ms.max(time_ms.end);
-        let batch = signals::records(self.signal, pods, time_ms.clone(), &mut self.random);
+        let batch = signals::records(
+            self.signal,
+            pods,
+            time_ms.clone(),
+            &self.deleted_ms,
+            &mut self.random,
+        );
         self.cluster.note_write(time_of(time_ms)).await;
         let refusals = self.cluster.local.write(batch).await.unwrap();
         assert!(refusals.is_empty(), "{refusals}");
@@ -189,7 +197,9 @@ impl World {
             86 => self.cluster.local.compact(Phase::Closed).await.unwrap(),
             87 => self.cluster.archive(self.random.random_range(0..2)).await,
             88 => {
-                let time = time_of(self.past_ms(30_000));
+                let time_ms = self.past_ms(30_000);
+                self.deleted_ms.push(time_ms.clone());
+                let time = time_of(time_ms);
                 self.note(format!("deletes {time:?}"));
                 self.cluster.local.hide(Erasure { subject: Arc::default(), time });
                 self.note_plain_answers().await;

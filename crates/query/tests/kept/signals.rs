@@ -74,6 +74,7 @@ pub fn records(
     signal: Signal,
     pods: Range<i64>,
     time_ms: Range<i64>,
+    deleted: &[Range<i64>],
     random: &mut StdRng,
 ) -> Arc<dyn Batch> {
     let tenant = Tenant::default();
@@ -91,6 +92,8 @@ pub fn records(
     let service = |pod| format!("s{}", pod % 4);
     match signal {
         Signal::Metrics => {
+            // A cluster would refuse these. Only a snapshot of samples can show what is written after it.
+            sent.retain(|(_, _, time_ms)| !deleted.iter().any(|time| time.contains(time_ms)));
             let mut batch = SampleBatch::new(&tenant);
             for samples in sent.chunk_by(|a, b| (a.0, a.1) == (b.0, b.1)) {
                 let (pod, replica, _) = samples[0];
@@ -188,12 +191,14 @@ impl Ask {
                 (treering_traceql::router(backend), "api/metrics/query_range", "q")
             }
         };
+        // PromQL would cut a graph's series at a limit, and 0 is none.
+        let limit = if self.signal == Signal::Metrics { 0 } else { self.limit };
         let params = form_urlencoded::Serializer::new(String::new())
             .append_pair(name, &text.replace('\'', "\""))
             .append_pair("start", &self.seconds.start.to_string())
             .append_pair("end", &self.seconds.end.to_string())
             .append_pair("step", &format!("{}s", self.step_seconds))
-            .append_pair("limit", &self.limit.to_string())
+            .append_pair("limit", &limit.to_string())
             .finish();
         let request = Request::get(format!("/{path}?{params}")).extension(Query::default());
         let reply = router.oneshot(request.body(Body::empty()).unwrap()).await.unwrap();
