@@ -107,8 +107,8 @@ impl Columns {
 
     pub(crate) fn schema(self) -> TypePtr {
         let declare = |&Field { name, kind, .. }| match kind {
-            Kind::Millis => format!("optional int64 {name} (TIMESTAMP(MILLIS, false));"),
-            Kind::Nanos => format!("optional int64 {name} (TIMESTAMP(NANOS, false));"),
+            Kind::Millis => format!("optional int64 {name} (TIMESTAMP(MILLIS, true));"),
+            Kind::Nanos => format!("optional int64 {name} (TIMESTAMP(NANOS, true));"),
             Kind::Integer => format!("optional int64 {name};"),
             Kind::Float => format!("optional double {name};"),
             Kind::Text => format!("optional binary {name} (STRING);"),

@@ -51,6 +51,8 @@ pub struct Series<'a> {
     pub histograms: &'a [Histogram],
     /// The samples above are those of the first replica by name that has any. These are the others'.
     pub others: &'a [Replica],
+    /// Whether it stands for an HA pair, even if only one replica has samples here.
+    pub is_pair: bool,
 }
 
 /// What files and copies from other nodes have of a series, which may be nothing.
@@ -491,6 +493,7 @@ impl<'a> StoredReader<'a> {
             histogram_times: &histograms.times,
             histograms: &self.histograms,
             others: &self.others,
+            is_pair: self.last.last().is_some_and(|hit| hit.replica > 0),
         })
     }
 }

@@ -18,6 +18,7 @@ mod rising;
 mod shared;
 mod slices;
 mod source;
+mod sparse_pairs;
 mod stage;
 mod standing;
 mod windows;

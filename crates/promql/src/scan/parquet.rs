@@ -7,7 +7,7 @@ use treering_core::{
     Key, KeyRange, KeySet, METRIC_NAME, Matcher, Query, Result, Signal, budget::give_way, wire,
 };
 use treering_engine::Shard;
-use treering_eval::{Grid, json::push_labels};
+use treering_eval::json::push_labels;
 use treering_metrics::{self as metrics, Histogram, Needs};
 use treering_scan::{self as scan, Census, Lump, Page, Part, Reply, json_number, page_bytes};
 use treering_segments::{
@@ -16,8 +16,8 @@ use treering_segments::{
     is_stale,
 };
 
-use super::{Extent, RawKind, RawSeries, Task, raw};
-use crate::{replica_list, syntax::Edges};
+use super::{RawSeries, Task, sparse_pairs};
+use crate::replica_list;
 
 /// What a sample takes as it is read and in a page, and each bucket of a histogram.
 const SAMPLE_BYTES: usize = 64;
@@ -44,9 +44,7 @@ pub async fn run(shard: &Shard, task: scan::Task) -> Result<Reply> {
     }
     let before_ms = part.time.start.plus_nanos(-1).millis();
     let last_ms = part.time.end.plus_nanos(-1).millis();
-    let ends = Grid { start: last_ms, step: 1, len: 1 };
-    let extent = Extent { ends, width: last_ms - before_ms, edges: Edges::Plain, lookback: 0 };
-    let mut all = raw::read(shard, &matchers, extent, RawKind::Unknown).await?;
+    let mut all = sparse_pairs::read_window(shard, &matchers, before_ms, last_ms).await?;
     if !replica_list::is_asked_for(&matchers) {
         replica_list::hide(&mut all, |series| &mut series.labels);
     }

@@ -46,6 +46,17 @@ pub async fn read(
     extent: Extent,
     kind: RawKind,
 ) -> Result<Vec<RawSeries>> {
+    read_some(shard, matchers, extent, kind, |_| true).await
+}
+
+/// As [`read`], for the series that are wanted.
+pub async fn read_some(
+    shard: &Shard,
+    matchers: &[Matcher],
+    extent: Extent,
+    kind: RawKind,
+    mut is_wanted: impl FnMut(&metrics::Series<'_>) -> bool,
+) -> Result<Vec<RawSeries>> {
     let mut parts =
         metrics::select(shard, matchers, extent.time(), replicas::needs_to_merge(kind)).await?;
     let millis = extent.ends.start - extent.width + 1..=extent.ends.start;
@@ -53,6 +64,9 @@ pub async fn read(
     while let Some(part) = parts.try_next().await? {
         let mut reader = part.read();
         while let Some(series) = reader.next().await? {
+            if !is_wanted(&series) {
+                continue;
+            }
             let mut floats = Vec::new();
             let mut histograms = Vec::new();
             if series.others.is_empty() {

@@ -9,6 +9,7 @@ use std::{
 
 use anyhow::{Result, bail, ensure};
 use parquet::{
+    basic::LogicalType,
     column::reader::{ColumnReader, ColumnReaderImpl},
     data_type::{ByteArray, DataType},
     file::reader::{FileReader, SerializedFileReader},
@@ -43,20 +44,23 @@ pub struct EarlierRows {
     sorted_hashes: Vec<u64>,
     /// The sum of the new rows' hashes, less that of the earlier ones.
     difference: Wrapping<u64>,
+    /// Whether 0.6.0 wrote the file, and so marked its times as local ones.
+    has_local_times: bool,
     /// The new file's samples that are left out, since an earlier row has the same scrape.
     repeats: HashSet<(SeriesHash, i64)>,
 }
 
 impl EarlierRows {
     pub fn read(path: &Path, signal: Signal) -> Result<Self> {
+        let mut batches = Batches::open(path)?;
         let mut earlier = Self {
             path: path.into(),
             signal,
             sorted_hashes: Vec::new(),
             difference: Wrapping(0),
+            has_local_times: batches.has_local_times(),
             repeats: HashSet::new(),
         };
-        let mut batches = Batches::open(path)?;
         while let Some(batch) = batches.next()? {
             for row in batch {
                 earlier.sorted_hashes.push(earlier.key_hash(&row));
@@ -151,9 +155,9 @@ impl EarlierRows {
         Ok(rows)
     }
 
-    /// Whether the new file, once complete, has other rows than the earlier one.
+    /// Whether the new file, once complete, differs from the earlier one.
     pub fn differs(&self) -> bool {
-        self.difference.0 != 0
+        self.difference.0 != 0 || self.has_local_times
     }
 
     /// A recorded sample's value may be revised, and a span's attributes have no fixed order.
@@ -262,12 +266,26 @@ impl Batches {
         Ok(Self { file, next_group: 0, columns: Vec::new() })
     }
 
+    fn has_local_times(&self) -> bool {
+        let columns = self.file.metadata().file_metadata().schema_descr().columns();
+        columns.iter().any(|column| {
+            matches!(column.logical_type_ref(), Some(LogicalType::Timestamp(time)) if !time.is_adjusted_to_u_t_c)
+        })
+    }
+
     fn next(&mut self) -> Result<Option<Vec<Vec<Cell>>>> {
         loop {
             let mut rows = Vec::new();
             let width = self.columns.len();
-            for column in &mut self.columns {
+            let described = self.file.metadata().file_metadata().schema_descr().columns();
+            for (column, described) in self.columns.iter_mut().zip(described) {
                 let cells = match column {
+                    // 0.6.0 wrote a negative one for a span that had no end.
+                    ColumnReader::Int64ColumnReader(column)
+                        if described.name() == "duration_ns" =>
+                    {
+                        cells(column, |nanos| Cell::Integer(nanos.max(0)))
+                    }
                     ColumnReader::Int64ColumnReader(column) => cells(column, Cell::Integer),
                     ColumnReader::DoubleColumnReader(column) => cells(column, Cell::Float),
                     ColumnReader::ByteArrayColumnReader(column) => cells(column, Cell::Text),

@@ -343,7 +343,9 @@ async fn begin(
             (header::ACCEPT_RANGES, "none"),
             (header::CACHE_CONTROL, "no-store"),
         ];
-        (headers, body).into_response()
+        // Without a tag that differs, DuckDB reads a later scan of this URL partly from its cache.
+        let tag = [(header::ETAG, format!("\"{:016x}\"", rand::random::<u64>()))];
+        (headers, tag, body).into_response()
     };
     // A reader that is told no length downloads the file whole, and asks for no ranges.
     if head.method == Method::HEAD {

@@ -4,6 +4,7 @@ use std::{collections::BTreeMap, io::Read, process::Command, time::Duration};
 
 use bytes::Bytes;
 use parquet::{
+    basic::LogicalType,
     file::reader::{FileReader, SerializedFileReader},
     record::Field,
 };
@@ -215,6 +216,59 @@ fn a_bad_scan_is_told_why_and_an_empty_one_is_a_file() {
     let head = HTTP.head(format!("{url}/scan/logs.parquet?start={}", now / 1000 - 9));
     let head = head.send().unwrap().error_for_status().unwrap();
     assert_eq!(head.headers().get("content-length"), None);
+}
+
+#[test]
+fn a_scan_has_times_in_utc_no_negative_duration_and_a_tag_of_its_own() {
+    let cluster = Cluster::start(1, &[]);
+    let url = cluster.url(0);
+    let start = now_millis() - 1000;
+    let mut unfinished = span("cart", 1, start);
+    unfinished["scopeSpans"][0]["spans"][0]["endTimeUnixNano"] = json!("0");
+    assert_eq!(deliver(otlp_spans(url, vec![unfinished])).0, 200);
+    let of = |signal| request(url, signal, [start, start + 1000]);
+    assert_eq!(scanned(of("traces").query(&[("columns", "duration_ns")])).0, ["[0]"]);
+    for signal in ["metrics", "logs", "traces"] {
+        let [first, second] = [(); 2].map(|()| of(signal).send().unwrap());
+        assert_ne!(first.headers()["etag"], second.headers()["etag"]);
+        let file = SerializedFileReader::new(first.bytes().unwrap()).unwrap();
+        let time = file.metadata().file_metadata().schema_descr().column(0);
+        let Some(LogicalType::Timestamp(time)) = time.logical_type_ref() else {
+            panic!("{time:?}")
+        };
+        assert!(time.is_adjusted_to_u_t_c, "{signal}");
+    }
+}
+
+#[test]
+fn a_pair_that_is_scraped_seldom_is_one_series_whose_missed_scrape_is_filled() {
+    let cluster = Cluster::start(1, &[]);
+    let url = cluster.url(0);
+    let start = (now_millis() / HOUR_MS - 100) * HOUR_MS + 60_000;
+    let mut expected = Vec::new();
+    for (name, step_ms) in [("often", HOUR_MS / 2), ("hourly", HOUR_MS), ("seldom", 6 * HOUR_MS)] {
+        for (label, team) in [("__replica__", "a|b"), ("prometheus_replica", "c")] {
+            let scrapes =
+                |phase_ms| (0..12).map(move |at| (start + phase_ms + at * step_ms, at as f64));
+            let first = Vec::from_iter(scrapes(0).filter(|sample| team == "c" || sample.1 != 5.0));
+            let second = Vec::from_iter(scrapes(step_ms / 2).take(11));
+            let of = |replica, samples| {
+                series(&[("__name__", name), ("team", team), (label, replica)], samples)
+            };
+            assert_eq!(deliver(remote_write(url, vec![of("a", &first), of("b", &second)])).0, 204);
+            expected.push((name, team));
+        }
+    }
+    let (rows, _) = scanned(request(url, "metrics", [start, start + 90 * HOUR_MS]));
+    for (name, team) in expected {
+        let count = rows
+            .iter()
+            .filter(|row| row.contains(name) && row.contains(&format!("\"{team}\"")))
+            .count();
+        // Half an interval from the missed scrape lie two samples of the other replica.
+        let scrapes = if team == "c" { 12..=12 } else { 12..=13 };
+        assert!(scrapes.contains(&count), "{count} rows of {name} and {team}");
+    }
 }
 
 const DUMPS: usize = 40 * 16;

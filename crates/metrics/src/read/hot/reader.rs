@@ -239,6 +239,7 @@ impl HotReader<'_> {
             histogram_times: &[],
             histograms: &[],
             others: &[],
+            is_pair: false,
         }
     }
 }

@@ -59,7 +59,8 @@ impl Rows {
             unreachable!("a span's columns")
         };
         time.integer(span.start.0);
-        duration.integer(span.duration_nanos);
+        // As in queries, a span that has no end, or ends before its start, lasts no time.
+        duration.integer(span.duration_nanos.max(0));
         add_id(trace_id, &span.trace_id);
         add_id(span_id, &span.span_id.to_be_bytes());
         match span.parent_id {
