@@ -63,7 +63,7 @@ pub async fn run(args: Args) -> Result<()> {
     let stop = crate::stop_requested()?;
     let [from, to] = args.ends()?;
     let folder = |bucket: &Bucket| format!("{}/", bucket.to_string().trim_end_matches('/'));
-    let is_inside = from.endpoint() == to.endpoint() && folder(&to).starts_with(&folder(&from));
+    let is_inside = from.namespace() == to.namespace() && folder(&to).starts_with(&folder(&from));
     ensure!(!is_inside, "the target must be outside {from}");
     if args.follow {
         probe(&from, &to).await?;

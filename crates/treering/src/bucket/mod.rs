@@ -81,6 +81,19 @@ impl Bucket {
         endpoints_of(&self.s3_builder()).filter(|_| self.is_s3())
     }
 
+    /// Where the bucket's name holds: in one S3-compatible store, in one Azure account, or everywhere.
+    pub fn namespace(&self) -> [Option<String>; 2] {
+        match self.url.scheme() {
+            "az" => [AzureConfigKey::AccountName, AzureConfigKey::Endpoint]
+                .map(|key| self.azure_builder().get_config_value(&key)),
+            _ => [None, self.endpoint()],
+        }
+    }
+
+    fn azure_builder(&self) -> MicrosoftAzureBuilder {
+        self.builder("AZURE_", MicrosoftAzureBuilder::from_env, MicrosoftAzureBuilder::with_config)
+    }
+
     fn s3_builder(&self) -> AmazonS3Builder {
         self.builder("AWS_", AmazonS3Builder::from_env, AmazonS3Builder::with_config)
     }
@@ -140,12 +153,7 @@ impl Bucket {
                 Arc::new(builder.with_credentials(credentials).build()?)
             }
             _ => {
-                let builder = self.builder(
-                    "AZURE_",
-                    MicrosoftAzureBuilder::from_env,
-                    MicrosoftAzureBuilder::with_config,
-                );
-                let builder = builder.with_url(url).with_retry(retry);
+                let builder = self.azure_builder().with_url(url).with_retry(retry);
                 let builder = builder.with_config(AzureConfigKey::Client(key), timeout);
                 let builder = builder.with_http_connector(self.connector.clone());
                 let credentials = LastGood::wrap(builder.clone().build()?.credentials());
@@ -197,6 +205,18 @@ mod tests {
     use treering_devstore::{Args, BUCKET, SECRET_ACCESS_KEY, Store};
 
     use super::*;
+
+    #[test]
+    fn containers_of_one_name_in_two_azure_accounts_are_two() {
+        let of = |account: &str| {
+            let bucket: Bucket = "az://telemetry/prod".parse().unwrap();
+            bucket
+                .with_variables([("AZURE_STORAGE_ACCOUNT_NAME".into(), account.into())])
+                .namespace()
+        };
+        assert_eq!(of("west"), of("west"));
+        assert_ne!(of("west"), of("east"));
+    }
 
     /// No request's head has it.
     const FRAGILE: u8 = 0xfe;
