@@ -56,6 +56,8 @@ pub(crate) struct Context<'a> {
     pub is_import: bool,
     /// What its sender may write, unless that is all of the tenant.
     pub allowed: Option<&'a Selectors>,
+    /// Whether the import's source has applied `relabel` already.
+    pub is_relabelled: bool,
     pub otlp_suffixes: bool,
     pub otlp_promoted: &'a [String],
     /// Whether the tenant has declared that no two of its senders share a resource.
@@ -102,6 +104,9 @@ impl Decoded {
 impl Context<'_> {
     /// The labels that the tenant's rules give a series' sample of this time, unless they drop it.
     pub fn relabelled(&self, sent: Labels, time: Timestamp) -> Result<Option<Labels>> {
+        if self.is_relabelled {
+            return Ok(Some(sent));
+        }
         if self.relabel.is_undecided(&sent, time, self.map_time) {
             return Err(Error::Unavailable(
                 "the tenant's new relabelling is about to start".into(),

@@ -61,6 +61,7 @@ async fn remote_write(
         None | Some("prometheus.WriteRequest") => Format::RemoteWrite1,
         Some("io.prometheus.write.v2.Request") => Format::RemoteWrite2,
         Some(otlp::claims::DELTAS_MESSAGE) => Format::ImportedDeltas,
+        Some(otlp::claims::RELABELLED_MESSAGE) => Format::ImportedRelabelled,
         Some(otlp::claims::CLAIMS_MESSAGE) => Format::ImportedClaims,
         Some(_) => return unsupported(header::CONTENT_TYPE, body).await.into_response(),
     };

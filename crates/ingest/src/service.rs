@@ -124,6 +124,7 @@ pub(crate) enum Format {
     RemoteWrite2,
     ImportedDeltas,
     ImportedClaims,
+    ImportedRelabelled,
     LokiProtobuf,
     LokiJson,
     OtlpProtobuf,
@@ -433,7 +434,8 @@ impl Ingest {
         // An import's run has compared its records with those that are stored, and relabelled its deltas.
         let has_run = permit.import.is_some();
         let is_as_stored = matches!(format, Format::ImportedDeltas | Format::ImportedClaims);
-        if is_as_stored && !has_run {
+        let is_relabelled = format == Format::ImportedRelabelled;
+        if (is_as_stored || is_relabelled) && !has_run {
             return Err(Error::Invalid("only the run of an import may send this message".into()));
         }
         let no_rules = Relabelling::default();
@@ -449,6 +451,7 @@ impl Ingest {
             map_time: *map_time,
             is_import,
             allowed: allowed.as_deref(),
+            is_relabelled,
             key_scheme: self.sink.key_scheme(),
             version_5_from: self.sink.version_5_from(),
             tenant: claims.as_ref().unwrap_or(&tenant),
@@ -471,9 +474,10 @@ impl Ingest {
             max_expanded_bytes: self.config.max_request_bytes.saturating_mul(MAX_EXPANSION),
         };
         match format {
-            Format::RemoteWrite1 | Format::ImportedDeltas | Format::ImportedClaims => {
-                remote_write::decode_v1(&context, &body)
-            }
+            Format::RemoteWrite1
+            | Format::ImportedDeltas
+            | Format::ImportedClaims
+            | Format::ImportedRelabelled => remote_write::decode_v1(&context, &body),
             Format::RemoteWrite2 => remote_write::decode_v2(&context, &body),
             Format::LokiProtobuf => loki::decode_protobuf(&context, &body),
             Format::LokiJson => loki::decode_json(&context, &body),

@@ -13,7 +13,7 @@ use tokio::sync::OnceCell;
 use treering_client::{Target, stored, success};
 use treering_core::imports::{RUN_HEADER, TAKEN_OVER};
 use treering_eval::http::now;
-use treering_ingest::claims::{CLAIMS_MESSAGE, DELTAS_MESSAGE};
+use treering_ingest::claims::{CLAIMS_MESSAGE, DELTAS_MESSAGE, RELABELLED_MESSAGE};
 
 use super::{
     Batch, PROTOBUF, Scope, Signal, Source, Window, logs, metrics, retries::Retries, show_millis,
@@ -125,14 +125,16 @@ impl Destination {
         }
         let kind = match batch {
             Batch::Series(_) | Batch::Spans(_) => PROTOBUF.into(),
+            Batch::Relabelled(_) => format!("{PROTOBUF};proto={RELABELLED_MESSAGE}"),
             Batch::Deltas(_) => format!("{PROTOBUF};proto={DELTAS_MESSAGE}"),
             Batch::Claims(_) => format!("{PROTOBUF};proto={CLAIMS_MESSAGE}"),
             Batch::Lines { .. } => "application/json".into(),
         };
         let body: Bytes = match batch {
-            Batch::Series(series) | Batch::Deltas(series) | Batch::Claims(series) => {
-                metrics::write_body(series)?.into()
-            }
+            Batch::Series(series)
+            | Batch::Relabelled(series)
+            | Batch::Deltas(series)
+            | Batch::Claims(series) => metrics::write_body(series)?.into(),
             Batch::Lines { streams, .. } => logs::push_body(&streams).into(),
             Batch::Spans(spans) => spans.encode_to_vec().into(),
         };

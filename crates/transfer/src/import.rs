@@ -48,11 +48,10 @@ pub async fn run(args: Args) -> Result<()> {
             "--url answers no query, so lines that it has would count twice: name a querier, and \
              give credentials with the rights to read, write and delete"
         ),
-        (false, Signal::Traces) => {
-            eprintln!(
-                "--url answers no query, so spans that the source has changed may count twice"
-            );
-        }
+        (false, Signal::Traces) => bail!(
+            "--url answers no query, so spans that the source has changed would count twice: name a \
+             querier, and give credentials with the rights to read and write"
+        ),
     }
     let mut reader = Reader::new(&source, signal).await?;
     if let Reader::Metrics(prometheus) = &mut reader {
@@ -90,6 +89,8 @@ pub async fn run(args: Args) -> Result<()> {
         done += 1;
         print(format!("{from}: {count} {} ({done} of {total})", signal.unit()))?;
     }
+    let omissions = reader.omissions();
+    omissions.iter().for_each(|omission| eprintln!("{omission}"));
     ensure!(
         failed_reads == 0,
         "{failed_reads} parts could not be copied, as shown above; the rest is"
@@ -99,5 +100,6 @@ pub async fn run(args: Args) -> Result<()> {
         refused_requests == 0,
         "{refused_requests} requests had {records} refused, as shown above; the rest are stored"
     );
-    print(format!("All {records} are stored."))
+    let other = if omissions.is_empty() { "" } else { "other " };
+    print(format!("All {other}{records} are stored."))
 }

@@ -115,6 +115,8 @@ fn show_millis(millis: i64) -> String {
 enum Batch {
     /// Each as remote write encodes it.
     Series(Vec<Bytes>),
+    /// Series to which the source has applied the target's relabelling.
+    Relabelled(Vec<Bytes>),
     /// Series of deltas, with the labels that the target is to store.
     Deltas(Vec<Bytes>),
     /// The target's hidden series.
@@ -130,7 +132,9 @@ enum Batch {
 impl Batch {
     fn count(&self) -> usize {
         match self {
-            Self::Series(all) | Self::Deltas(all) | Self::Claims(all) => all.len(),
+            Self::Series(all) | Self::Relabelled(all) | Self::Deltas(all) | Self::Claims(all) => {
+                all.len()
+            }
             Self::Lines { streams, .. } => streams.iter().map(|it| it.values.len()).sum(),
             Self::Spans(all) => {
                 let scopes = all.resource_spans.iter().flat_map(|resource| &resource.scope_spans);

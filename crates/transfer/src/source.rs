@@ -76,6 +76,14 @@ impl<'a> Reader<'a> {
             Self::Traces(source) => traces::read(source, window, take).await.map(|()| 0),
         }
     }
+
+    /// Names the records that were left out on purpose.
+    pub fn omissions(&self) -> Vec<String> {
+        match self {
+            Self::Metrics(prometheus) => prometheus.omissions(),
+            Self::Logs(_) | Self::Traces(_) => Vec::new(),
+        }
+    }
 }
 
 /// Regroups lists of items into batches, and takes several at once.

@@ -129,6 +129,30 @@ impl Relabelling {
         }
     }
 
+    /// As [`Self::apply`], for a sample that another cluster has `stored` by its `earlier` rules. Those that
+    /// both have do not apply again, since they may test a label that they have dropped.
+    pub fn apply_after(&self, earlier: &Self, stored: Labels, time: Timestamp) -> Option<Labels> {
+        let applied = earlier.changing_labels_at(time);
+        let filters = earlier.current.iter().filter(|rule| !rule.changes_labels());
+        let applied = Vec::from_iter(applied.iter().chain(filters.filter(|_| !applied.is_empty())));
+        let apply_others = |rules: &[Relabel], labels| {
+            let mut others = rules.iter().filter(|rule| !applied.contains(rule));
+            others.try_fold(labels, |labels, rule| rule.apply(labels))
+        };
+        let by_current = apply_others(&self.current, stored.clone())?;
+        match self.former.get(self.ended_by(time)) {
+            None => Some(by_current),
+            Some(former) => apply_others(&former.rules, stored),
+        }
+    }
+
+    /// The rules that change the labels of a sample of this time.
+    pub fn changing_labels_at(&self, time: Timestamp) -> Vec<Relabel> {
+        changing_labels(
+            self.former.get(self.ended_by(time)).map_or(&self.current, |former| &former.rules),
+        )
+    }
+
     /// Whether a sample must wait, because its labels depend on a start that may yet move.
     /// `map_time` is that of a map which names these rules or earlier ones.
     pub fn is_undecided(&self, sent: &Labels, time: Timestamp, map_time: Timestamp) -> bool {

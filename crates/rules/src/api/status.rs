@@ -40,6 +40,7 @@ impl Ruler {
     pub fn status_routes(self: &Arc<Self>, is_logql: bool) -> Router {
         let language = if is_logql { Language::Logql } else { Language::Promql };
         let routes = Router::new().route("/api/v1/rules", get(rules));
+        let routes = routes.route("/api/v1/status/rule-outputs", get(outputs));
         routes.route("/api/v1/alerts", get(alerts)).with_state(Api(self.clone(), language))
     }
 }
@@ -122,6 +123,25 @@ impl Alerting {
         charge.take_if(|_| *left == 0);
         Ok(checkpoint.rules.remove(id).map(|state| (state, checkpoint.evaluator.clone())))
     }
+}
+
+/// Says from which time on the tenant's rules have given which samples, so that an import leaves those out.
+async fn outputs(
+    State(api): State<Api>,
+    Extension(query): Extension<Query>,
+    params: Params,
+) -> Result<Response, Failure> {
+    let mut list = List::new("outputs");
+    for stored in api.groups(&query, &params).await? {
+        let created_ms = stored.created_ms - stored.group.query_offset_ms();
+        for rule in &stored.group.rules {
+            let recorders = recorder::recorders(&stored, rule).filter(|_| rule.alert.is_empty());
+            let first_ms = recorders.map(|recorder| recorder.first_ms).min().max(Some(created_ms));
+            let output = json!({"record": rule.record, "alert": rule.alert, "first_ms": first_ms});
+            list.push(&query, &output).await?;
+        }
+    }
+    Ok(list.finish(""))
 }
 
 async fn alerts(

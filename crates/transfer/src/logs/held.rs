@@ -9,7 +9,7 @@ use anyhow::{Context, Result};
 use treering_core::{CLASH_SUFFIX, SERVICE_NAME};
 use treering_ingest::as_sent::{OBSERVED, has_bare_offset};
 
-use super::{Labels, Line, Stream, batches, read_pages};
+use super::{Labels, Line, Stream, batches, read_pages, relabelled::Surplus};
 use crate::{Batch, Source, show_millis, source::UNREAD_TARGET};
 
 /// The services that one query names, which keeps a query's URL short.
@@ -30,17 +30,24 @@ struct Copies {
     to_skip: usize,
     /// The target's twins, by all their metadata.
     held: HashMap<Labels, usize>,
-    /// Whether another line has its time and its text with U+FFFD, and so may have had other bytes.
+    /// Whether the target may take it for another line of the page. See [`note_lookalikes`].
     has_lookalike: bool,
     is_lookalike_held: bool,
 }
 
+/// Lines of one time, text and position count once, although their source may have kept them apart by what
+/// no query shows: bytes that are not UTF-8, a value's type, or a name's spelling.
 fn note_lookalikes(lines: &mut HashMap<Content, Copies>) {
     let mut by_text = HashMap::<_, Vec<_>>::new();
-    for ((nanos, text, _), copies) in
-        lines.iter_mut().filter(|entry| entry.0.1.contains('\u{fffd}'))
-    {
-        by_text.entry((nanos, text)).or_default().push(copies);
+    for ((nanos, text, metadata), copies) in lines {
+        let others = if text.contains('\u{fffd}') {
+            Vec::new()
+        } else if metadata.contains_key(OBSERVED) && !has_bare_offset(metadata) {
+            Vec::from_iter(metadata.iter().filter(|(name, _)| *name != OBSERVED))
+        } else {
+            continue;
+        };
+        by_text.entry((nanos, text, others)).or_default().push(copies);
     }
     for alike in by_text.into_values().filter(|group| group.len() > 1) {
         let is_held = alike.iter().any(|copies| copies.in_target > 0);
@@ -63,13 +70,13 @@ fn unobserved(line: &Line) -> Content {
     content
 }
 
-/// Gives `take` the page's lines that the target lacks. Returns how many it merges, and shows them.
+/// Gives `take` the page's lines that the target lacks. Returns how many it cannot store, and shows them.
 pub async fn take_lacking(
     mut page: Vec<Stream>,
-    target: &Source,
+    [source, target]: [&Source; 2],
     take: &impl AsyncFn(Batch) -> Result<()>,
 ) -> Result<u64> {
-    let merged = make_up(&page, content, target, take).await?;
+    let merged = make_up(&page, content, (Some(source), target), take).await?;
     // The target may have taken a line with a bare offset for its twin, read again and observed anew.
     let mut readings = HashMap::<_, BTreeSet<_>>::new();
     for Stream { stream, values } in &mut page {
@@ -83,7 +90,7 @@ pub async fn take_lacking(
         values.retain(|line| readings[&(stream.clone(), unobserved(line))].len() > 1);
         !values.is_empty()
     });
-    Ok(merged + make_up(&page, unobserved, target, take).await?)
+    Ok(merged + make_up(&page, unobserved, (None, target), take).await?)
 }
 
 /// Gives `take` lines of the page, so that the target has as many copies of each content.
@@ -92,10 +99,12 @@ pub async fn take_lacking(
 /// if they are older than the identity switch, so they are counted again afterwards, and as many
 /// more are sent as it dropped. So are twins that may have a position, of which it keeps one however
 /// they are sent. Returns how many such lines it lacks, and shows them.
+///
+/// Given the `source` of a whole page, it also leaves out and shows those that the target has under other labels.
 async fn make_up(
     page: &[Stream],
     content: ContentOf,
-    target: &Source,
+    (mut source, target): (Option<&Source>, &Source),
     take: &impl AsyncFn(Batch) -> Result<()>,
 ) -> Result<u64> {
     let mut tally = Tally::new();
@@ -105,7 +114,10 @@ async fn make_up(
         values.iter().for_each(|line| lines.entry(content(line)).or_default().in_source += 1);
     }
     while !tally.is_empty() {
-        count_held(&mut tally, content, target).await.context(UNREAD_TARGET)?;
+        let surplus = count_held(&mut tally, content, target).await.context(UNREAD_TARGET)?;
+        if let Some(source) = source.take() {
+            merged += leave_out_relabelled(&mut tally, surplus, source).await?;
+        }
         tally.values_mut().for_each(note_lookalikes);
         for ((nanos, text, _), copies) in tally.values_mut().flatten() {
             if copies.in_target < copies.in_source {
@@ -150,6 +162,38 @@ async fn make_up(
     Ok(merged)
 }
 
+/// Returns how many streams it has shown.
+async fn leave_out_relabelled(
+    tally: &mut Tally,
+    mut surplus: Surplus,
+    source: &Source,
+) -> Result<u64> {
+    let mut shown = 0;
+    for (stream, lines) in tally {
+        let mut first = None;
+        let mut count = 0;
+        for ((nanos, text, metadata), copies) in lines {
+            while copies.in_target < copies.in_source
+                && let Some(other) =
+                    surplus.take_copy(source, stream, (*nanos, text, metadata)).await?
+            {
+                copies.in_source -= 1;
+                count += 1;
+                first.get_or_insert((*nanos, other));
+            }
+        }
+        if let Some((nanos, other)) = first {
+            eprintln!(
+                "left out {count} lines of {stream:?}, such as one at {}: --url seems to have them with \
+                 other labels or metadata, in {other:?}. End the import where senders began to send to both",
+                show_millis(nanos / 1_000_000)
+            );
+            shown += 1;
+        }
+    }
+    Ok(shown)
+}
+
 /// Takes from the tally either the twins of lines that the target has, or the others.
 fn to_send(
     page: &[Stream],
@@ -177,19 +221,28 @@ fn to_send(
     page.iter().filter_map(of_stream).collect()
 }
 
-async fn count_held(tally: &mut Tally, content: ContentOf, target: &Source) -> Result<()> {
+/// Returns the target's other lines that have the time and text of one in the tally.
+async fn count_held(tally: &mut Tally, content: ContentOf, target: &Source) -> Result<Surplus> {
+    let mut surplus =
+        Surplus::near(tally.values().flat_map(HashMap::keys).map(|line| (line.0, &*line.1)));
     let times = || tally.values().flat_map(HashMap::keys).map(|line| line.0);
-    let Some((first, last)) = times().min().zip(times().max()) else { return Ok(()) };
+    let Some((first, last)) = times().min().zip(times().max()) else { return Ok(surplus) };
     let patterns = service_patterns(tally);
     let mut count = async |streams: Vec<Stream>| {
-        for Stream { mut stream, values } in streams {
+        for Stream { stream: shown, values } in streams {
+            let mut stream = shown.clone();
             // The target gives this label to a stream that lacks it.
             if !tally.contains_key(&stream) {
                 stream.remove(SERVICE_NAME);
             }
-            let Some(lines) = tally.get_mut(&stream) else { continue };
+            let mut lines = tally.get_mut(&stream);
             for line in values {
-                let Some(copies) = lines.get_mut(&content(&line)) else { continue };
+                let is_in_page = lines.is_some();
+                let content = content(&line);
+                let Some(copies) = lines.as_mut().and_then(|lines| lines.get_mut(&content)) else {
+                    surplus.add(&shown, is_in_page, content);
+                    continue;
+                };
                 copies.in_target += 1;
                 if copies.in_source > 1 {
                     *copies.held.entry(line.labels.metadata).or_default() += 1;
@@ -202,7 +255,7 @@ async fn count_held(tally: &mut Tally, content: ContentOf, target: &Source) -> R
         let selector = format!("{{{SERVICE_NAME}=~`{pattern}`}}");
         read_pages(target, &selector, first..last + 1, &mut count).await?;
     }
-    Ok(())
+    Ok(surplus)
 }
 
 /// The service that the target has for each of these streams matches exactly one of the patterns.

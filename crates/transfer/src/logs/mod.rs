@@ -2,6 +2,7 @@
 
 mod crowded;
 mod held;
+mod relabelled;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -78,7 +79,7 @@ pub async fn read(
         }
         let take_page = async |streams: Vec<Stream>| {
             if let Some(target) = source.target() {
-                merged += held::take_lacking(streams, &target.reader, &take).await?;
+                merged += held::take_lacking(streams, [source, &target.reader], &take).await?;
                 return Ok(());
             }
             for batch in batches(streams, false) {
@@ -99,6 +100,15 @@ fn get(source: &Source, path: &str, time: Range<i64>) -> Result<RequestBuilder> 
     Ok(request.header("x-loki-response-encoding-flags", "categorize-labels"))
 }
 
+async fn list_streams(
+    source: &Source,
+    selector: &str,
+    time: Range<i64>,
+) -> Result<Reply<Vec<Labels>>> {
+    ask_json(get(source, "/loki/api/v1/series", time)?.query(&[("match[]", selector)]), "Loki")
+        .await
+}
+
 /// Each page has all the lines of its streams and times.
 async fn read_pages(
     source: &Source,
@@ -111,9 +121,7 @@ async fn read_pages(
     {
         let Some(&Crowded { nanos, .. }) = error.downcast_ref() else { return Err(error) };
         time.start = nanos + 1;
-        let listing = get(source, "/loki/api/v1/series", nanos..time.start)?;
-        let listing: Reply<Vec<Labels>> =
-            ask_json(listing.query(&[("match[]", selector)]), "Loki").await?;
+        let listing = list_streams(source, selector, nanos..time.start).await?;
         let streams = BTreeSet::from_iter(listing.data.unwrap_or_default());
         if streams.is_empty() || !listing.warnings.is_empty() {
             return Err(error);

@@ -6,6 +6,10 @@
 
 mod chunks;
 mod deltas;
+mod relabelling;
+mod rule_outputs;
+mod status;
+mod stored;
 mod streamed;
 
 use std::{cell::Cell, collections::BTreeSet, rc::Rc};
@@ -15,18 +19,21 @@ use bytes::Bytes;
 use deltas::Deltas;
 use futures::{StreamExt, TryFutureExt, stream};
 use prost::Message;
+use relabelling::Relabeller;
 use reqwest::{Method, StatusCode};
+use rule_outputs::RuleOutputs;
 use serde::Deserialize;
 use serde_json::Value;
+use status::Status;
 pub use streamed::{Label, Series};
 use treering_core::METRIC_NAME;
-use treering_segments::replica::REPLICA_LIST_LABEL;
+use treering_segments::{recorded::RECORDED_BY, replica::REPLICA_LIST_LABEL};
 
 use super::{
     Batch, HOUR_MS, PROTOBUF, Source, Window,
     destination::Destination,
     show_millis,
-    source::{ask, body, excerpt, in_batches, reach},
+    source::{UNREAD_TARGET, ask, body, excerpt, in_batches, reach},
 };
 
 /// As long as one of Prometheus's smallest blocks.
@@ -89,17 +96,52 @@ struct List {
     items: Vec<Bytes>,
 }
 
+/// Which of a metric's series a read asks for.
+#[derive(Clone, Copy, PartialEq)]
+enum Wanted {
+    All,
+    /// No samples of recording rules.
+    OfSenders,
+    Claims,
+}
+
 #[derive(Clone)]
 pub struct Prometheus<'a> {
     source: &'a Source,
     pub keeps_replicas_apart: bool,
     reads_chunks: bool,
-    reads_claims: bool,
+    wanted: Wanted,
     /// In a range, Prometheus does not list a name that it has only out of order.
     all_names: BTreeSet<String>,
     is_treering: bool,
     deltas: Option<Rc<Deltas<'a>>>,
+    relabeller: Option<Rc<Relabeller<'a>>>,
+    rule_outputs: Option<Rc<RuleOutputs<'a>>>,
     failed_reads: Cell<u64>,
+}
+
+/// What came of one metric's window.
+struct Copied {
+    /// The series that are yet to be sent.
+    others: Vec<Bytes>,
+    /// If not, the samples that are left out have been named.
+    is_whole: bool,
+}
+
+/// Reads a Treering's series with these names, each replica apart.
+async fn read_stored(
+    node: &Source,
+    wanted: Wanted,
+    names: &BTreeSet<String>,
+    times: Window,
+) -> Result<Vec<Bytes>> {
+    let keeps_replicas_apart = wanted != Wanted::Claims;
+    let reader = Prometheus { wanted, keeps_replicas_apart, ..Prometheus::unasked(node) };
+    let mut all = Vec::new();
+    for name in names {
+        all.extend(reader.read_metric(name, times.first_ms, times.last_ms).await?);
+    }
+    Ok(all)
 }
 
 fn compressed(message: &impl Message) -> Result<Vec<u8>> {
@@ -128,10 +170,39 @@ impl<'a> Prometheus<'a> {
         distinct_deltas: bool,
     ) -> Result<()> {
         self.keeps_replicas_apart = true;
+        let mut of_source = Default::default();
         if self.is_treering {
-            self.deltas = Some(Rc::new(Deltas::new(self.source, target, distinct_deltas).await?));
+            let status = Status::of(self.source).await.context("cannot read the source")?;
+            of_source = status.relabelling.clone();
+            self.deltas = Some(Rc::new(Deltas::new(self.source, target, status, distinct_deltas)));
+        }
+        if self.source.target().is_none() {
+            ensure!(
+                !of_source.changes_labels(),
+                "--url answers no query, so samples that the source has relabelled could be relabelled \
+                 twice: name a querier, and give credentials with the rights to read, write and delete"
+            );
+            if self.is_treering {
+                eprintln!(
+                    "--url answers no query, so the samples of the source's rules may replace those of its own"
+                );
+            }
+            return Ok(());
+        }
+        let of_target = Status::of(&target.reader).await.context(UNREAD_TARGET)?.relabelling;
+        self.relabeller =
+            (!of_target.is_empty()).then(|| Rc::new(Relabeller::new(target, of_source, of_target)));
+        if self.is_treering {
+            let outputs = RuleOutputs::new(self.source, &target.reader).await;
+            self.rule_outputs = Some(Rc::new(outputs.context(UNREAD_TARGET)?));
         }
         Ok(())
+    }
+
+    /// Names the samples that were left out on purpose.
+    pub fn omissions(&self) -> Vec<String> {
+        let dropped = self.relabeller.iter().flat_map(|relabeller| relabeller.omissions());
+        dropped.chain(self.rule_outputs.iter().flat_map(|outputs| outputs.omissions())).collect()
     }
 
     fn unasked(source: &'a Source) -> Self {
@@ -139,10 +210,12 @@ impl<'a> Prometheus<'a> {
             source,
             keeps_replicas_apart: false,
             reads_chunks: false,
-            reads_claims: false,
+            wanted: Wanted::All,
             all_names: BTreeSet::new(),
             is_treering: false,
             deltas: None,
+            relabeller: None,
+            rule_outputs: None,
             failed_reads: Cell::new(0),
         }
     }
@@ -187,18 +260,31 @@ impl<'a> Prometheus<'a> {
         Ok(self.failed_reads.take())
     }
 
-    /// Gives `take` a metric's deltas, and returns its other series.
+    /// Gives `take` a metric's deltas and relabelled series, and returns those to send as an agent would.
     async fn read_to_copy(
         &self,
         name: String,
         window: Window,
         take: &impl AsyncFn(Batch) -> Result<()>,
     ) -> Result<Vec<Bytes>> {
-        let all = self.read_metric(&name, window.first_ms, window.last_ms).await?;
-        let Some(deltas) = self.deltas.as_ref().filter(|_| !all.is_empty()) else { return Ok(all) };
-        let copied = deltas.copy(&name, all, window, take).await?;
-        self.failed_reads.update(|count| count + u64::from(!copied.is_whole));
-        Ok(copied.others)
+        let mut all = self.read_metric(&name, window.first_ms, window.last_ms).await?;
+        if let Some(outputs) = self.rule_outputs.as_ref().filter(|_| !all.is_empty()) {
+            all = outputs.leave_out(&name, all, window).await?;
+        }
+        if let Some(relabeller) = &self.relabeller {
+            all = relabeller.leave_out_dropped(&name, all)?;
+        }
+        let note = |copied: Copied| {
+            self.failed_reads.update(|count| count + u64::from(!copied.is_whole));
+            copied.others
+        };
+        if let Some(deltas) = self.deltas.as_ref().filter(|_| !all.is_empty()) {
+            all = note(deltas.copy(&name, all, window, take).await?);
+        }
+        if let Some(relabeller) = &self.relabeller {
+            all = note(relabeller.copy(all, window, take).await?);
+        }
+        Ok(all)
     }
 
     async fn read_metric(&self, name: &str, first_ms: i64, last_ms: i64) -> Result<Vec<Bytes>> {
@@ -236,6 +322,13 @@ impl<'a> Prometheus<'a> {
                 value: ".*".into(),
             });
         }
+        if self.wanted == Wanted::OfSenders {
+            matchers.push(Matcher {
+                operator: EQUAL,
+                name: RECORDED_BY.into(),
+                value: String::new(),
+            });
+        }
         let hints = ReadHints { first_ms, last_ms, range_ms: last_ms - first_ms + 1 };
         let hints = (!self.keeps_replicas_apart).then_some(hints);
         let query = ReadRequest {
@@ -244,7 +337,8 @@ impl<'a> Prometheus<'a> {
         };
         let request = self.source.request(Method::POST, "/api/v1/read")?.body(compressed(&query)?);
         let request = request.header("content-type", PROTOBUF).header("content-encoding", "snappy");
-        let request = request.query(self.reads_claims.then_some(("claims", true)).as_slice());
+        let request =
+            request.query((self.wanted == Wanted::Claims).then_some(("claims", true)).as_slice());
         ask(request.header("x-prometheus-remote-read-version", "0.1.0")).await
     }
 

@@ -49,6 +49,23 @@ pub struct Series {
     pub histograms: Vec<Histogram>,
 }
 
+impl Series {
+    /// The times of its floats, and then of its histograms.
+    pub fn millis(&self) -> impl Iterator<Item = i64> {
+        let histograms = self.histograms.iter().map(|histogram| histogram.millis);
+        self.samples.iter().map(|sample| sample.millis).chain(histograms)
+    }
+
+    /// Takes out the samples up to and including a time.
+    pub fn take_until(&mut self, last_ms: i64) -> Self {
+        Self {
+            labels: self.labels.clone(),
+            samples: self.samples.extract_if(.., |sample| sample.millis <= last_ms).collect(),
+            histograms: self.histograms.extract_if(.., |sample| sample.millis <= last_ms).collect(),
+        }
+    }
+}
+
 /// The encoded series of a reply, with their samples of these times.
 pub fn series(mut reply: Bytes, millis: RangeInclusive<i64>) -> Result<Vec<Bytes>> {
     let mut all = Vec::new();

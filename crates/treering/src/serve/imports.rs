@@ -45,6 +45,7 @@ async fn show_claims(
     let (policy, _) = node.current_policy().await?;
     Ok(Json(json!({
         "comparable_from_ms": node.finer_identity_from().millis() + 1,
+        "restored_below_ms": node.restored_below().millis(),
         "relabelling": policy.terms(&tenant).relabel,
     })))
 }

@@ -130,6 +130,8 @@ fn an_import_of_lines_or_deltas_needs_the_right_to_delete_and_one_of_other_sampl
     send(remote_write(old.url(0), vec![series(&[("__name__", "m")], &[(start, 1.0)])]));
     assert_eq!(import_as("writer", "metrics"), Ok(()));
 
+    assert!(import_as("writer", "traces").unwrap_err().contains("right"));
+
     send(line_at(old.url(0), start));
     let point = json!({"timeUnixNano": start * 1_000_000 + 7, "asInt": 1});
     send(export_deltas(old.url(0), ["d", "sum"], &[point]));
@@ -147,9 +149,11 @@ fn an_import_of_lines_or_deltas_needs_the_right_to_delete_and_one_of_other_sampl
     assert!(listed_for("other-admin").starts_with("no import"));
 
     // These messages skip the tenant's relabelling.
-    for message in
-        [treering_ingest::claims::CLAIMS_MESSAGE, treering_ingest::claims::DELTAS_MESSAGE]
-    {
+    for message in [
+        treering_ingest::claims::CLAIMS_MESSAGE,
+        treering_ingest::claims::DELTAS_MESSAGE,
+        treering_ingest::claims::RELABELLED_MESSAGE,
+    ] {
         for run in ["", "0", "7"] {
             let samples = vec![series(&[("__name__", "m")], &[(start + 1, 1.0)])];
             let body = remote_write("http://unused", samples).build().unwrap();

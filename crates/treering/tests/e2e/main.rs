@@ -16,6 +16,7 @@ mod erasure;
 mod federation;
 mod fixture;
 mod harness;
+mod import_after_move;
 mod import_fences;
 mod imported_deltas;
 mod importing;

@@ -13,6 +13,8 @@ use super::{Shape, claim_labels, hashes_of};
 /// The `proto` in the Content-Type of a remote write 1.0 from an import's run, whose series are stored
 /// with no relabelling.
 pub const DELTAS_MESSAGE: &str = "treering.Deltas";
+/// As [`DELTAS_MESSAGE`], for other samples, to which the source has applied the tenant's rules already.
+pub const RELABELLED_MESSAGE: &str = "treering.Relabelled";
 /// As [`DELTAS_MESSAGE`], for the tenant's hidden series.
 pub const CLAIMS_MESSAGE: &str = "treering.Claims";
 

@@ -9,11 +9,12 @@ use std::{
     ops::RangeInclusive,
 };
 
-use treering_core::{Labels, Timestamp, imports::DELTA_REACH_MS as REACH_MS, relabel::Relabelling};
+use treering_core::{Labels, Timestamp, imports::DELTA_REACH_MS as REACH_MS};
 use treering_ingest::claims::DeltaId;
 
-use super::{
-    Cause, LeftOut,
+use super::{Cause, LeftOut};
+use crate::metrics::{
+    relabelling::Relabellings,
     stored::{ClaimsOfSeries, Samples, Stored, Value},
 };
 
@@ -21,17 +22,18 @@ use super::{
 pub const MARGIN_MS: i64 = 3 * REACH_MS;
 
 pub struct Terms<'a> {
-    /// The target's.
-    pub relabelling: &'a Relabelling,
+    pub relabelling: Relabellings<'a>,
     /// From this millisecond on, both clusters give a delta the same id.
     pub comparable_from: i64,
+    /// See [`crate::metrics::status::Status`]. It is the target's.
+    pub restored_below_ms: Option<i64>,
     /// See [`crate::import::Args`].
     pub copies_lookalikes: bool,
     /// The ids of deltas that this import has brought from the source's other metrics.
     pub renamed: &'a HashSet<DeltaId>,
 }
 
-/// One of the source's series, for as long as the target has the same rules.
+/// One of the source's series, for as long as neither cluster changes its rules.
 pub struct Sent<'a> {
     pub labels: &'a Labels,
     /// The series' labels in the target.
@@ -77,14 +79,14 @@ struct Comparison<'a> {
 }
 
 /// The source's series that the target's rules keep, with the labels that they give them.
-pub fn relabel<'a>(source: &'a Stored, relabelling: &Relabelling) -> Vec<Sent<'a>> {
+pub fn relabel<'a>(source: &'a Stored, relabelling: Relabellings<'_>) -> Vec<Sent<'a>> {
     let mut all = Vec::new();
     for (labels, samples) in &source.series {
         let mut first_ms = i64::MIN;
         while let Some((&millis, _)) = samples.range(first_ms..).next() {
             let time = Timestamp::from_millis(millis);
-            let last_ms = relabelling.period_of(time).end.plus_nanos(-1).millis().max(millis);
-            all.extend(relabelling.apply(labels.clone(), time).map(|home| {
+            let last_ms = relabelling.last_ms_like(millis);
+            all.extend(relabelling.home(labels, time).map(|home| {
                 let claims = ClaimsOfSeries::new(&source.claims, labels);
                 Sent { labels, home, claims, samples, millis: millis..=last_ms }
             }));
@@ -166,7 +168,7 @@ impl<'a> Comparison<'a> {
             let time = Timestamp::from_millis(sample.millis);
             agree(other, labels)
                 || agree(other, home)
-                || self.terms.relabelling.apply(other.clone(), time).as_ref() == Some(home)
+                || self.terms.relabelling.target.apply(other.clone(), time).as_ref() == Some(home)
         };
         let find = |is_its_series: &dyn Fn(&Labels) -> bool| {
             positions.iter().position(|&(other, at)| {
@@ -189,11 +191,16 @@ impl<'a> Comparison<'a> {
         let ids_tell = sample.millis >= self.terms.comparable_from
             && !sample.ids.is_empty()
             && !held.ids.is_empty();
-        let is_unshared = !self.terms.relabelling.changes_labels() || home != *labels;
+        let Terms { relabelling, restored_below_ms, .. } = *self.terms;
+        let is_unshared = !relabelling.target.changes_labels() || home != *labels;
+        // In a copy of the source, it is the source's own sample, whose claim had not been flushed.
+        let is_restored = held.ids.is_empty()
+            && Some(sample.millis) < restored_below_ms
+            && relabelling.agree_at(Timestamp::from_millis(sample.millis));
         let is_copy = held.unmatched == 1
             && held.ids.len() <= 1
             && held.value == sample.value
-            && is_unshared
+            && (is_unshared || is_restored)
             && !ids_tell;
         held.unmatched -= usize::from(is_copy);
         is_copy
@@ -233,7 +240,9 @@ impl<'a> Comparison<'a> {
             unmatched.any(|held| match (sample.ids, held.ids) {
                 ([], []) => false,
                 // Its claim may be lost, so nothing tells how it moved, or whether it is a sum.
-                (_, []) => held.may_be_copy_of(sample) || self.terms.relabelling.changes_labels(),
+                (_, []) => {
+                    held.may_be_copy_of(sample) || self.terms.relabelling.target.changes_labels()
+                }
                 _ => {
                     held.may_be_copy_of(sample) && series.may_have_moved_apart(sample, held.millis)
                 }

@@ -6,31 +6,32 @@
 
 mod compare;
 mod place;
-mod stored;
 
 use std::{
     cell::RefCell,
     collections::{BTreeMap, BTreeSet, HashSet},
 };
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use bytes::Bytes;
 use compare::{MARGIN_MS, Sample, Terms};
 use futures::stream;
 use place::{Placing, Sum};
-use reqwest::{Method, StatusCode};
-use serde::Deserialize;
-use stored::{Samples, Stored};
 use tokio::sync::OnceCell;
-use treering_core::{Labels, METRIC_NAME, relabel::Relabelling};
+use treering_core::{Labels, METRIC_NAME};
 use treering_ingest::claims::{DeltaId, claims_for};
 
-use super::{NOT_PROMETHEUS, Prometheus};
+use super::{
+    Copied, Wanted, read_stored,
+    relabelling::Relabellings,
+    status::Status,
+    stored::{self, Samples, Stored},
+};
 use crate::{
     Batch, Source, Window,
     destination::Destination,
     show_millis,
-    source::{UNREAD_TARGET, body, in_batches, reach},
+    source::{UNREAD_TARGET, in_batches},
 };
 
 pub struct Deltas<'a> {
@@ -42,14 +43,6 @@ pub struct Deltas<'a> {
     copies_lookalikes: bool,
     /// See [`Terms::renamed`]. It holds those of the current window.
     renamed: RefCell<HashSet<DeltaId>>,
-}
-
-#[derive(Deserialize)]
-struct Status {
-    /// The first millisecond of cluster version 4. Earlier deltas have other ids, or no claims.
-    comparable_from_ms: i64,
-    #[serde(default)]
-    relabelling: Relabelling,
 }
 
 /// Why deltas are not copied.
@@ -89,28 +82,15 @@ impl LeftOut {
     }
 }
 
-/// What came of one metric's window.
-pub struct Copied {
-    /// The series that are no deltas, which are yet to be sent.
-    pub others: Vec<Bytes>,
-    /// If not, the deltas that are left out have been named.
-    pub is_whole: bool,
-}
-
 impl<'a> Deltas<'a> {
-    pub async fn new(
+    pub fn new(
         source: &'a Source,
         target: &'a Destination,
+        of_source: Status,
         copies_lookalikes: bool,
-    ) -> Result<Self> {
-        Ok(Self {
-            source,
-            target,
-            of_source: status(source).await.context("cannot read the source")?,
-            of_target: OnceCell::new(),
-            copies_lookalikes,
-            renamed: RefCell::default(),
-        })
+    ) -> Self {
+        let (of_target, renamed) = Default::default();
+        Self { source, target, of_source, of_target, copies_lookalikes, renamed }
     }
 
     pub fn end_window(&self) {
@@ -118,7 +98,7 @@ impl<'a> Deltas<'a> {
     }
 
     /// Gives `take` those of a metric's deltas that the target lacks.
-    pub async fn copy(
+    pub(super) async fn copy(
         &self,
         name: &str,
         series: Vec<Bytes>,
@@ -137,12 +117,14 @@ impl<'a> Deltas<'a> {
         let before = Window { last_ms: window.first_ms - 1, ..around };
         let after = Window { first_ms: window.last_ms + 1, ..around };
         for margin in [before, after] {
-            source.add_samples(&read(self.source, false, &names, margin).await?)?;
+            source.add_samples(&read_stored(self.source, Wanted::All, &names, margin).await?)?;
         }
 
         let reader = &self.target.reader;
-        let of_target = self.of_target.get_or_try_init(|| status(reader)).await;
-        let Status { comparable_from_ms, relabelling } = of_target.context(UNREAD_TARGET)?;
+        let of_target = self.of_target.get_or_try_init(|| Status::of(reader)).await;
+        let Status { comparable_from_ms, restored_below_ms, relabelling } =
+            of_target.context(UNREAD_TARGET)?;
+        let relabelling = Relabellings { source: &self.of_source.relabelling, target: relabelling };
         let sent = compare::relabel(&source, relabelling);
         let homes = sent.iter().filter_map(|series| series.home.get(METRIC_NAME));
         let names = BTreeSet::from_iter(homes.chain([name]).map(String::from));
@@ -154,13 +136,16 @@ impl<'a> Deltas<'a> {
         self.target.fence().await?;
         let mut target = Stored::default();
         // This import stores a claim before its sample, so in this order no sample seems to lack one.
-        target.add_samples(&read(reader, false, &names, around).await.context(UNREAD_TARGET)?)?;
+        target.add_samples(
+            &read_stored(reader, Wanted::All, &names, around).await.context(UNREAD_TARGET)?,
+        )?;
         target.add_claims(read_claims(reader, &names, around).await.context(UNREAD_TARGET)?)?;
 
         let renamed = self.renamed.borrow().clone();
         let terms = Terms {
             relabelling,
             comparable_from: self.of_source.comparable_from_ms.max(*comparable_from_ms),
+            restored_below_ms: *restored_below_ms,
             copies_lookalikes: self.copies_lookalikes,
             renamed: &renamed,
         };
@@ -242,37 +227,13 @@ async fn read_claims(
     let hidden =
         metrics.iter().flat_map(|name| claims_for(&Labels::from_sorted([(METRIC_NAME, name)])));
     let names = hidden.filter_map(|labels| labels.get(METRIC_NAME).map(String::from)).collect();
-    read(node, true, &names, times).await
-}
-
-/// Reads all samples, or all claims, with these names.
-async fn read(
-    node: &Source,
-    reads_claims: bool,
-    names: &BTreeSet<String>,
-    times: Window,
-) -> Result<Vec<Bytes>> {
-    let keeps_replicas_apart = !reads_claims;
-    let reader = Prometheus { reads_claims, keeps_replicas_apart, ..Prometheus::unasked(node) };
-    let mut all = Vec::new();
-    for name in names {
-        all.extend(reader.read_metric(name, times.first_ms, times.last_ms).await?);
-    }
-    Ok(all)
-}
-
-async fn status(node: &Source) -> Result<Status> {
-    let reply = reach(node.request(Method::GET, "/api/v1/status/claims")?).await?;
-    ensure!(
-        reply.status() != StatusCode::NOT_FOUND,
-        "a Treering of 0.5.0 or earlier does not say which samples are OTLP deltas: upgrade it first"
-    );
-    serde_json::from_slice(&body(reply).await?).context(NOT_PROMETHEUS)
+    read_stored(node, Wanted::Claims, &names, times).await
 }
 
 #[cfg(test)]
 mod tests {
     use stored::Value;
+    use treering_core::relabel::{Relabel, Relabelling};
 
     use super::*;
 
@@ -305,9 +266,11 @@ mod tests {
     fn deltas_whose_ids_share_32_bits_are_two_unless_one_is_from_before_the_upgrade() {
         let id = |extension| DeltaId { short: u32::MAX, extension };
         let largest = (1 << 21) - 1;
-        let relabelling = Relabelling::default();
+        let none = Relabelling::default();
+        let relabelling = Relabellings { source: &none, target: &none };
         let terms = Terms {
-            relabelling: &relabelling,
+            relabelling,
+            restored_below_ms: None,
             comparable_from: 0,
             copies_lookalikes: true,
             renamed: &HashSet::new(),
@@ -321,7 +284,7 @@ mod tests {
         ] {
             let source = with_sum(&[sent]);
             let target = with_sum(&held);
-            let relabelled = compare::relabel(&source, &relabelling);
+            let relabelled = compare::relabel(&source, relabelling);
             let mut left_out = LeftOut::default();
             let lacking = compare::lacking(&relabelled, &target, &terms, 0..=1000, &mut left_out);
             assert_eq!((lacking.len(), left_out.0.len()), (lacked, 0), "{sent:?} in {held:?}");
@@ -334,14 +297,16 @@ mod tests {
     fn a_claim_that_has_no_sample_stands_for_no_delta_and_is_taken_up_only_by_its_own() {
         let source = cluster(&[(100, 1), (95, 2), (90, 3)], &[100, 95, 90]);
         let target = cluster(&[(100, 1), (80, 1), (95, 2), (90, 4)], &[80]);
-        let relabelling = Relabelling::default();
+        let none = Relabelling::default();
+        let relabelling = Relabellings { source: &none, target: &none };
         let terms = Terms {
-            relabelling: &relabelling,
+            relabelling,
+            restored_below_ms: None,
             comparable_from: 0,
             copies_lookalikes: false,
             renamed: &HashSet::new(),
         };
-        let sent = compare::relabel(&source, &relabelling);
+        let sent = compare::relabel(&source, relabelling);
         let mut left_out = LeftOut::default();
         let lacking = compare::lacking(&sent, &target, &terms, 0..=1000, &mut left_out);
         assert!(left_out.0.is_empty());
@@ -349,5 +314,33 @@ mod tests {
         let placing = place::place(&sums, &target.series, &target.claims);
         assert_eq!(Vec::from_iter(placing.ready[&series()].keys()), [&95]);
         assert_eq!(placing.new_claims, cluster(&[(89, 3)], &[]).claims);
+    }
+
+    /// Databases flush at their own times, so a copy may have a delta's sample and not its claim.
+    #[test]
+    fn a_restored_sample_without_its_claim_is_the_delta_in_its_place_under_the_same_rules() {
+        let dropping =
+            |name| Relabelling::for_all_times(vec![Relabel::dropping_label(name).unwrap()]);
+        let source = cluster(&[(100, 1), (99, 2)], &[100, 99]);
+        let target = cluster(&[], &[100]);
+        for (of_source, restored_below_ms, lacked) in [
+            (dropping("pod"), Some(101), vec![99]),
+            (dropping("pod"), None, vec![]),
+            (dropping("zone"), Some(101), vec![]),
+        ] {
+            let relabelling = Relabellings { source: &of_source, target: &dropping("pod") };
+            let terms = Terms {
+                relabelling,
+                comparable_from: 0,
+                restored_below_ms,
+                copies_lookalikes: false,
+                renamed: &HashSet::new(),
+            };
+            let sent = compare::relabel(&source, relabelling);
+            let mut left_out = LeftOut::default();
+            let lacking = compare::lacking(&sent, &target, &terms, 0..=1000, &mut left_out);
+            assert_eq!(Vec::from_iter(lacking.iter().map(|sample| sample.millis)), lacked);
+            assert_eq!(left_out.0.is_empty(), !lacked.is_empty());
+        }
     }
 }

@@ -8,11 +8,8 @@ use std::collections::{BTreeMap, HashSet};
 use treering_core::{Labels, imports::DELTA_REACH_MS};
 use treering_ingest::claims::{DeltaId, claims_for};
 
-use super::{
-    Cause, LeftOut,
-    compare::Sample,
-    stored::{Claims, Samples, Value},
-};
+use super::{Cause, LeftOut, compare::Sample};
+use crate::metrics::stored::{Claims, Samples, Value};
 
 /// The deltas in one sum, which keeps a claim within 32 KiB. Further ones make another sum.
 const MOST_IN_SUM: usize = 2048;

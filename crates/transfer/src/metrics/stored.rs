@@ -80,6 +80,23 @@ impl Stored {
         Ok(())
     }
 
+    /// Removes the samples that these series have too, with the same values.
+    pub fn remove_all(&mut self, all: &[Bytes]) -> Result<()> {
+        let mut other = Self::default();
+        other.add_samples(all)?;
+        for (labels, samples) in &mut self.series {
+            let Some(others) = other.series.get(labels) else { continue };
+            samples.retain(|millis, value| others.get(millis) != Some(value));
+        }
+        Ok(())
+    }
+
+    /// The time of each sample that is no stale marker.
+    pub fn millis(&self) -> impl Iterator<Item = i64> {
+        let samples = self.series.values().flatten();
+        samples.filter(|(_, value)| !value.is_stale()).map(|(&millis, _)| millis)
+    }
+
     pub fn add_claims(&mut self, all: Vec<Bytes>) -> Result<()> {
         for encoded in all {
             let series = Series::decode(encoded)?;
@@ -117,7 +134,7 @@ impl<'a> ClaimsOfSeries<'a> {
     }
 }
 
-fn labels_of(series: &Series) -> Result<Labels> {
+pub fn labels_of(series: &Series) -> Result<Labels> {
     let pair = |encoded: &Bytes| Label::decode(&encoded[..]).map(|label| (label.name, label.value));
     Ok(Labels::from_pairs(series.labels.iter().map(pair).collect::<Result<Vec<_>, _>>()?))
 }
