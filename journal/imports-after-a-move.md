@@ -26,4 +26,4 @@ The target's own message for deltas would not do: it stores a series as unchange
 
 `ALERTS` is never revised, so for the lost minutes the target keeps what it evaluated without their records. Copying the source's would be right for those minutes and wrong for all later ones, and nothing stored says where they part. The import names the times that differ.
 
-**A wrong guess.** A review expected `detected_level` to be detected twice too. The guard has lines with a sender's level, a stream's, a clashing one and a detected one, and they were equal before any change: the import already sends a level unless the target would find the same.
+**A wrong guess.** A review expected `detected_level` to be detected twice too. The guard has lines with a sender's level, a stream's, a clashing one and a detected one, and they come out equal with no change to how levels are sent: the import already sends a level unless the target would find the same.

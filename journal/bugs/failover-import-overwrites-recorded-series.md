@@ -2,7 +2,7 @@
 
 **Found by** an outside test of the manual's move to another region.
 
-**How it showed.** Nodes on the old prefix backfilled their rules from no new input. The import copied those samples, and they hid the right ones for good. `ALERTS` went the same way.
+**How it showed.** Nodes on the old prefix backfilled their rules from no new input. The import copied those samples, and they hid the right ones for good. By reading, `ALERTS` went the same way.
 
 **Cause.** Remote read shows a recorded sample as any other. The target stored it as a sender's, which wins over a rule's and is never revised.
 

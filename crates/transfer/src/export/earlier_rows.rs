@@ -320,3 +320,41 @@ fn cells<T: DataType>(
     let each = levels.into_iter().map(|level| (level > 0).then(|| values.next()).flatten());
     Ok(each.map(|cell| cell.unwrap_or(Cell::Null)).collect())
 }
+
+#[cfg(test)]
+mod tests {
+    use parquet::{file::writer::SerializedFileWriter, schema::parser::parse_message_type};
+
+    use super::*;
+
+    #[test]
+    fn a_file_whose_times_0_6_0_marked_as_local_is_replaced_although_its_rows_are_the_same() {
+        let dir = tempfile::tempdir().unwrap();
+        let path = dir.path().join("file");
+        for is_utc in [false, true] {
+            let schema =
+                format!("message record {{ optional int64 time (TIMESTAMP(NANOS, {is_utc})); }}");
+            let schema = parse_message_type(&schema).unwrap().into();
+            let file =
+                SerializedFileWriter::new(File::create(&path).unwrap(), schema, Default::default());
+            file.unwrap().close().unwrap();
+            assert_eq!(EarlierRows::read(&path, Signal::Logs).unwrap().differs(), !is_utc);
+        }
+    }
+
+    #[tokio::test]
+    async fn a_span_that_0_6_0_gave_a_negative_duration_stays_one_row() {
+        let dir = tempfile::tempdir().unwrap();
+        let [earlier, new] = ["earlier", "new"].map(|name| dir.path().join(name));
+        for (path, duration) in [(&earlier, -5), (&new, 0)] {
+            let mut page = Page::new(&Query::default(), Columns::all(Signal::Traces));
+            let mut row = vec![Cell::Integer(7), Cell::Integer(duration)];
+            row.resize_with(page.columns().len(), || Cell::Null);
+            add_row(&mut page, &row).unwrap();
+            std::fs::write(path, page.finish().await.unwrap()).unwrap();
+        }
+        let mut earlier = EarlierRows::read(&earlier, Signal::Traces).unwrap();
+        earlier.note_all(&new).unwrap();
+        assert!(!earlier.has_due());
+    }
+}

@@ -176,20 +176,23 @@ impl<'a> Prometheus<'a> {
             of_source = status.relabelling.clone();
             self.deltas = Some(Rc::new(Deltas::new(self.source, target, status, distinct_deltas)));
         }
-        if self.source.target().is_none() {
+        let of_target = match self.source.target() {
+            Some(target) => Status::if_allowed(&target.reader).await.context(UNREAD_TARGET)?,
+            None => None,
+        };
+        let Some(Status { relabelling: of_target, .. }) = of_target else {
             ensure!(
                 !of_source.changes_labels(),
-                "--url answers no query, so samples that the source has relabelled could be relabelled \
+                "--url does not show the tenant's relabelling, so samples that the source has relabelled could be relabelled \
                  twice: name a querier, and give credentials with the rights to read, write and delete"
             );
             if self.is_treering {
                 eprintln!(
-                    "--url answers no query, so the samples of the source's rules may replace those of its own"
+                    "--url does not show its rules, so the samples of the source's may replace those of its own"
                 );
             }
             return Ok(());
-        }
-        let of_target = Status::of(&target.reader).await.context(UNREAD_TARGET)?.relabelling;
+        };
         self.relabeller =
             (!of_target.is_empty()).then(|| Rc::new(Relabeller::new(target, of_source, of_target)));
         if self.is_treering {

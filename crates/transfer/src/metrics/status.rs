@@ -1,7 +1,7 @@
 //! What a Treering says of how it stores a tenant's samples.
 
 use anyhow::{Context, Result, ensure};
-use reqwest::{Method, StatusCode};
+use reqwest::{Method, Response, StatusCode};
 use serde::Deserialize;
 use treering_core::relabel::Relabelling;
 
@@ -23,7 +23,23 @@ pub struct Status {
 
 impl Status {
     pub async fn of(node: &Source) -> Result<Self> {
-        let reply = reach(node.request(Method::GET, "/api/v1/status/claims")?).await?;
+        Self::in_reply(Self::ask(node).await?).await
+    }
+
+    /// `None` if the credentials may not read all of the tenant.
+    pub async fn if_allowed(node: &Source) -> Result<Option<Self>> {
+        let reply = Self::ask(node).await?;
+        if reply.status() == StatusCode::FORBIDDEN {
+            return Ok(None);
+        }
+        Self::in_reply(reply).await.map(Some)
+    }
+
+    async fn ask(node: &Source) -> Result<Response> {
+        reach(node.request(Method::GET, "/api/v1/status/claims")?).await
+    }
+
+    async fn in_reply(reply: Response) -> Result<Self> {
         ensure!(
             reply.status() != StatusCode::NOT_FOUND,
             "a Treering of 0.5.0 or earlier does not say which samples are OTLP deltas: upgrade it first"

@@ -210,3 +210,17 @@ fn lines_that_the_source_kept_apart_by_a_values_type_are_stored_or_named() {
         said.as_ref().is_some_and(|said| said.contains(r#"lacks 1 of the lines "paid""#));
     assert_eq!(all_rows(new.url(0), "logs", start).len(), 2 - usize::from(is_named), "{said:?}");
 }
+
+#[test]
+#[should_panic = "the line counts twice"]
+fn known_issue_a_line_whose_service_the_source_rewrote_counts_once() {
+    let [old, new] = [(); 2].map(|()| Cluster::start(1, &[]));
+    let start = past_second();
+    for (cluster, service) in [(&old, "shop/cart"), (&new, "cart")] {
+        let streams =
+            json!([{"stream": {"service_name": service}, "values": [[nanos(start), "paid"]]}]);
+        assert_eq!(deliver(loki_push(cluster.url(0), streams)).0, 204);
+    }
+    _ = try_import(old.url(0), new.url(0), "logs", [start, start + 1000], &[]);
+    assert_eq!(all_rows(new.url(0), "logs", start).len(), 1, "the line counts twice");
+}

@@ -115,8 +115,10 @@ fn an_import_of_lines_or_deltas_needs_the_right_to_delete_and_one_of_other_sampl
     let entries = tokens.map(|(token, tenant, rights)| {
         format!("[[credential]]\ntoken = '{token}'\ntenants = ['{tenant}']\nrights = [{rights}]\n")
     });
+    let confined = "[[credential]]\ntoken = 'team'\ntenants = ['shop']\nrights = ['read', 'write']\n\
+                    selectors = ['{team=\"cart\"}']";
     let dir = tempfile::tempdir().unwrap();
-    let file = write_file(dir.path(), "credentials.toml", &entries.concat());
+    let file = write_file(dir.path(), "credentials.toml", &(entries.concat() + confined));
     let old = Cluster::start(1, &[]);
     let new = Cluster::start_in(dir, 1, &[("TREERING_CREDENTIALS", &file)]);
     let start = past_second();
@@ -127,8 +129,11 @@ fn an_import_of_lines_or_deltas_needs_the_right_to_delete_and_one_of_other_sampl
     let send = |request: reqwest::blocking::RequestBuilder| {
         assert!(deliver(request.header("X-Scope-OrgID", "shop")).0 < 300);
     };
-    send(remote_write(old.url(0), vec![series(&[("__name__", "m")], &[(start, 1.0)])]));
-    assert_eq!(import_as("writer", "metrics"), Ok(()));
+    send(remote_write(
+        old.url(0),
+        vec![series(&[("__name__", "m"), ("team", "cart")], &[(start, 1.0)])],
+    ));
+    assert_eq!(["writer", "team"].map(|token| import_as(token, "metrics")), [Ok(()), Ok(())]);
 
     assert!(import_as("writer", "traces").unwrap_err().contains("right"));
 
