@@ -20,7 +20,7 @@ Each cell of an answer must lie within what the changes since its ask could make
 | One ask at a time, with scattered ends | 4 of 600 | 2 of 40 | 0 of 120 |
 | Panels refreshed together, and a write and an ask right after each cutover | 14 of 180 | 6 of 120 | not run |
 
-The first version was too even: the bugs need tasks that end alike and begin apart. After the fix, 2,000 seeds of LogQL and 120 of TraceQL passed, and all but three of 1,380 of PromQL.
+The first version was too even: the bugs need tasks that end alike and begin apart. After the fix, 2,000 seeds of LogQL and 1,000 of TraceQL passed, and all but three of 1,380 of PromQL.
 Those three were the test's own faults, and pass without them: it wrote below the floor and into deleted times, which a cluster refuses, and its limit cut a graph's series. The last looked for a while like a hot view that showed deleted samples. The test's databases are in one process, so it does not cover the node's reader.
 
 ## Choices
