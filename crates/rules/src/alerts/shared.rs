@@ -273,6 +273,8 @@ impl Shared {
             }
         }
         if !donors.is_empty() {
+            // Listings lack these alerts until then.
+            inner.unsaved.insert(id, true);
             self.put(inner, id, Some(state), now);
             donors.into_iter().for_each(|(id, left)| self.put(inner, id, Some(left), now));
         }

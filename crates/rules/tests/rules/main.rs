@@ -23,6 +23,7 @@ mod series;
 mod stand_ins;
 mod teams;
 mod totals;
+mod worlds;
 
 use cluster::{Cluster, START_MS};
 use serde_json::{Value, json};
