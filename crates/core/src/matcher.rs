@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Error, LabelsRef, Result,
-    re2::{self, Regex},
+    re2::{self, MAX_PREFIXES, Regex},
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -43,7 +43,7 @@ enum Test {
     Equal,
     /// Sorted.
     OneOf(Vec<String>),
-    Prefix(String),
+    Prefixes(Vec<String>),
     NotEmpty,
     Regex(Regex),
     /// A stored pattern that needs a regex. See [`Matcher::stored`].
@@ -62,7 +62,13 @@ impl Test {
                 texts.dedup();
                 Self::OneOf(texts)
             }
-            (_, Some(mut prefix)) if prefix.len() == 1 => Self::Prefix(prefix.remove(0)),
+            // `a|b.*` has one whole text and one prefix.
+            (_, Some(prefixes))
+                if prefixes.len() == 1
+                    || pattern.starts_with('(') && prefixes.len() <= MAX_PREFIXES =>
+            {
+                Self::Prefixes(prefixes)
+            }
             _ if pattern == ".+" => Self::NotEmpty,
             _ => Self::Deferred,
         }
@@ -134,7 +140,7 @@ impl Matcher {
         let found = match &self.test {
             Test::Equal => self.value == value,
             Test::OneOf(texts) => texts.binary_search_by(|text| text.as_str().cmp(value)).is_ok(),
-            Test::Prefix(prefix) => value.starts_with(prefix),
+            Test::Prefixes(prefixes) => prefixes.iter().any(|prefix| value.starts_with(prefix)),
             Test::NotEmpty => !value.is_empty(),
             Test::Regex(regex) => regex.is_match(value),
             Test::Deferred => return self.compiled().matches(value),
@@ -201,13 +207,24 @@ impl Matcher {
     }
 
     /// See [`Regex::prefixes`].
-    fn prefixes(&self) -> Option<Vec<Vec<u8>>> {
+    fn prefixes(&self) -> Option<Vec<String>> {
         match &self.test {
-            Test::Prefix(prefix) => Some(vec![prefix.clone().into()]),
-            Test::Regex(regex) => regex.prefixes().map(<[_]>::to_vec),
+            Test::Prefixes(prefixes) => Some(prefixes.clone()),
+            Test::Regex(regex) => regex.prefixes(),
             Test::Deferred => self.compiled().prefixes(),
             _ => None,
         }
+    }
+
+    /// A matcher that needs no regex, and passes all that this one does. `None` stands for any value.
+    pub(crate) fn outline(&self) -> Option<Self> {
+        if !matches!(self.test, Test::Regex(_) | Test::Deferred) {
+            return Some(self.clone());
+        }
+        let prefixes = self.prefixes().filter(|all| self.is_positive() && !all.is_empty())?;
+        let escaped = Vec::from_iter(prefixes.iter().map(|prefix| regex_syntax::escape(prefix)));
+        let outline = Self::uncompiled(&self.name, self.op, format!("({}).*", escaped.join("|")));
+        (!outline.is_deferred()).then_some(outline)
     }
 
     /// About the length of its text.
@@ -297,6 +314,18 @@ mod tests {
         let pattern = |text| Matcher::uncompiled("x", MatchOp::Regex, text);
         assert!(pattern("(a|b)-.*").excludes(&pattern("c-[ab]")));
         assert!(pattern("a.*").excludes(&pattern("b.+")));
+    }
+
+    #[test]
+    fn a_list_of_prefixes_needs_no_regex() {
+        for (pattern, passes_ab) in [("(a|b).*", true), ("a|b.*", false), ("(a)|(b).*", false)] {
+            let matcher = Matcher::new("x", MatchOp::Regex, pattern).unwrap();
+            assert_eq!(
+                ["ab", "ba", "cb"].map(|value| matcher.matches(value)),
+                [passes_ab, true, false]
+            );
+            assert_eq!(matcher.compiled_bytes() == 0, passes_ab);
+        }
     }
 
     #[test]

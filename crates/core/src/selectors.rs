@@ -88,6 +88,14 @@ impl Selectors {
         self.map(|matcher| Matcher::uncompiled(matcher.name(), matcher.op(), matcher.value()))
     }
 
+    /// Selectors that have all that these have, and perhaps more. Trying them compiles nothing.
+    #[must_use]
+    pub fn outline(&self) -> Self {
+        let selector =
+            |selector: &Vec<Matcher>| selector.iter().filter_map(Matcher::outline).collect();
+        Self(self.lists().map(|list| list.iter().map(selector).collect()).collect())
+    }
+
     /// The same selectors, ready to be tried on many records.
     #[must_use]
     pub fn compiled(&self) -> Self {
@@ -143,7 +151,8 @@ impl Selectors {
         Self::new((0..count).map(joined))
     }
 
-    /// Whether `wider` has all that these have. It may fail to see that of two different patterns.
+    /// Whether `wider` has all that these have. It may fail to see that of two different patterns, or
+    /// of an uncompiled one in `wider`, since it compiles nothing.
     pub fn lies_within(&self, wider: &Self) -> bool {
         wider.lists().all(|wide| {
             let is_within = |selector: &Vec<Matcher>| is_enclosed(selector, wide);
@@ -217,7 +226,10 @@ fn one_of(label: &str, mut values: Vec<&str>) -> Result<Matcher> {
 }
 
 fn is_enclosed(selector: &[Matcher], list: &[Vec<Matcher>]) -> bool {
-    let is_implied = |wide: &Matcher| selector.iter().any(|narrow| narrow.implies(wide));
+    let is_implied = |wide: &Matcher| match wide.is_deferred() {
+        true => selector.contains(wide),
+        false => selector.iter().any(|narrow| narrow.implies(wide)),
+    };
     list.iter().any(|matchers| matchers.iter().all(is_implied))
 }
 
@@ -277,6 +289,8 @@ mod tests {
             let rest = query.confinement().visible(&tenant);
             assert!(!is_purged && both.lies_within(&first) && both.lies_within(&second));
             assert_eq!(first.intersect(&first), first);
+            let outline = both.outline();
+            assert!(outline.compiled().compiled_bytes() == 0, "{outline}");
             let is_within = first.lies_within(&second);
             shown_within += usize::from(is_within && !plain[0].is_empty());
             for (x, y) in VALUES.into_iter().flat_map(|x| VALUES.map(|y| (x, y))) {
@@ -292,6 +306,7 @@ mod tests {
                 assert_eq!(erased.holes(&labels.iter()).cover(TimeRange::ALL), !in_both);
                 let in_rest = rest.as_ref().is_none_or(|rest| rest.has(&labels.iter()));
                 assert_eq!(passes(&moved) && in_rest, in_both);
+                assert!(!in_both || outline.has(&labels.iter()), "{outline} {labels}");
                 assert!(!is_within || !in_first || in_second, "{first} within {second}");
                 let is_kept = |(name, value)| labels.get(name) == Some(value);
                 assert!(!in_both || both.fixed_labels().all(is_kept));

@@ -46,7 +46,9 @@ pub struct Rule {
     sources: Option<Tenant>,
     pub group_selectors: GroupSelectors,
     /// What those let it read and give, uncompiled.
-    pub visible: Selectors,
+    visible: Selectors,
+    /// See [`Group::outline`].
+    pub outline: Selectors,
     /// A template's `query` may read anything.
     pub may_query: bool,
     /// The group's labels, and then the rule's.
@@ -124,6 +126,7 @@ impl Rule {
             sources: group.sources().map_err(|error| format!("source_tenants: {error}"))?,
             visible: group.visible().map_err(|error| error.to_string())?,
             group_selectors: group.selectors.clone(),
+            outline: group.outline(),
             may_query,
             labels,
             annotations: rule.annotations.clone(),
@@ -168,7 +171,7 @@ impl Rule {
 
     /// The series of a recording rule.
     pub fn yields(&self) -> Yield {
-        Yield::of_metric(&self.name, &[&self.labels[0], &self.labels[1]], self.visible.clone())
+        Yield::of_metric(&self.name, &[&self.labels[0], &self.labels[1]], self.outline.clone())
     }
 
     /// The matchers of each selector in its expression.
@@ -182,7 +185,11 @@ impl Rule {
 
     /// What its expression may read, within its group's selectors.
     pub fn selection(&self) -> Selection {
-        Selection { selectors: self.selectors(), visible: self.visible.clone() }
+        Selection {
+            selectors: self.selectors(),
+            visible: self.visible.clone(),
+            outline: self.outline.clone(),
+        }
     }
 
     /// Tells whether its expression may read what another rule gives.
@@ -201,7 +208,7 @@ impl Rule {
                     || may_have(matcher.name())
             };
             self.may_name(given.labels.get(METRIC_NAME).unwrap_or_default())
-                && given.may_show_in(&self.visible)
+                && given.may_show_in(&self.outline)
                 && selectors
                     .iter()
                     .any(|selector| given.may_pass(selector) && selector.iter().all(finds))
@@ -376,12 +383,13 @@ impl Rule {
 pub struct Selection {
     pub selectors: Vec<Vec<Matcher>>,
     visible: Selectors,
+    outline: Selectors,
 }
 
 impl Selection {
     /// Whether it may have records of some kind, given a test of whether those may pass a selector.
     pub fn may_have(&self, may_pass: impl Fn(&[Matcher]) -> bool) -> bool {
-        self.selectors.iter().any(|selector| may_pass(selector)) && self.visible.have_any(&may_pass)
+        self.selectors.iter().any(|selector| may_pass(selector)) && self.outline.have_any(&may_pass)
     }
 
     /// The query by which [`Self::selectors`] find just these records.

@@ -20,8 +20,8 @@ use crate::{
     text::Pool,
 };
 
-/// What a matcher, or one value in its list, takes beside its text once it is parsed.
-const PARSED_ITEM_BYTES: usize = 128;
+/// What a matcher, or one value in its list, takes in both parsed forms beside its text.
+const PARSED_ITEM_BYTES: usize = 256;
 
 static SELECTORS: LazyLock<Pool<Written>> = LazyLock::new(Pool::default);
 
@@ -32,8 +32,24 @@ pub struct GroupSelectors(Option<Arc<Written>>);
 #[derive(Debug)]
 struct Written {
     texts: Vec<String>,
-    /// Uncompiled, since every node holds every group's.
-    parsed: OnceLock<Result<Selectors>>,
+    parsed: OnceLock<Result<Parsed>>,
+}
+
+/// Neither has a compiled pattern, since every node holds every group's.
+#[derive(Debug)]
+struct Parsed {
+    uncompiled: Selectors,
+    outline: Selectors,
+}
+
+impl Written {
+    fn parsed(&self) -> &Result<Parsed> {
+        self.parsed.get_or_init(|| {
+            let parsed = Selectors::new(self.texts.iter().map(|text| uncompiled_selector(text)));
+            let parsed = parsed.map_err(|error| Error::Invalid(format!("selectors: {error}")))?;
+            Ok(Parsed { uncompiled: parsed.uncompiled(), outline: parsed.outline() })
+        })
+    }
 }
 
 impl PartialEq for Written {
@@ -74,7 +90,7 @@ impl GroupSelectors {
     /// About what they take with their parsed form.
     pub fn bytes(&self) -> usize {
         let items = |text: &String| 1 + text.matches([',', '|']).count();
-        self.texts().iter().map(|text| 2 * text.len() + PARSED_ITEM_BYTES * items(text)).sum()
+        self.texts().iter().map(|text| 3 * text.len() + PARSED_ITEM_BYTES * items(text)).sum()
     }
 }
 
@@ -95,12 +111,14 @@ impl Group {
     /// more than this one allows, all its rules fail with the error.
     pub fn visible(&self) -> Result<Selectors> {
         let Some(written) = &self.selectors.0 else { return Ok(Selectors::everything()) };
-        let parse = || {
-            let parsed = Selectors::new(written.texts.iter().map(|text| uncompiled_selector(text)));
-            let named = |error| Error::Invalid(format!("selectors: {error}"));
-            Ok(parsed.map_err(named)?.uncompiled())
-        };
-        written.parsed.get_or_init(parse).clone()
+        written.parsed().as_ref().map(|parsed| parsed.uncompiled.clone()).map_err(Error::clone)
+    }
+
+    /// The [outline](Selectors::outline) of that, or nothing if the group fails. Rules are compared by it,
+    /// since all teams' share the threads that do so, and compiling one team's patterns would stall them.
+    pub fn outline(&self) -> Selectors {
+        let Some(written) = &self.selectors.0 else { return Selectors::everything() };
+        written.parsed().as_ref().map(|parsed| parsed.outline.clone()).unwrap_or_default()
     }
 
     pub fn is_shown_to(&self, caller: &Confinement, tenant: &Tenant) -> bool {
@@ -174,11 +192,13 @@ pub struct Holder {
     revived_ms: Option<i64>,
     /// Nothing, if the group fails.
     pub visible: Selectors,
+    pub outline: Selectors,
 }
 
 impl Holder {
     fn new(key: &GroupKey, revived_ms: Option<i64>, group: &Group) -> Self {
-        Self { group_id: key.id(), revived_ms, visible: group.visible().unwrap_or_default() }
+        let visible = group.visible().unwrap_or_default();
+        Self { group_id: key.id(), revived_ms, visible, outline: group.outline() }
     }
 
     pub fn of(stored: &Stored) -> Self {
@@ -207,7 +227,7 @@ impl Holder {
     }
 }
 
-/// Whether a rule may give a series, or an alert.
+/// Whether a rule may give a series, or an alert, given its compiled selectors.
 pub fn may_give(visible: &Selectors, labels: &Labels, is_alert: bool) -> bool {
     let has_fixed = |(name, _)| name == METRIC_NAME || labels.get(name).is_some();
     let is_unclaimed = || {

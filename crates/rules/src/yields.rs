@@ -13,7 +13,7 @@ use crate::{
 pub struct Yield {
     /// They all have these.
     pub labels: Labels,
-    /// They lie within their group's selectors.
+    /// They lie within this [outline](Group::outline) of their group's selectors.
     visible: Selectors,
     /// An alert may lack a label that those test.
     is_of_alerts: bool,
@@ -21,8 +21,7 @@ pub struct Yield {
 
 impl Yield {
     pub fn of_record(group: &Group, rule: &Definition) -> Self {
-        let visible = group.visible().unwrap_or_default();
-        Self::of_metric(&rule.record, &[&group.labels, &rule.labels], visible)
+        Self::of_metric(&rule.record, &[&group.labels, &rule.labels], group.outline())
     }
 
     /// Later labels replace earlier ones.

@@ -20,7 +20,7 @@ use regex_automata::{
 };
 use regex_syntax::hir::{Hir, HirKind, literal::Extractor};
 
-use super::{invalid, translate};
+use super::{MAX_PREFIXES, invalid, translate};
 use crate::Result;
 
 /// What a compiled pattern may take: enough for `.{1000}`, and for a list of any length.
@@ -55,7 +55,7 @@ struct Compiled {
     width: usize,
     /// For the few searches that go a byte at a time.
     stepper: OnceLock<Option<Box<hybrid::dfa::DFA>>>,
-    prefixes: OnceLock<Option<Vec<Vec<u8>>>>,
+    prefixes: OnceLock<Option<Vec<String>>>,
 }
 
 #[derive(Clone)]
@@ -127,12 +127,16 @@ impl Regex {
     }
 
     /// Every match begins with one of these, if there are few enough to list.
-    pub(crate) fn prefixes(&self) -> Option<&[Vec<u8>]> {
+    pub(crate) fn prefixes(&self) -> Option<Vec<String>> {
         let find = || {
-            let found = Extractor::new().extract(&regex_syntax::parse(self.translated()).ok()?);
-            Some(found.literals()?.iter().map(|literal| literal.as_bytes().into()).collect())
+            let hir = regex_syntax::parse(self.translated()).ok()?;
+            let found = Extractor::new().limit_total(MAX_PREFIXES).extract(&hir);
+            // A long one may be cut inside a letter.
+            let text =
+                |bytes: &[u8]| bytes.utf8_chunks().next().map_or("", |run| run.valid()).to_owned();
+            Some(found.literals()?.iter().map(|literal| text(literal.as_bytes())).collect())
         };
-        self.0.prefixes.get_or_init(find).as_deref()
+        self.0.prefixes.get_or_init(find).clone()
     }
 
     pub fn memory_bytes(&self) -> usize {

@@ -22,6 +22,9 @@ const FIRST_WIDE_END: u32 = 0x3000;
 /// How many [`is_costly`] patterns one query may have.
 const MAX_COSTLY_PATTERNS: usize = 64;
 
+/// Beyond so many, a regex is faster than trying each.
+pub(crate) const MAX_PREFIXES: usize = 16;
+
 /// Whether a pattern can compile to far more than its length: it counts repeats or names a
 /// Unicode class.
 fn is_costly(pattern: &str) -> bool {

@@ -503,7 +503,7 @@ impl Evaluator {
     fn times_per_query(&self) -> i64 {
         let reads_itself = || {
             reads_alerts(&self.rule.expr)
-                && Yield::of_alerts(&self.rule.name, &self.rule.visible)
+                && Yield::of_alerts(&self.rule.name, &self.rule.outline)
                     .iter()
                     .any(self.rule.reads())
         };

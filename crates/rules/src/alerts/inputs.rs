@@ -126,8 +126,11 @@ impl Inputs {
             for (place, other) in others.iter().enumerate() {
                 if other.record.is_empty() {
                     let is_other = reads_alerts && other.alert != rule.name;
-                    let visible = || stored.group.visible().unwrap_or_default();
-                    if is_other && Yield::of_alerts(&other.alert, &visible()).iter().any(&reads) {
+                    if is_other
+                        && Yield::of_alerts(&other.alert, &stored.group.outline())
+                            .iter()
+                            .any(&reads)
+                    {
                         alerts.insert((&stored.key, place), (&*other.alert, place < earlier));
                     }
                 } else if rule.may_read(&other.record) {
@@ -325,7 +328,7 @@ pub fn unseen_alerts<'a>(later: impl Iterator<Item = &'a String>, rule: &Rule) -
     }
     let reads = rule.reads();
     let unseen = |name: &'a String| {
-        let read = Yield::of_alerts(name, &rule.visible).into_iter().filter(&reads);
+        let read = Yield::of_alerts(name, &rule.outline).into_iter().filter(&reads);
         read.map(|given| Unseen { output: given.labels, label: (NAME_LABEL, name.clone()) })
     };
     later.flat_map(unseen).collect()

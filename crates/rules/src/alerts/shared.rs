@@ -9,7 +9,7 @@ use std::{
 use foldhash::{HashMap, HashSet};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
-use treering_core::{Error, Labels, Result, Timestamp};
+use treering_core::{Error, Labels, Result, Selectors, Timestamp};
 
 use super::{
     alert::{Alert, Alerts},
@@ -25,7 +25,8 @@ use crate::{
     lines::{OUTAGE_TOLERANCE_MS, Stream},
     notifier::Source,
     rule::{Alerting, Outcome, Rule, may_give},
-    team::{self, Holder},
+    team::Holder,
+    yields::may_pass,
 };
 
 /// Tools move a group by deleting it and then storing it.
@@ -102,11 +103,17 @@ impl Inner {
     }
 
     /// Whether a rule may learn since when another's alert has held. A team reads that in `ALERTS`, of
-    /// any alert within its selectors.
-    fn may_continue(&self, heir: u64, from: u64, alert: &Labels) -> bool {
-        self.holders.get(&heir).is_some_and(|heir| heir.visible.has(&alert.iter()))
-            || from == STRAYS
+    /// any alert that its `selectors` have.
+    fn may_continue(
+        &self,
+        heir: u64,
+        from: u64,
+        alert: &Labels,
+        selectors: fn(&Holder) -> &Selectors,
+    ) -> bool {
+        from == STRAYS
             || self.may_inherit(heir, from)
+            || self.holders.get(&heir).is_some_and(|heir| selectors(heir).has(&alert.iter()))
     }
 
     /// The removed rules that a rule may have replaced.
@@ -117,7 +124,7 @@ impl Inner {
 
     /// Whether another rule than this one may have given an alert's last samples.
     fn may_share(&self, id: u64, alert: &Labels) -> bool {
-        let may_give = |holder: &Holder| team::may_give(&holder.visible, alert, true);
+        let may_give = |holder: &Holder| may_be_within(&holder.outline, alert);
         self.removed.contains(&id)
             || self.holders.get(&id).is_none_or(|holder| holder.visible.is_everything())
             || self.holders.iter().any(|(&other, holder)| other != id && may_give(holder))
@@ -256,7 +263,8 @@ impl Shared {
                 continue;
             }
             let found = outcomes.iter().map(|outcome| &outcome.labels).filter(|labels| {
-                other.get(labels).is_some() && inner.may_continue(id, other_id, labels)
+                other.get(labels).is_some()
+                    && inner.may_continue(id, other_id, labels, |heir| &heir.visible)
             });
             let is_kept =
                 |entry: &(&Labels, &Alert)| entry.1.fired_at.is_some() && rule.may_give(entry.0);
@@ -424,9 +432,11 @@ impl Shared {
     /// A time after all samples that an alert's series have so far.
     pub fn after_samples_ms(&self, alert: &Labels) -> i64 {
         let inner = self.inner.lock();
-        let givers = inner.family.groups().map(|stored| &stored.group).filter(|group| {
-            group.visible().is_ok_and(|visible| team::may_give(&visible, alert, true))
-        });
+        let givers = inner
+            .family
+            .groups()
+            .map(|stored| &stored.group)
+            .filter(|group| may_be_within(&group.outline(), alert));
         self.ruler.now_millis() - givers.map(|group| group.query_offset_ms()).min().unwrap_or(0)
     }
 
@@ -464,7 +474,8 @@ impl Shared {
             let is_awaited = new.iter().any(|member| {
                 let labels = [&member.stored.group.labels, &member.definition().labels];
                 state.alerts().any(|(alert, _)| {
-                    may_give(labels, alert) && inner.may_continue(member.id, id, alert)
+                    may_give(labels, alert)
+                        && inner.may_continue(member.id, id, alert, |heir| &heir.outline)
                 })
             });
             let is_known = inner.sources.contains_key(&id) || inner.family.losses.contains_key(&id);
@@ -561,6 +572,11 @@ impl Shared {
         let inner = self.inner.lock();
         inner.family.is_empty() && inner.rules.is_empty() && inner.stored_version == inner.version
     }
+}
+
+/// An alert may lack any label that its rule's selectors test.
+fn may_be_within(outline: &Selectors, alert: &Labels) -> bool {
+    outline.have_any(|selector| may_pass(selector, alert))
 }
 
 /// Another rule's alerts, with the values and annotations of these outcomes. Its own may tell of

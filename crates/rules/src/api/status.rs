@@ -222,7 +222,10 @@ async fn rules(
     for stored in &groups {
         let Stored { key, group, .. } = &**stored;
         let group_id = stored.key.id();
-        let recorded = recorded.remove(&recorder::stream(stored).name).unwrap_or_default();
+        let recorded = recorded.remove(&recorder::stream(stored).name);
+        // A deleted group of this name may have been another team's.
+        let recorded =
+            recorded.filter(|found| found.changed_ms >= stored.revived_ms).unwrap_or_default();
         // As a tree, and then as text.
         let mut shown = Charge::new(&query);
         shown.add(3 * group.bytes())?;

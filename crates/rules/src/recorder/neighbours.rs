@@ -19,10 +19,8 @@ fn metrics_of(stored: &Stored) -> impl Iterator<Item = &str> {
 
 /// Whether a group's selectors may have series that another's present or former rules give.
 fn may_share_series(stored: &Stored, other: &Group) -> bool {
-    let theirs = other.visible().unwrap_or_default();
     let mut editions = stored.former.iter().map(|former| &former.group).chain([&stored.group]);
-    editions
-        .any(|group| group.visible().is_ok_and(|ours| Yield::any_within(ours).may_show_in(&theirs)))
+    editions.any(|group| Yield::any_within(group.outline()).may_show_in(&other.outline()))
 }
 
 fn is_read(group: &Group, readers: &[&Arc<Rule>]) -> bool {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use serde_json::{Value, json};
-use treering_core::{Confinement, Selectors, Tenant};
+use treering_core::{Confinement, Labels, Selectors, Tenant};
 
 use crate::{START_MS, cluster::Cluster, file, group};
 
@@ -187,4 +187,61 @@ async fn a_file_of_slow_patterns_keeps_no_other_waiting() {
         reply = cluster.call("POST", "/config/v1/rules/large", &large) => panic!("{reply:?} came first"),
         () = cluster.store("small", "name: g") => {}
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_alert_does_not_wait_for_another_teams_rule_of_the_metric_that_it_reads() {
+    for selectors in
+        [[r#"{team="cart"}"#, r#"{team="bank"}"#], [r#"{team=~"c.+"}"#, r#"{team=~"ba.*"}"#]]
+    {
+        let cluster = Cluster::start(1).await;
+        let [cart, bank] = selectors.map(|selector| Team::of(&[selector]));
+        *cluster.faults.slow_reader.lock() = Some(Labels::from_pairs([("team", "bank")]));
+        let slow = group("g", "2s", json!([crate::record("errors", "sum by (team) (raw)")]));
+        let alert = group("g", "2s", json!([{"alert": "A", "expr": "errors > 0"}]));
+        assert_eq!(bank.store(&cluster, "bank", &slow.to_string()).await, 202);
+        assert_eq!(cart.store(&cluster, "cart", &alert.to_string()).await, 202);
+        cluster.wait(10).await;
+        cluster
+            .write(&[("__name__", "errors"), ("team", "cart")], &[(cluster.now_ms(), 1.0)])
+            .await;
+        cluster.wait(5).await;
+        assert_eq!(cart.list(&cluster, "alerts").await["alerts"][0]["state"], "firing");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_group_with_the_name_of_another_teams_deleted_one_shows_none_of_its_errors() {
+    let cluster = Cluster::start(1).await;
+    let [cart, bank] = cart_and_bank();
+    for pod in ["a", "b"] {
+        let labels = [("__name__", "up"), ("team", "bank"), ("user", "secret"), ("pod", pod)];
+        cluster.write(&labels, &[(START_MS, 1.0)]).await;
+    }
+    let rules = json!([{"record": "r", "expr": "up", "labels": {"pod": "one"}}]);
+    let body = group("g", "2s", rules).to_string();
+    assert_eq!(bank.store(&cluster, "ns", &body).await, 202);
+    cluster.wait(10).await;
+    assert!(bank.list(&cluster, "rules").await.to_string().contains("secret"));
+    assert_eq!(bank.call(&cluster, "DELETE", "/config/v1/rules/ns", "").await.0, 202);
+    assert_eq!(cart.store(&cluster, "ns", &body).await, 202);
+    for _ in 0..10 {
+        let shown = cart.list(&cluster, "rules").await.to_string();
+        assert!(!shown.contains("secret"), "{shown}");
+        cluster.wait(1).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic = "its patterns are not charged"]
+async fn known_issue_the_patterns_of_a_rules_expression_count_as_its_memory() {
+    let cluster = Cluster::start(1).await;
+    cluster.faults.little_memory.store(true, std::sync::atomic::Ordering::Relaxed);
+    let patterns = Vec::from_iter((0..16).map(|number| format!("x=~`\\pL{{20}}{number}`")));
+    let rule = json!({"alert": "A", "expr": format!("up{{{}}}", patterns.join(","))});
+    let body = group("g", "10s", json!([rule])).to_string();
+    let (status, _) = cluster.call("POST", "/config/v1/rules/ns", &body).await;
+    cluster.wait(15).await;
+    let is_stopped = status == 400 || cluster.groups().await[0]["rules"][0]["health"] == "err";
+    assert!(is_stopped, "its patterns are not charged");
 }
