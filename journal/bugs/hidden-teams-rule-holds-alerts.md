@@ -8,6 +8,6 @@
 
 **Fix.** `Rule::reads` also compares the selectors of both groups. Alerts, stand-ins, rewinds and the wait after an outage all use it.
 
-**Test.** The guard in `worlds.rs` of the rules' tests, which [compares a team with and without another](../a-teams-world.md). Half of its seeds slow the other team's queries.
+**Test.** `teams::an_alert_does_not_wait_for_another_teams_rule_of_the_metric_that_it_reads`. The guard in `worlds.rs` of the rules' tests, which [compares a team with and without another](../a-teams-world.md). Half of its seeds slow the other team's queries.
 
 **Cost.** None was measured. It compares matchers only of rules whose metric is read.
