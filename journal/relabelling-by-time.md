@@ -25,8 +25,24 @@ The wait of step 2 has to end if the command's node dies. So the second change o
 **Drops act at once.** They change no identity. A sample is dropped if the current rules drop it, and otherwise gets the labels of its time. So the history keeps only `replace`, `labeldrop` and `labelkeep`.
 A policy of an earlier release has a plain list, which is read as rules for all times.
 
-**The newest sample is the cluster's, not the tenant's.** The block `limits` applies to tenants that no list names, and finding one tenant's newest sample would take a query. So a new tenant of a busy cluster
-needs `--relabel-older` before a backfill. That switch also serves a label that must not be stored even in late samples. It is off because it brings the old fault back for whatever is resent.
+**The newest sample is the cluster's, not the tenant's.** The block `limits` applies to tenants that no list names. `--relabel-older` serves a label that must not be stored even in late samples.
+It is off because it brings the old fault back for whatever is resent.
+
+## The times before the oldest sample
+
+At first the former rules held for all earlier times, so [a backfill kept a dropped label](bugs/k18-dropped-label-is-stored-late.md), even [a new tenant's](bugs/import-ignores-rules-loaded-before-first-sample.md). Any time with no stored sample is as safe as the times after the newest, by the same three steps.
+
+| Option | Verdict |
+| --- | --- |
+| Refuse late samples whose labels the rules would change | Reasoned. Senders drop what is refused, and a lagging one would lose all such series |
+| Give a late sample its former labels only if that series exists | It is the look-up of the first table, with its race |
+| The cluster's oldest record, from the databases' accounts of changes | Built, for the block `limits`. Alone it does nothing for a tenant that migrates after another |
+| List the tenants that have samples, and name each in the policy | Reasoned. It reads every file of labels, and the policy would grow by thousands of entries |
+| **Halve the times with look-ups, for each named tenant** | Built. The bound is right after every step, so a search that fails or runs out of time only leaves more to the former rules |
+
+**A wrong first version** took all times before the bound. Look-ups show nothing below the floor, which a longer retention can lower again, so a resend of those samples would have doubled. A tenant's own range now begins at the floor, unless the cluster has nothing below it.
+
+Still stored under former rules: a late sample between the tenant's oldest and newest, and one up to 2 s before the oldest, since a delta may be stored a second from its time.
 
 ## Costs, and what is not covered
 

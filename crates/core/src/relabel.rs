@@ -1,14 +1,18 @@
 //! Prometheus's rules for relabelling, as far as they concern stored series.
 
+mod given;
 mod history;
 
 use std::sync::OnceLock;
 
 use serde::{Deserialize, Serialize};
 
-pub use self::history::{Ends, Provisional, Relabelling};
+pub use self::{
+    given::GivenRule,
+    history::{Ends, Provisional, Relabelling},
+};
 use crate::{
-    Error, Labels, Result,
+    Error, Labels, METRIC_NAME, Result,
     re2::{self, Regex},
 };
 
@@ -90,19 +94,53 @@ impl Relabel {
         rule.check().map(|()| rule)
     }
 
-    /// A rule that a user gave must pass this before it is applied or stored.
-    pub fn check(&self) -> Result<()> {
+    /// Rules that a user gave must pass this before they are applied or stored.
+    pub fn check_all(rules: &[Self]) -> Result<()> {
+        rules.iter().try_for_each(Self::check)?;
+        let mut last_first = rules.iter().rev().take_while(|rule| !rule.may_set_name());
+        match last_first.any(|rule| rule.removes_name()) {
+            true => Err(Error::Invalid(format!(
+                "the rules remove {METRIC_NAME} from every series, so all samples would be refused"
+            ))),
+            false => Ok(()),
+        }
+    }
+
+    fn check(&self) -> Result<()> {
         re2::compile_anchored(&self.regex.text)?;
+        let regex_alone =
+            Self { regex: self.regex.clone(), action: self.action, ..Self::default() };
         let cause = match self.action {
-            Action::Replace if self.target_label.is_empty() || self.target_label.contains('$') => {
-                "replace needs a plain target_label"
-            }
+            Action::Replace if self.target_label.is_empty() => "replace needs a target_label",
             Action::Keep | Action::Drop if self.source_labels.is_empty() => {
                 "keep and drop need source_labels"
+            }
+            Action::LabelKeep | Action::LabelDrop if *self != regex_alone => {
+                "labelkeep and labeldrop take only a regex, which matches the labels' names"
             }
             _ => return Ok(()),
         };
         Err(Error::Invalid(cause.into()))
+    }
+
+    fn may_set_name(&self) -> bool {
+        self.action == Action::Replace
+            && !self.replacement.is_empty()
+            && (self.target_label == METRIC_NAME || self.target_label.contains('$'))
+    }
+
+    /// Whether no series has a name after this rule.
+    fn removes_name(&self) -> bool {
+        match self.action {
+            Action::Keep | Action::Drop => false,
+            Action::LabelKeep => !self.regex.regex().is_match(METRIC_NAME),
+            Action::LabelDrop => self.regex.regex().is_match(METRIC_NAME),
+            Action::Replace => {
+                self.target_label == METRIC_NAME
+                    && self.replacement.is_empty()
+                    && self.regex == Self::default().regex
+            }
+        }
     }
 
     fn changes_labels(&self) -> bool {
@@ -125,9 +163,12 @@ impl Relabel {
             ),
             Action::Replace => {
                 let Some(captures) = regex.captures(&source) else { return Some(labels) };
-                let mut value = String::new();
-                re2::expand(&self.replacement, &captures, &source, &mut value);
-                Some(labels.with(&self.target_label, &value))
+                let [name, value] = [&self.target_label, &self.replacement].map(|template| {
+                    let mut text = String::new();
+                    re2::expand(template, &captures, &source, &mut text);
+                    text
+                });
+                Some(if name.is_empty() { labels } else { labels.with(&name, &value) })
             }
         }
     }

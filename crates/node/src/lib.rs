@@ -56,7 +56,7 @@ use treering_map::{
 use crate::{gateway::Gateway, membership::Membership, reader::Reader, writer::Writer};
 
 pub use gateway::{AckTimes, Awaited};
-pub use policy::Draft;
+pub use policy::{Draft, MayHaveSamples};
 pub use reads::{Basis, Reading};
 
 /// A handle on a running node. Its tasks end when the last handle is dropped.

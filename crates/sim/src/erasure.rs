@@ -275,7 +275,7 @@ pub async fn keep_for(node: &Node, period: Duration) {
         policy.terms_mut(&Tenant::default()).set_expiries(&expiry, until, version);
         Ok(())
     };
-    node.change_limits(edit).await.unwrap();
+    node.change_limits(super::relabelling::looking_through(node), edit).await.unwrap();
 }
 
 #[test]

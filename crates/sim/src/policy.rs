@@ -132,10 +132,13 @@ fn records_expire_while_the_store_takes_no_writes() {
 
 /// Loads limits that differ only in their text.
 async fn load(node: Node, text: &'static str) -> Result<()> {
-    node.change_limits(move |Draft { policy, .. }| {
-        policy.text = text.into();
-        Ok(())
-    })
+    node.change_limits(
+        super::relabelling::looking_through(&node),
+        move |Draft { policy, .. }| {
+            policy.text = text.into();
+            Ok(())
+        },
+    )
     .await
 }
 
@@ -211,7 +214,8 @@ fn a_gateway_that_is_cut_off_acknowledges_no_drop_by_a_removed_rule() {
                 policy.defaults.dropped_lines.floor = floor;
                 Ok(())
             };
-            cluster.node((victim + 1) % 3).change_limits(edit).await.unwrap();
+            let node = cluster.node((victim + 1) % 3);
+            node.change_limits(super::relabelling::looking_through(&node), edit).await.unwrap();
         };
         let lines = || ToyBatch::new(Signal::Logs, cluster.clients.records(5, 64, world.now()));
         drop_lines_below(Timestamp::MAX).await;

@@ -2,6 +2,7 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
+use futures::future::try_join_all;
 use tokio::{
     task::JoinSet,
     time::{sleep, timeout},
@@ -13,7 +14,7 @@ use treering_core::{
 };
 use treering_engine::Databases;
 use treering_map::layout;
-use treering_node::{Draft, Node};
+use treering_node::{Draft, MayHaveSamples, Node};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{
@@ -53,14 +54,35 @@ async fn send(node: Node, samples: Vec<Sample>) -> Result<()> {
     Ok(())
 }
 
+/// The toy records have no tenant, so all count as each one's.
+pub fn looking_through(node: &Node) -> MayHaveSamples {
+    let node = node.clone();
+    Arc::new(move |_, time| {
+        let node = node.clone();
+        Box::pin(async move {
+            let wanted = selection(Signal::Metrics, KeySet::all(), time);
+            let snapshots = node.snapshots(&Query::default(), wanted.clone()).await?;
+            let reads = snapshots.iter().map(|snapshot| toy::read(snapshot, &wanted));
+            Ok(try_join_all(reads).await?.iter().any(|records| !records.is_empty()))
+        })
+    })
+}
+
+/// A change to `zone` also names the tenant, so that it is its own oldest sample that counts from then on.
 async fn drop_label(node: Node, label: &'static str) -> Result<()> {
     let edit = move |draft: Draft<'_>| {
         let provisional = draft.provisional();
         let rules = [Relabel::dropping_label(label)?];
-        draft.policy.defaults.relabel.replace(&rules, draft.map.horizon, provisional);
+        let policy = draft.policy;
+        if label == "zone" {
+            policy.terms_mut(&Tenant::default());
+        }
+        for terms in policy.tenants.values_mut().chain([&mut policy.defaults]) {
+            terms.relabel.replace(&rules, draft.map.horizon, provisional);
+        }
         Ok(())
     };
-    node.change_limits(edit).await
+    node.change_limits(looking_through(&node), edit).await
 }
 
 async fn start_of_rules(node: Node) -> Timestamp {
@@ -159,6 +181,36 @@ fn every_sample_counts_once_through_random_changes_of_rules_resends_and_stale_ga
 }
 
 #[test]
+fn a_backfill_that_goes_ever_further_back_counts_once_through_changes_of_rules() {
+    for seed in 0..SEEDS {
+        simulate(async {
+            let cluster = Cluster::start(seed, 3, hurried(DAY)).await;
+            let world = &cluster.world;
+            let began = world.now();
+            let mut tasks = JoinSet::new();
+            for number in 0..200 {
+                sleep(Duration::from_millis(200)).await;
+                if number % 50 == 10 {
+                    let label = LABELS[(number / 50 % 3) as usize];
+                    let change = drop_label(cluster.node(world.pick(0..3) as usize), label);
+                    tasks.spawn(async { change.await.unwrap() });
+                }
+                let time = began.plus_nanos(-nanos(seconds(5 * number)));
+                tasks.spawn(send_twice(world.clone(), vec![Sample { number, time }]));
+            }
+            timeout(seconds(600), tasks.join_all()).await.expect("every sample is acknowledged");
+            let once = BTreeMap::from_iter((0..200).map(|number| (number, 1)));
+            assert_eq!(copies(cluster.node(0), Signal::Metrics).await, once, "seed {seed}");
+            let (policy, _) = cluster.node(0).current_policy().await.unwrap();
+            let relabel = &policy.terms(&Tenant::default()).relabel;
+            let sent = Labels::from_sorted(LABELS.map(|name| (name, "a")));
+            let [oldest, newest] = [Timestamp::MIN, Timestamp::MAX];
+            assert_eq!(relabel.apply(sent.clone(), oldest), relabel.apply(sent, newest));
+        });
+    }
+}
+
+#[test]
 fn rules_hold_for_all_times_until_a_sample_is_stored_and_then_start_just_after_the_newest() {
     simulate(async {
         let cluster = Cluster::start(1, 3, hurried(DAY)).await;
@@ -204,7 +256,7 @@ fn a_gateway_that_cannot_get_the_map_stores_no_line_that_a_tenants_first_rule_dr
                 policy.defaults.dropped_lines.floor = Timestamp::MAX;
                 Ok(())
             };
-            coordinator.change_limits(drop_all).await.unwrap();
+            coordinator.change_limits(looking_through(&coordinator), drop_all).await.unwrap();
             let node = cluster.node(stale.machine);
             let lines = ToyBatch::new(Signal::Logs, cluster.clients.records(30, 64, world.now()));
             let outcome = stale.run(async move { node.write(lines).await }).await.unwrap();

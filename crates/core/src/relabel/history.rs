@@ -3,7 +3,8 @@
 //! A sample is known by its stored labels, so a resend must get the labels of its first attempt.
 //! Rules that change labels therefore start at a record time from which no sample is stored. They
 //! are first given the horizon, which no map has admitted. While the samples that they would change
-//! wait, the start is then brought forward to just after the newest stored one.
+//! wait, the start is then brought forward to just after the newest stored one. They also take
+//! over the times before the oldest stored one, so that a backfill gets them.
 //!
 //! Rules that drop series change no identity, and hold at once for all times.
 
@@ -157,7 +158,7 @@ impl Relabelling {
     /// `map_time` is that of a map which names these rules or earlier ones.
     pub fn is_undecided(&self, sent: &Labels, time: Timestamp, map_time: Timestamp) -> bool {
         self.provisional.is_some_and(|provisional| map_time <= provisional.lapses)
-            && self.period_of(time).end == self.start()
+            && time < self.start()
             && self.apply(sent.clone(), time) != apply_all(&self.current, sent.clone())
     }
 
@@ -184,10 +185,19 @@ impl Relabelling {
         }
     }
 
+    /// Has the current rules take over what times they can, for a tenant that had the rules of all
+    /// others until now. Its own oldest sample may be later than theirs.
+    pub fn reconsider(&mut self, provisional: Provisional) {
+        if !self.former.is_empty() {
+            self.provisional = Some(provisional);
+        }
+    }
+
     /// Makes final the start of rules that came by the policy of version `drained`, or before it. No
-    /// record from `ends` on may have been stored, or be on its way, by a policy before that.
+    /// record from `ends` on, and no sample or exemplar of the tenant in the `unused` times, may have
+    /// been stored, or be on its way, by a policy before that.
     /// No map later than `until` may take up this change.
-    pub fn settle(&mut self, drained: u64, ends: Ends, until: Timestamp) {
+    pub fn settle(&mut self, drained: u64, ends: Ends, unused: &[TimeRange], until: Timestamp) {
         let settled = self.provisional.take_if(|provisional| provisional.version <= drained);
         if settled.is_some_and(|provisional| until <= provisional.lapses)
             && let Some(mut last) = self.former.pop()
@@ -200,7 +210,20 @@ impl Relabelling {
             } else if end > self.start() {
                 self.former.push(last);
             }
+            unused.iter().filter(|time| !time.is_empty()).for_each(|&time| self.take_over(time));
         }
+    }
+
+    /// Gives the current rules these times too.
+    fn take_over(&mut self, time: TimeRange) {
+        let first = self.ended_by(time.start);
+        let Some(cut) = self.former.get(first) else { return };
+        let has_head = self.period_of(time.start).start < time.start;
+        let head = has_head.then(|| Former { until: time.start, rules: cut.rules.clone() });
+        let rules = changing_labels(&self.current);
+        let taken = (time.end < self.start()).then_some(Former { until: time.end, rules });
+        let replaced = first..self.ended_by(time.end);
+        self.former.splice(replaced, head.into_iter().chain(taken));
     }
 
     /// Drops the rules that concern only samples before `floor`.
@@ -265,9 +288,52 @@ mod tests {
             assert!(!waits(&sent(), 200) && !waits(&Labels::from_sorted([("pod", "a")]), 199));
 
             let ends = Ends { samples: Timestamp::from_secs(50), lines: Timestamp::MIN };
-            relabelling.settle(PROVISIONAL.version, ends, map_time);
+            relabelling.settle(PROVISIONAL.version, ends, &[], map_time);
             let start_secs = if is_in_time { 50 } else { 200 };
             assert_eq!(relabelling.start(), Timestamp::from_secs(start_secs));
+        }
+    }
+
+    #[test]
+    fn former_rules_hold_only_between_the_oldest_and_the_newest_sample() {
+        let mut relabelling = Relabelling::default();
+        let mut change = |label, oldest: Timestamp, end_secs| {
+            replace(&mut relabelling, &[dropping(label)], 200);
+            assert!(relabelling.is_undecided(&sent(), Timestamp::MIN, Timestamp::MIN));
+            let ends = Ends { samples: Timestamp::from_secs(end_secs), lines: Timestamp::MIN };
+            relabelling.settle(
+                PROVISIONAL.version,
+                ends,
+                &[TimeRange::new(Timestamp::MIN, oldest)],
+                Timestamp::MIN,
+            );
+            [9, 10, 39, 40, 49, 50, 60].map(|at| names_at(&relabelling, at).unwrap())
+        };
+        let both = "pod user";
+        let stored = change("user", Timestamp::from_secs(40), 50);
+        assert_eq!(stored, ["pod", "pod", "pod", both, both, "pod", "pod"]);
+        let stored = change("pod", Timestamp::from_secs(10), 60);
+        assert_eq!(stored, ["user", "pod", "pod", both, both, "pod", "user"]);
+        assert_eq!(change("user", Timestamp::MAX, 70), ["pod"; 7]);
+    }
+
+    #[test]
+    fn rules_take_over_no_time_but_the_unused_ones() {
+        for (start, end) in
+            (0..40).step_by(5).flat_map(|start| (start..45).step_by(5).map(move |end| (start, end)))
+        {
+            let mut relabelling = Relabelling::default();
+            replace(&mut relabelling, &[dropping("user")], 10);
+            replace(&mut relabelling, &[dropping("pod"), dropping("user")], 20);
+            replace(&mut relabelling, &[dropping("pod")], 30);
+            let before = relabelling.clone();
+            let unused = TimeRange::new(Timestamp::from_secs(start), Timestamp::from_secs(end));
+            let ends = Ends { samples: Timestamp::MAX, lines: Timestamp::MAX };
+            relabelling.settle(PROVISIONAL.version, ends, &[unused], Timestamp::MIN);
+            for at in -1..50 {
+                let as_before = names_at(&before, if (start..end).contains(&at) { 99 } else { at });
+                assert_eq!(names_at(&relabelling, at), as_before, "{at} with {start}..{end}");
+            }
         }
     }
 
@@ -276,7 +342,7 @@ mod tests {
         let mut relabelling = Relabelling::default();
         replace(&mut relabelling, &[dropping("user")], 200);
         let ends = Ends { samples: Timestamp::MIN, lines: Timestamp::from_secs(50) };
-        relabelling.settle(PROVISIONAL.version, ends, Timestamp::MIN);
+        relabelling.settle(PROVISIONAL.version, ends, &[], Timestamp::MIN);
         assert_eq!(names_at(&relabelling, 1).unwrap(), "pod");
 
         let relabelling: Relabelling =

@@ -10,6 +10,7 @@ use std::sync::Arc;
 
 pub(crate) use edits::Edits;
 use edits::LAPSES_AFTER;
+pub use relabelling::MayHaveSamples;
 use tokio::{sync::oneshot, time::sleep};
 use treering_context::{Lane, within};
 use treering_core::{
@@ -88,6 +89,7 @@ impl Node {
     /// It fails if other limits are loaded first, so that one which is held up undoes no later one.
     pub async fn change_limits(
         &self,
+        may_have_samples: MayHaveSamples,
         edit: impl Fn(Draft<'_>) -> Result<()> + Send + Sync + 'static,
     ) -> Result<()> {
         let before = self.map().policy.id.version;
@@ -109,7 +111,7 @@ impl Node {
                 }
             };
             _ = done.send(match loaded {
-                Ok(()) => node.start_rules(before).await,
+                Ok(()) => node.start_rules(before, &may_have_samples).await,
                 failure => failure,
             });
         });

@@ -2,6 +2,7 @@
 
 mod access;
 mod admin;
+mod any_samples;
 mod args;
 mod authors;
 mod caches;
@@ -175,7 +176,6 @@ async fn run_node(args: &Args, shares: &Shares, threads: &Threads, port: Port) -
     let usage = page::usage(node.clone(), peer_tls::client(args)?)?;
     routes = routes.merge(access.require_admin_of_all(admin.routes().merge(usage)));
     routes = routes.merge(access.require_admin_of_all(caches.routes()));
-    routes = routes.merge(access.require_admin_of_all(limits::routes(node.clone())));
     let members = members::Members::new(node.clone(), peer_tls::client(args)?)?;
     let registry = Registry::new(&node.id().to_string(), args.log_queries_longer_than);
     let usage = tenants::Usage {
@@ -204,16 +204,19 @@ async fn run_node(args: &Args, shares: &Shares, threads: &Threads, port: Port) -
             ledger,
         )));
     }
+    let queries = Frontend {
+        limits: args.query_limits(shares),
+        key_scheme: node.map().key_scheme,
+        overrides,
+        budget: threads.budget.clone(),
+        registry,
+        patience: scatter.0.patience.clone(),
+    };
+    let may_have_samples = any_samples::by_queries(scatter.clone(), queries.clone());
+    let limits = limits::routes(node.clone(), may_have_samples);
+    routes = routes.merge(access.require_admin_of_all(limits));
     let tails = treering_logql::Tails::default();
     if args.roles().querier {
-        let queries = Frontend {
-            limits: args.query_limits(shares),
-            key_scheme: node.map().key_scheme,
-            overrides,
-            budget: threads.budget.clone(),
-            registry,
-            patience: scatter.0.patience.clone(),
-        };
         let span_metrics = span_metrics::SpanMetrics::beside(scatter.clone(), node.clone());
         let ruler = args.rules.ruler(
             &url,

@@ -55,20 +55,76 @@ fn a_retry_that_spans_a_change_of_rules_keeps_the_labels_of_its_first_attempt() 
 }
 
 #[test]
-fn rules_reach_older_times_only_for_the_tenant_that_the_operator_names() {
+fn rules_reach_times_with_stored_samples_only_for_the_tenant_that_the_operator_names() {
     let cluster = Cluster::start(1, &[]);
     let shop = shop(&cluster);
     let newcomer = Team { name: "newcomer", ..shop };
-    assert_eq!(send(&shop, &[("ann", &[(0, 1.0)])]).0, 204);
+    for team in [&shop, &newcomer] {
+        assert_eq!(send(team, &[("ann", &[(120_000, 1.0), (0, 1.0)])]).0, 204);
+    }
     let file = write_file(cluster.dir.path(), "limits.yaml", DROP_USERS);
     treering(&["limits", &file, "--url", shop.url]);
     treering(&["limits", &file, "--relabel-older", "newcomer", "--url", shop.url]);
     for team in [&shop, &newcomer] {
         assert_eq!(send(team, &[("ann", &[(60_000, 10.0)])]).0, 204);
     }
-    assert_eq!([&shop, &newcomer].map(sums), [json!({"ann": "11"}), json!({"": "10"})]);
+    assert_eq!([&shop, &newcomer].map(sums), [json!({"ann": "12"}), json!({"ann": "2", "": "10"})]);
     let unnamed = HTTP.put(format!("{}/admin/limits?relabel_older=a/b", shop.url));
     assert_eq!(shop.send(unnamed.body(DROP_USERS)).0, 400);
+}
+
+#[test]
+fn rules_reach_the_times_before_a_tenants_oldest_sample() {
+    let cluster = Cluster::start(1, &[]);
+    let shop = shop(&cluster);
+    let [recent, empty, named_later] =
+        ["recent", "empty", "later"].map(|name| Team { name, ..shop });
+    let [oldest, older, old, new] =
+        [(3_000_000, 1000.0), (600_000, 100.0), (300_000, 10.0), (0, 1.0)];
+    assert_eq!(send(&shop, &[("ann", &[older, new])]).0, 204);
+    assert_eq!(send(&recent, &[("ann", &[old, new])]).0, 204);
+    let limits = format!("{DROP_USERS}\noverrides:\n  recent: {{}}\n  empty: {{}}\n");
+    assert_eq!(load_limits(&shop, &limits).0, 204);
+    assert_eq!(load_limits(&shop, &format!("{limits}  later: {{}}")).0, 204);
+
+    let teams = [&shop, &recent, &empty, &named_later];
+    for team in teams {
+        assert_eq!(send(team, &[("ann", &[oldest, older, old, new])]).0, 204);
+    }
+    let partly = [json!({"ann": "111", "": "1000"}), json!({"ann": "11", "": "1100"})];
+    assert_eq!(teams.map(sums)[..], [partly, [json!({"": "1111"}), json!({"": "1111"})]].concat());
+}
+
+#[test]
+fn rules_are_read_as_prometheus_reads_them_and_none_is_loaded_that_refuses_everything() {
+    let cluster = Cluster::start(1, &[]);
+    let shop = shop(&cluster);
+    let load =
+        |rules: &str| load_limits(&shop, &format!("limits: {{metric_relabel_configs: [{rules}]}}"));
+    for (rules, cause) in [
+        ("{source_labels: [user], action: labeldrop}", "only a regex"),
+        ("{regex: '.*', target_label: user, action: labelkeep}", "only a regex"),
+        ("{action: labeldrop}", "remove __name__"),
+        ("{regex: job|instance, action: labelkeep}", "remove __name__"),
+        ("{target_label: __name__, replacement: }", "remove __name__"),
+    ] {
+        let (status, reply) = load(rules);
+        assert!(status == 400 && reply.contains(cause), "{rules}: {status} {reply}");
+    }
+    assert_eq!(load_limits(&shop, "limits: {drop_labels: [__name__]}").0, 400);
+
+    let rules = "{source_labels: [user], regex: true, action: Drop},
+        {source_labels: [user], regex: 1.10, target_label: user, replacement: 007},
+        {source_labels: [user], regex: nobody, target_label: user, replacement: },
+        {source_labels: [user], regex: (.+)-(.+), target_label: '${1}', replacement: $2},
+        {source_labels: [__name__], target_label: name}, {regex: __name__, action: labeldrop},
+        {source_labels: [name], target_label: __name__}";
+    assert_eq!(load(rules), (204, String::new()));
+    let sent = [("true", 1.0), ("1.10", 2.0), ("1.1", 3.0), ("nobody", 4.0), ("user-ann", 5.0)];
+    for (user, value) in sent {
+        assert_eq!(send(&shop, &[(user, &[(0, value)])]).0, 204);
+    }
+    assert_eq!(sums(&shop), json!({"007": "2", "1.1": "3", "": "4", "ann": "5"}));
 }
 
 #[test]

@@ -5,8 +5,10 @@
 
 use std::sync::Arc;
 
-use treering_core::{Query, Result, TimeRange, Timestamp, internal::EXEMPLARS};
+use treering_core::{Query, Result, TimeRange, Timestamp};
 use treering_engine::Backend;
+
+use crate::serve::any_samples::has_samples;
 
 const PRECISION_NANOS: i64 = 1_000_000_000;
 
@@ -30,13 +32,10 @@ pub async fn end_of_records(
 
 async fn has_records(backend: &Arc<dyn Backend>, query: &Query, time: TimeRange) -> Result<bool> {
     let query = &query.for_task();
-    let of_exemplars = query.internal(EXEMPLARS);
-    let (series, lines, exemplars, has_spans) = tokio::try_join!(
-        // A look-up, since functions skip stale markers.
-        treering_promql::metric_names(&**backend, query, vec![Vec::new()], time, 1),
+    let (has_samples, lines, has_spans) = tokio::try_join!(
+        has_samples(&**backend, query, time),
         treering_logql::lines(&**backend, query, Vec::new(), time, 1),
-        treering_logql::lines(&**backend, &of_exemplars, Vec::new(), time, 1),
         treering_traceql::has_spans(backend.clone(), query.clone(), time),
     )?;
-    Ok(has_spans || !lines.is_empty() || !exemplars.is_empty() || !series.is_empty())
+    Ok(has_samples || has_spans || !lines.is_empty())
 }

@@ -1,9 +1,10 @@
 //! The file of tenants' limits, which lies in the bucket. Its names are those of Mimir, Loki and Tempo.
 
+mod file;
+
 use std::{
     cmp::Reverse,
     collections::BTreeMap,
-    fmt,
     sync::{Arc, OnceLock},
     time::Duration,
 };
@@ -11,14 +12,12 @@ use std::{
 use axum::{
     Extension, Json, Router,
     extract::{Query, State},
+    handler::Handler,
     http::{StatusCode, header},
     response::{IntoResponse, Response},
     routing::get,
 };
-use serde::{
-    Deserialize, Deserializer,
-    de::{MapAccess, Visitor},
-};
+use serde::{Deserialize, Deserializer};
 use serde_norway::Mapping;
 use treering_client::show_time;
 use treering_core::{
@@ -30,8 +29,9 @@ use treering_core::{
 };
 use treering_map::show_duration;
 use treering_metrics::MetricsEngine;
-use treering_node::{Draft, Node};
+use treering_node::{Draft, MayHaveSamples, Node};
 
+use self::file::File;
 use super::{
     access::{Caller, Denial, Right},
     admin::Failure,
@@ -41,40 +41,6 @@ use super::{
 pub const RELABELLED_FROM: &str = "x-treering-relabelled-from";
 /// Each is tried on every old series or stream of its tenant.
 const MAX_SELECTORS: usize = 32;
-
-#[derive(Default, Deserialize)]
-#[serde(default, deny_unknown_fields)]
-struct File {
-    /// For all tenants.
-    #[serde(alias = "limits_config")]
-    limits: Mapping,
-    overrides: Blocks,
-}
-
-/// Each tenant's name and limits. A map would keep only the last of a name, in silence.
-#[derive(Default)]
-struct Blocks(Vec<(String, Mapping)>);
-
-impl<'de> Deserialize<'de> for Blocks {
-    fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
-        from.deserialize_map(Self::default())
-    }
-}
-
-impl<'de> Visitor<'de> for Blocks {
-    type Value = Self;
-
-    fn expecting(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
-        out.write_str("a map of tenants")
-    }
-
-    fn visit_map<A: MapAccess<'de>>(mut self, mut map: A) -> Result<Self, A::Error> {
-        while let Some(block) = map.next_entry()? {
-            self.0.push(block);
-        }
-        Ok(self)
-    }
-}
 
 #[derive(Default, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -169,14 +135,14 @@ impl Limits {
             expiries(Signal::Logs, parsed.retention_period, parsed.retention_stream)?,
             expiries(Signal::Traces, parsed.block_retention, Vec::new())?,
         ];
-        parsed.metric_relabel_configs.iter().try_for_each(Relabel::check)?;
         let dropping = parsed.drop_labels.iter().map(|name| Relabel::dropping_label(name));
         let relabel = parsed
             .metric_relabel_configs
             .into_iter()
             .map(Ok)
             .chain(dropping)
-            .collect::<Result<_>>()?;
+            .collect::<Result<Vec<_>>>()?;
+        Relabel::check_all(&relabel)?;
         let mut dropped_lines = Erased::default();
         for text in &parsed.drop_lines {
             let subject = treering_logql::subject(text, &Default::default())?;
@@ -278,12 +244,12 @@ impl Parsed {
     fn new(text: String) -> Result<Self> {
         let File { limits, overrides } = serde_norway::from_str(&text).map_err(invalid)?;
         let read = |place: &str, settings| {
-            Limits::read(&limits, settings).map_err(|error| invalid(format!("{place}: {error}")))
+            Limits::read(&limits.0, settings).map_err(|error| invalid(format!("{place}: {error}")))
         };
         let defaults = read("limits", Mapping::new())?;
         let mut tenants = BTreeMap::new();
         for (name, settings) in overrides.0 {
-            if tenants.insert(Tenant::new(&name)?, read(&name, settings)?).is_some() {
+            if tenants.insert(Tenant::new(&name)?, read(&name, settings.0)?).is_some() {
                 return Err(invalid(format!("overrides: tenant {name} is there twice")));
             }
         }
@@ -321,7 +287,9 @@ impl Parsed {
         let provisional = draft.provisional();
         let Draft { policy, map, until, erases, .. } = draft;
         for tenant in self.tenants.keys().chain(&consent.relabel_older) {
-            policy.terms_mut(tenant);
+            if !policy.tenants.contains_key(tenant) {
+                policy.terms_mut(tenant).relabel.reconsider(provisional);
+            }
         }
         policy.text.clone_from(&self.text);
         let named = policy.tenants.iter_mut().map(|(tenant, terms)| (Some(tenant), terms));
@@ -377,8 +345,10 @@ fn checked_tenant<'de, D: Deserializer<'de>>(from: D) -> Result<Option<Tenant>, 
     Tenant::new(&String::deserialize(from)?).map(Some).map_err(serde::de::Error::custom)
 }
 
-pub fn routes(node: Node) -> Router {
-    Router::new().route("/admin/limits", get(show).put(store)).with_state(node)
+pub fn routes(node: Node, may_have_samples: MayHaveSamples) -> Router {
+    Router::new()
+        .route("/admin/limits", get(show).put(store.layer(Extension(may_have_samples))))
+        .with_state(node)
 }
 
 /// Each request must carry its [`Tenant`] as an extension.
@@ -402,7 +372,7 @@ async fn show_own(
         let File { limits, overrides } = &last.1;
         let of_tenant = overrides.0.iter().rfind(|entry| entry.0 == tenant.as_str());
         let all = [limits].into_iter().chain(of_tenant.map(|entry| &entry.1));
-        Ok(Json(all.flat_map(Mapping::clone).collect()))
+        Ok(Json(all.flat_map(|block| block.0.clone()).collect()))
     };
     tokio::task::spawn_blocking(look_up).await.map_err(Error::from)?
 }
@@ -414,6 +384,7 @@ async fn show(State(node): State<Node>) -> Result<impl IntoResponse, Failure> {
 async fn store(
     State(node): State<Node>,
     Extension(caller): Extension<Caller>,
+    Extension(may_have_samples): Extension<MayHaveSamples>,
     Query(consent): Query<Consent>,
     text: String,
 ) -> Result<Response, Failure> {
@@ -423,11 +394,12 @@ async fn store(
     let first_denial = denied.clone();
     let clock = node.clone();
     // The rights are checked against the very limits that the file replaces.
-    let change =
-        node.change_limits(move |draft| match parsed.check_rights(&draft, &consent, &caller) {
+    let change = node.change_limits(may_have_samples, move |draft| {
+        match parsed.check_rights(&draft, &consent, &caller) {
             Ok(()) => parsed.apply(draft, &consent, clock.time()),
             Err(denial) => Err(invalid(&first_denial.get_or_init(|| denial).1)),
-        });
+        }
+    });
     match (change.await, denied.get()) {
         (Err(_), Some(denial)) => return Ok(denial.clone().into_response()),
         (outcome, _) => outcome?,
