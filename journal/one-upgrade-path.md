@@ -29,7 +29,7 @@ The fixes that were due next changed messages, manifests and the policy, and eac
 | Rules | Objects that a new node has written have format 5 | An old node would drop new fields |
 
 **Left open.** An old node changes rules without asking the map, so it can still store a group in an object that no new node has written. The new nodes follow that change as if it had come before the upgrade, so nothing is lost.
-Stopping it would take all 32 objects and their marks in every upgraded bucket, rules or not. An old node can also renew the alerts that were firing until it is stopped, which no later release can prevent.
+Stopping it would take all 32 objects and their marks in every upgraded bucket, rules or not, and [version 6 does that](bugs/old-node-changes-rules.md). An old node can also renew the alerts that were firing until it is stopped, which no later release can prevent.
 
 The wait of 2.65 s is now only for releases up to 0.4.0, since later queriers confirm their map for each query.
 

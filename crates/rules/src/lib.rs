@@ -119,6 +119,8 @@ pub struct Config {
     pub alert_bytes: usize,
     /// The writes that gateways have turned away.
     pub setbacks: Setbacks,
+    /// Whether the bucket was upgraded, so that a node of an earlier release may still run.
+    pub had_earlier_release: bool,
 }
 
 /// One node's part in the cluster's rules.
@@ -164,7 +166,7 @@ impl Ruler {
 
     /// Evaluates this node's rules and sends their alerts, until it is dropped.
     pub async fn run(self: Arc<Self>) {
-        let rules = self.catalog.follow();
+        let rules = self.catalog.follow(self.config.had_earlier_release);
         let alerts = self.notifier.run(&self);
         tokio::join!(rules, alerts, watermark::keep_probing(&self), schedule::run(&self));
     }

@@ -22,8 +22,8 @@ use treering_bucket::Swap;
 use treering_core::{Confinement, Error, Result};
 
 use super::{
-    Catalog, Groups, Shard, Stored, changed_path, encode, former::trim_former, path_of, patiently,
-    shard_of,
+    Catalog, Groups, SHARDS, Shard, Stored, changed_path, encode, former::trim_former, path_of,
+    patiently, shard_of,
 };
 use crate::{
     group::{Group, GroupKey},
@@ -324,6 +324,15 @@ impl Catalog {
         patiently(self.keep_swapping(home, finish)).await.map(drop)
     }
 
+    /// Stores every object in this release's format, even an empty one. A node of an earlier release
+    /// changes rules without asking the map, under the rights of its day, and nothing else stops it.
+    pub(super) async fn upgrade(&self) -> Result<()> {
+        let if_old = |next: &mut Shard| (!next.is_upgraded).then_some(());
+        let old = (0..SHARDS).filter(|&shard| !self.shard(shard).is_upgraded);
+        let swaps = Vec::from_iter(old.map(|shard| patiently(self.keep_swapping(shard, if_old))));
+        join_all(swaps).await.into_iter().try_for_each(|outcome| outcome.map(drop))
+    }
+
     /// Whoever wins a race for it has written it after this node's changes too.
     async fn touch(&self) -> Result<()> {
         patiently(async {
@@ -364,7 +373,10 @@ impl Catalog {
             let Some(outcome) = edit(&mut next) else { break };
             match self.bucket.swap(&path, old.version.as_ref(), encode(&next).into()).await {
                 Ok(Swap::Done(version)) => {
-                    self.install(shard, Shard { version: Some(version), ..next });
+                    self.install(
+                        shard,
+                        Shard { version: Some(version), is_upgraded: true, ..next },
+                    );
                     if old.version.is_none() {
                         self.mark(shard).await;
                     }

@@ -41,9 +41,9 @@ pub const GROUPS_FOLDER: &str = "rules/groups";
 const SHARDS: usize = 32;
 /// Nodes of earlier releases refuse this format. They would edit an object without asking the map, and
 /// drop the fields that they do not know.
-const FORMAT: u32 = 5;
-/// An older format that is still read. Its fields are a subset of those of [`FORMAT`].
-const EARLIER_FORMAT: u32 = 1;
+const FORMAT: u32 = 6;
+/// Those that are still read. Their fields are a subset of those of [`FORMAT`].
+const EARLIER_FORMATS: [u32; 2] = [1, 5];
 const POLL_EVERY: Duration = Duration::from_secs(10);
 /// Finds a change whose writer died before it could touch `rules/changed`.
 const LIST_EVERY: Duration = Duration::from_secs(300);
@@ -124,6 +124,8 @@ pub type Groups = BTreeMap<GroupKey, Arc<Stored>>;
 struct Shard {
     /// `None` if the object does not exist.
     version: Option<UpdateVersion>,
+    /// Whether the object exists in [`FORMAT`].
+    is_upgraded: bool,
     groups: Groups,
     intents: Vec<Arc<Intent>>,
     decided: Decided,
@@ -231,10 +233,13 @@ impl Catalog {
     }
 
     /// Keeps this node's copy up to date.
-    pub async fn follow(&self) {
+    pub async fn follow(&self, had_earlier_release: bool) {
         loop {
             if let Err(error) = self.check_and_finish().await {
                 tracing::warn!(%error, "cannot read the rules");
+            }
+            if had_earlier_release && let Err(error) = self.upgrade().await {
+                tracing::warn!(%error, "a node of an earlier release could still change some rules");
             }
             sleep(POLL_EVERY).await;
         }
@@ -449,12 +454,12 @@ fn decode(bytes: &[u8]) -> Result<Shard> {
         let contents: Contents<T, I> =
             serde_json::from_reader(BufReader::new(json)).map_err(|error| damaged(&error))?;
         match contents.format {
-            FORMAT | EARLIER_FORMAT => Ok(contents),
+            format if format == FORMAT || EARLIER_FORMATS.contains(&format) => Ok(contents),
             format => Err(Error::Newer(format!("format version {format}"))),
         }
     }
     // Groups that cannot be read may be those of a newer format.
-    let Contents { groups, deleted, intents, decided, .. } = read::<Vec<Stored>, _>(bytes)
+    let Contents { format, groups, deleted, intents, decided, .. } = read::<Vec<Stored>, _>(bytes)
         .or_else(|error| read::<IgnoredAny, IgnoredAny>(bytes).and(Err(error)))?;
     let mut all = Groups::new();
     for (list, is_deleted) in [(groups, false), (deleted.unwrap_or_default(), true)] {
@@ -462,7 +467,8 @@ fn decode(bytes: &[u8]) -> Result<Shard> {
             all.insert(stored.key.clone(), Arc::new(Stored { is_deleted, ..stored }));
         }
     }
-    Ok(Shard { version: None, groups: all, intents: intents.unwrap_or_default(), decided })
+    let intents = intents.unwrap_or_default();
+    Ok(Shard { version: None, is_upgraded: format == FORMAT, groups: all, intents, decided })
 }
 
 #[cfg(test)]
@@ -532,9 +538,36 @@ mod tests {
         assert_eq!(catalog.groups(|_| true).len(), 1);
     }
 
+    #[tokio::test(start_paused = true)]
+    async fn an_upgraded_bucket_is_left_no_object_that_an_earlier_release_could_write() {
+        let catalog = Catalog::new(Arc::new(object_store::memory::InMemory::new()));
+        let key = json!({"tenant": "t", "language": "promql", "namespace": "n", "name": "g"});
+        let group = json!({"name": "g", "rules": [{"alert": "A", "expr": "up"}]});
+        let old = json!({"format": 5, "groups": [{"key": key, "created_ms": 1, "group": group}]});
+        let old = zstd::encode_all(old.to_string().as_bytes(), 1).unwrap();
+        let home = path_of(shard_of(&serde_json::from_value(key).unwrap()));
+        catalog.bucket.swap(&home, None, old.clone().into()).await.unwrap();
+        let objects_after = async |had_earlier_release| {
+            _ = timeout(POLL_EVERY * 2, catalog.follow(had_earlier_release)).await;
+            let paths = Vec::from_iter((0..SHARDS).map(path_of));
+            let found = join_all(paths.iter().map(|path| catalog.bucket.get(path))).await;
+            Vec::from_iter(found.into_iter().filter_map(|found| Some(found.unwrap()?.bytes)))
+        };
+        assert_eq!(objects_after(false).await, [Bytes::from(old.clone())]);
+
+        let upgraded = objects_after(true).await;
+        let format_of = |bytes: &Bytes| {
+            let json = zstd::decode_all(&bytes[..]).unwrap();
+            serde_json::from_slice::<Value>(&json).unwrap()["format"].as_u64()
+        };
+        assert_eq!(Vec::from_iter(upgraded.iter().map(format_of)), [Some(6); SHARDS]);
+        assert_eq!(upgraded.iter().filter(|new| have_same_groups(&old, new)).count(), 1);
+        assert_eq!(objects_after(true).await, upgraded, "they are written once");
+    }
+
     #[test]
     fn a_newer_format_is_not_taken_for_damage() {
-        let object = zstd::encode_all(&br#"{"groups":{"a":1},"format":6}"#[..], 1).unwrap();
+        let object = zstd::encode_all(&br#"{"groups":{"a":1},"format":7}"#[..], 1).unwrap();
         assert!(matches!(decode(&object), Err(Error::Newer(_))));
     }
 }

@@ -360,6 +360,7 @@ impl Cluster {
             http: reqwest::Client::builder().no_proxy().build().unwrap(),
             alert_bytes: 64 << 20,
             setbacks: self.setbacks.clone(),
+            had_earlier_release: false,
         });
         self.nodes.push((address.into(), ruler.clone(), tokio::spawn(ruler.run())));
     }

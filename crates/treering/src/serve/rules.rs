@@ -84,6 +84,8 @@ impl RuleArgs {
             http: crate::client::http_builder(None)?.build()?,
             alert_bytes: shares.alerts as usize,
             setbacks: node.setbacks(),
+            had_earlier_release: node.map().start_of(treering_map::version::LATEST)
+                > Timestamp::MIN,
         }))
     }
 }
