@@ -33,8 +33,25 @@ The model (`crates/model/src/erasure.rs`) fails without each of seven rules. One
 | Samples | A series with holes is read without summaries, and look-ups read it as they do a recorded one | By ids, found in the files of labels |
 | Spans | A trace's key is taken out of the shard | An index that listed the tenant's names lists none, so that look-ups ask the segments |
 
-**Labels of series stay.** A table and its followers write a series' labels once. Removing them from a file would orphan the series' next samples, unless every copy of the table forgot it at the same point in the log.
-That wants a log record that ends a series, and then a rewrite of the ended series that have no samples.
+## Labels of series
+
+At first they stayed. A table and its followers write a series' labels once, so removing them from a file would orphan the series' next samples, unless every copy of the table forgot it at the same point in the log.
+
+| Option | Verdict |
+| --- | --- |
+| A log record that ends a series | Reasoned, and the first plan. It needs a new format of the log, and a second way to end a series |
+| End each series whose newest sample is erased, from the table's memory alone | Reasoned. After a takeover the table knows that time only roughly, and it cannot tell whether an older sample is left |
+| Drop the labels from the files of living series, once the end is flushed | Reasoned. Marks without labels are kept for good, one for each deleted series |
+| **End it as an idle series is, retire its labels, and drop them from the file of ended series** | Built. Followers and replays already know each step but the last |
+
+1. After the samples are rewritten, the files show which living series match a deletion and have no sample.
+2. The table ends those that have no unflushed sample. A wrong guess costs a series only a new id. It logs an empty record, since only a record makes a flush due and gives followers a place to freeze at.
+3. The flush stores the marks, and the compaction that retires labels is run at once.
+4. An id in a file of ended series can get no further sample. So it is dropped if no listed file has one, which is checked anew.
+
+The search is apart from the test for erased records, which `fsck` uses. A bucket whose deletions 0.6.0 has processed would otherwise fail it. Those labels go with the next deletion that reaches their database.
+
+**Still left:** a seed in an epoch that the deletion's times do not reach, as when a series is deleted in the minutes before a cutover.
 
 ## A filter once stalled all queries of lines
 

@@ -121,6 +121,17 @@ pub trait Engine: Send + Sync + 'static {
         erased: &ErasedOf<'_>,
     ) -> Result<Vec<Job>>;
 
+    /// The jobs that remove what only described records that are `deleted`, and are in no file any
+    /// more, once [`Table::end_emptied`] has been flushed. Running them and asking again must end in none.
+    async fn plan_forgetting(
+        &self,
+        _files: &Files,
+        _list: &[FileMeta],
+        _deleted: &ErasedOf<'_>,
+    ) -> Result<Vec<Job>> {
+        Ok(Vec::new())
+    }
+
     /// What is left of `list` at `floor`. Nothing in it may end at or below that.
     fn expire(&self, list: &[FileMeta], floor: Timestamp) -> Vec<FileMeta> {
         list.iter().filter(|file| file.time.end > floor).cloned().collect()
@@ -327,6 +338,12 @@ pub trait Table: Send + Sync + 'static {
     /// Checks that the files are there without which new records could not be read. It is called
     /// now and then while records arrive. Returns whether the table should be flushed at once.
     async fn audit(&self) -> Result<bool> {
+        Ok(false)
+    }
+
+    /// Ends the series that are left with no record, now that no file has a `deleted` one. Returns whether
+    /// it found any. It has then logged a record, so that there is a flush to store that.
+    async fn end_emptied(&self, _deleted: &ErasedOf<'_>, _log: &dyn Log) -> Result<bool> {
         Ok(false)
     }
 

@@ -14,6 +14,7 @@ use treering_files::{FileWriter, Files};
 use crate::{
     codec::Value,
     compact::{expire, merge},
+    emptied::{self, Step},
     erasure::ErasedSeries,
     histogram::Flat,
     life::{Mark, holds_ended, holds_living},
@@ -176,6 +177,22 @@ impl Engine for MetricsEngine {
         Ok(jobs)
     }
 
+    async fn plan_forgetting(
+        &self,
+        files: &Files,
+        list: &[FileMeta],
+        deleted: &ErasedOf<'_>,
+    ) -> Result<Vec<Job>> {
+        let job = |step| match step {
+            Step::Retire(inputs) => Job { inputs, detail: wire::encode(&Purpose::Live) },
+            Step::Forget(file, ids) => {
+                let detail = wire::encode(&Purpose::Erase(ErasedSeries::whole(&ids)));
+                Job { inputs: vec![file], detail }
+            }
+        };
+        Ok(emptied::plan(files, list, deleted).await?.into_iter().map(job).collect())
+    }
+
     async fn compact(&self, job: &Job, files: &Files, out: &FileWriter) -> Result<Vec<FileMeta>> {
         files.check_kinds(&job.inputs, KINDS)?;
         let inputs = &job.inputs[..];
@@ -184,6 +201,9 @@ impl Engine for MetricsEngine {
             Purpose::Closed => CLOSED_INLINE_INDEX_BYTES,
             Purpose::Erase(series) if inputs.iter().all(f64::holds) => {
                 return series.rewrite::<f64>(inputs, files, out).await;
+            }
+            Purpose::Erase(series) if inputs.iter().all(holds_ended) => {
+                return series.rewrite::<Labels>(inputs, files, out).await;
             }
             Purpose::Erase(series) => return series.rewrite::<Flat>(inputs, files, out).await,
             Purpose::Expire(floor) if inputs.iter().all(f64::holds) => {

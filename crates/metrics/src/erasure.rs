@@ -1,9 +1,10 @@
-//! Rewrites files of samples without the erased ones. Labels stay until they expire, since a table
-//! and its followers store a series' labels only once.
+//! Rewrites files of samples without the erased ones. [`crate::emptied`] then takes the labels of
+//! the series that have none left.
 
 use std::collections::BTreeMap;
 
 use foldhash::HashMap;
+use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use treering_core::{FileMeta, KeySet, Labels, LabelsRef, Result, Tenant, TimeRange, Timestamp};
 use treering_engine::{ErasedOf, tiers};
@@ -63,6 +64,17 @@ impl ErasedSeries {
                 .map(|((start, end), ids)| (TimeRange::new(start, end), ids))
                 .collect(),
         ))
+    }
+
+    /// All that these series have, which must be rising.
+    pub fn whole(ids: &[Id]) -> Self {
+        Self(vec![(TimeRange::ALL, ids.iter().map(|id| (id.prefix(), id.ordinal)).collect())])
+    }
+
+    /// Rising.
+    pub fn ids(&self) -> Vec<Id> {
+        let by_time = self.within(TimeRange::ALL).into_iter().map(|(_, ids)| ids);
+        by_time.kmerge().dedup().collect()
     }
 
     fn within(&self, time: TimeRange) -> Vec<(TimeRange, Vec<Id>)> {

@@ -8,6 +8,7 @@
 
 mod batch;
 mod compact;
+mod emptied;
 mod engine;
 mod erasure;
 mod part;

@@ -7,7 +7,10 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 use parking_lot::Mutex;
 use tokio::{sync::oneshot, time::sleep};
 use treering_context::Lane;
-use treering_core::{Error, FileMeta, Result, Signal, TimeRange, Timestamp, policy::Policy};
+use treering_core::{
+    Error, FileMeta, Result, Signal, Tenant, TimeRange, Timestamp, policy::Policy,
+};
+use treering_engine::Job;
 use treering_map::{
     Map, layout,
     message::{PartHead, Share},
@@ -135,25 +138,77 @@ impl Database {
     }
 
     /// Returns whether no listed file has a record any more that is erased as of `map`.
-    async fn purge(&self, map: &Map) -> Result<bool> {
+    async fn purge(self: &Arc<Self>, map: &Map) -> Result<bool> {
         let Ok(policy) = self.cx.policy(map).await else { return Ok(false) };
         self.passes.drain().await;
-        let goals = self.state.update(|state| {
-            state.tables.iter_mut().for_each(|table| table.flush_now());
-            state.tables.each_ref().map(|table| table.applied_bytes)
-        });
-        self.state
-            .until(|state| {
-                state.tables.iter().zip(goals).all(|(table, goal)| table.flushed_bytes >= goal)
-            })
-            .await;
+        self.flush_all().await;
         let times = Vec::from_iter(map.policy.pending(self.target.database));
         for signal in Signal::ALL {
             if !self.rewrite(signal, (&policy, map.policy.aged), &times).await? {
                 return Ok(false);
             }
         }
+        let purged = map.policy.purged(self.target.database).version;
+        let mut deletions = policy.all_terms().flat_map(|terms| &terms.deletions);
+        let has_new_deletion = deletions.any(|deletion| {
+            deletion.version > purged && deletion.signal.is_none_or(|of| of == Signal::Metrics)
+        });
+        Ok(!has_new_deletion || self.forget_series(&policy).await?)
+    }
+
+    /// Returns whether no listed file has the labels of a series that deletions have left no sample.
+    async fn forget_series(self: &Arc<Self>, policy: &Arc<Policy>) -> Result<bool> {
+        let id = self.target.database;
+        let signal = Signal::Metrics;
+        let policy = policy.clone();
+        let deleted =
+            Arc::new(move |tenant: &Tenant| policy.deleted(tenant, signal, |_| true).compiled());
+        let warn = |error: &Error| {
+            tracing::warn!(database = %id, %error, "cannot look for deleted series");
+        };
+        let database = self.clone();
+        let asked = deleted.clone();
+        let end = async move { database.end_emptied(signal, &*asked).await };
+        match self.cx.run(Lane::Compaction, end).await.inspect_err(warn) {
+            Ok(true) => self.flush_all().await,
+            Ok(false) => {}
+            Err(_) => return Ok(false),
+        }
+        loop {
+            let engine = self.cx.engine(signal).clone();
+            let files = self.cx.files(id).passing();
+            let list = self.manifest().table(signal).files.list().clone();
+            let asked = deleted.clone();
+            let plan = async move { engine.plan_forgetting(&files, &list, &*asked).await };
+            let Ok(jobs) = self.cx.run(Lane::Compaction, plan).await.inspect_err(warn) else {
+                return Ok(false);
+            };
+            if jobs.is_empty() {
+                self.finish_compactions().await;
+                return Ok(true);
+            } else if !self.run_jobs(signal, jobs).await? {
+                return Ok(false);
+            }
+        }
+    }
+
+    /// Returns false if an input is damaged. A job that a compaction has overtaken is left out.
+    async fn run_jobs(&self, signal: Signal, jobs: Vec<Job>) -> Result<bool> {
+        for job in jobs {
+            let list = self.manifest().table(signal).files.list().clone();
+            if job.inputs.iter().all(|input| list.contains(input))
+                && !self.compact(signal, job).await?.1.is_empty()
+            {
+                return Ok(false);
+            }
+        }
         Ok(true)
+    }
+
+    /// One that has become void still stores what it read, which must be found among the litter.
+    async fn finish_compactions(&self) {
+        let stems = self.state.read(|state| state.stems_in_use.clone());
+        self.state.until(|state| state.stems_in_use.is_disjoint(&stems)).await;
     }
 
     /// Returns whether all files are clean. A compaction that is under way then has only clean inputs, or is void.
@@ -180,8 +235,7 @@ impl Database {
                 list.iter().filter(|file| is_pending(file.time) && !clean.contains(&file.name));
             let unchecked: Arc<[FileMeta]> = unchecked.take(FILES_PER_PLAN).cloned().collect();
             if unchecked.is_empty() {
-                let stems = self.state.read(|state| state.stems_in_use.clone());
-                self.state.until(|state| state.stems_in_use.is_disjoint(&stems)).await;
+                self.finish_compactions().await;
                 return Ok(true);
             }
             let engine = self.cx.engine(signal).clone();
@@ -206,13 +260,8 @@ impl Database {
             if jobs.is_empty() {
                 clean.extend(unchecked.iter().map(|file| file.name.clone()));
             }
-            for job in jobs {
-                let list = self.manifest().table(signal).files.list().clone();
-                if job.inputs.iter().all(|input| list.contains(input))
-                    && !self.compact(signal, job).await?.1.is_empty()
-                {
-                    return Ok(false);
-                }
+            if !self.run_jobs(signal, jobs).await? {
+                return Ok(false);
             }
         }
     }

@@ -11,7 +11,7 @@ use std::{
 use bytes::Bytes;
 use futures::future::{BoxFuture, OptionFuture};
 use treering_core::{Changes, Error, Result, Signal, TimeRange, Timestamp};
-use treering_engine::{Bounds, Fate, Log, Outcome, Together, mixed};
+use treering_engine::{Bounds, ErasedOf, Fate, Log, Outcome, Together, mixed};
 use treering_map::{
     Token,
     message::{Piece, Share, load_of},
@@ -223,6 +223,12 @@ impl Database {
             }
         }
         Ok(outcome)
+    }
+
+    /// See [`treering_engine::Table::end_emptied`].
+    pub(crate) async fn end_emptied(&self, signal: Signal, deleted: &ErasedOf<'_>) -> Result<bool> {
+        let log = self.appender(signal, Packed::plain(Bytes::new()), &[])?;
+        self.tables[signal as usize].end_emptied(deleted, &log).await
     }
 
     /// Ends when a write whose record, if any, is applied may be acknowledged.

@@ -1,4 +1,4 @@
-//! Decides when to forget idle series, and holds the marks that say so until they are flushed.
+//! Decides when to forget idle and deleted series, and holds the marks that say so until they are flushed.
 //!
 //! Only a series whose samples are all in files is ended, so that a late sample need be compared
 //! with its earlier ids only there.
@@ -27,6 +27,14 @@ const SWEEP_EVERY_FLUSHES: u32 = 64;
 const SWEEP_FOR_ROOM_EVERY_MS: i64 = 60_000;
 
 pub type Marked = (Id, i64, Mark);
+
+#[derive(PartialEq)]
+enum Cause {
+    /// Its sender may only be behind.
+    Idle,
+    /// A deletion has taken all its samples.
+    Emptied,
+}
 
 pub struct Ending {
     /// The database's newest sample, which is its only clock.
@@ -115,18 +123,42 @@ impl State {
         }
     }
 
-    /// Ends the idle series that have no chain, and none of the flags `spared`.
+    /// Ends those of some rising ids that have no unflushed sample. One may have been flushed since they
+    /// were found to have none, which costs its series only a new id.
+    pub fn end_emptied(
+        &mut self,
+        emptied: &[Id],
+        is_flushing: bool,
+        staged: &Lock<VecDeque<StagedRecord>>,
+    ) {
+        let spared = if is_flushing { Hot::WAS_FROZEN } else { 0 };
+        let cause = |id, _| emptied.binary_search(&id).is_ok().then_some(Cause::Emptied);
+        self.end_some(cause, spared, staged);
+    }
+
     fn sweep(&mut self, now_ms: i64, spared: u16, staged: &Lock<VecDeque<StagedRecord>>) {
+        let idle_ms = now_ms.saturating_sub(ACTIVE_MS);
+        self.end_some(|_, newest_ms| (newest_ms <= idle_ms).then_some(Cause::Idle), spared, staged);
+    }
+
+    /// Ends the series whose id and newest time give a cause, unless they have a chain or one of the
+    /// flags `spared`.
+    fn end_some(
+        &mut self,
+        cause: impl Fn(Id, i64) -> Option<Cause>,
+        spared: u16,
+        staged: &Lock<VecDeque<StagedRecord>>,
+    ) {
         let Self { series, ending, tenants, .. } = self;
         let moved = series.retain(|series, slot| {
             let hot = *series.hot_mut(slot);
             series.hot_mut(slot).set(spared & Hot::TOUCHED, false);
-            let is_idle = hot.newest_ms() <= now_ms.saturating_sub(ACTIVE_MS);
-            let ends = is_idle && !hot.tail.is_started() && !hot.has(spared);
+            let cause = cause(series.id(slot), hot.newest_ms());
+            let ends = cause.is_some() && !hot.tail.is_started() && !hot.has(spared);
             if ends && series.cold(slot).tenant != Cold::NO_TENANT {
                 ending.end(series.id(slot), hot.newest_ms());
                 series.count_in(tenants, slot, -1);
-                if !hot.has(Hot::AWAITED | Hot::SUPERSEDED) {
+                if cause == Some(Cause::Idle) && !hot.has(Hot::AWAITED | Hot::SUPERSEDED) {
                     tenants.forget(series.cold(slot).tenant, series.life(slot).newest);
                 }
             }

@@ -57,7 +57,7 @@ use tokio::sync::Semaphore;
 use treering_core::{
     DatabaseId, Error, FileList, FileMeta, Query, Result, Selection, TimeRange, budget::Lock,
 };
-use treering_engine::{Bounds, Log, Outcome, Replay, Seeds, Table, Together, View};
+use treering_engine::{Bounds, ErasedOf, Log, Outcome, Replay, Seeds, Table, Together, View};
 use treering_files::{FileWriter, Files};
 
 use crate::{samples::Millis, stored::FetchBudget};
@@ -351,6 +351,15 @@ impl Table for SampleTable {
 
     async fn audit(&self) -> Result<bool> {
         self.audit_labels().await
+    }
+
+    async fn end_emptied(&self, deleted: &ErasedOf<'_>, log: &dyn Log) -> Result<bool> {
+        let list = self.generations.load().list.clone();
+        let emptied = crate::emptied::living(&self.files.passing(), &list, deleted).await?;
+        if emptied.is_empty() {
+            return Ok(false);
+        }
+        self.end_and_log(&emptied, log).await.map(|()| true)
     }
 
     fn seeds(&self, since: u32) -> (Seeds, u32) {

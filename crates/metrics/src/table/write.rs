@@ -27,7 +27,7 @@ use super::{
     series,
     survey::Survey,
 };
-use crate::{part::ParsedPart, symbols::CodedLabels};
+use crate::{id::Id, part::ParsedPart, symbols::CodedLabels};
 
 /// The most parts that read files at once. Without a bound, retries that come after a flush fill the link,
 /// every read times out, and all are sent again.
@@ -280,6 +280,20 @@ impl SampleTable {
             }) as Applied
         });
         Ok((progress, applied))
+    }
+
+    /// Ends those of some rising ids that have no unflushed sample, and logs an empty record.
+    pub(super) fn end_and_log(&self, emptied: &[Id], log: &dyn Log) -> Applied {
+        let _appending = self.appending.lock();
+        let mut state = self.state.lock();
+        state.names = None;
+        state.enter_epoch(log.database());
+        state.end_emptied(emptied, self.generations.load().frozen.is_some(), &self.staged);
+        self.measure(&state);
+        let (record, rows) = RecordWriter::new(0).finish();
+        self.staged.lock().push_back(StagedRecord { samples: Vec::new(), rows });
+        drop(state);
+        log.append(record, TimeRange::EMPTY)
     }
 
     /// Adds a part to a draft, unless something must be learnt first.

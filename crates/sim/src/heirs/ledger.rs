@@ -17,6 +17,7 @@ use treering_node::Node;
 
 use super::{
     cold::ColdCopy,
+    deletions::Deleted,
     records::{self, Record},
 };
 use crate::{
@@ -35,6 +36,8 @@ pub struct Ledger {
     /// When the bucket was last copied for each signal. A slot's acknowledgments need one copy.
     copied_at: Mutex<BTreeSet<(Duration, Signal)>>,
     pub checks: Mutex<Checks>,
+    /// Each may or may not have come into force.
+    pub deleted: Mutex<Vec<Deleted>>,
 }
 
 /// How many answers have been compared.
@@ -66,8 +69,8 @@ fn no_answer() -> Error {
 
 impl Ledger {
     pub fn new(world: &Arc<World>) -> Arc<Self> {
-        let (sent, copied_at, checks) = Default::default();
-        Arc::new(Self { world: world.clone(), sent, copied_at, checks })
+        let (sent, copied_at, checks, deleted) = Default::default();
+        Arc::new(Self { world: world.clone(), sent, copied_at, checks, deleted })
     }
 
     /// Sends records through any node until they are answered. Returns whether all were stored.
@@ -84,7 +87,12 @@ impl Ledger {
                     let reasons = refusals.iter().map(|refusal| refusal.reason);
                     let reasons =
                         Vec::from_iter(reasons.filter(|&reason| reason != Reason::Repeat));
-                    if reasons.iter().any(|&reason| reason != Reason::SeriesLimit) {
+                    let is_due = |&reason: &Reason| {
+                        reason == Reason::SeriesLimit
+                            || reason == Reason::Deleted
+                                && records.iter().any(|record| self.may_be_deleted(signal, record))
+                    };
+                    if !reasons.iter().all(is_due) {
                         self.world.violate(format!("records were refused: {refusals}"));
                     }
                     return reasons.is_empty();
@@ -162,11 +170,18 @@ impl Ledger {
             .collect()
     }
 
+    fn may_be_deleted(&self, signal: Signal, record: &Record) -> bool {
+        signal == Signal::Metrics && self.deleted.lock().iter().any(|deleted| deleted.has(record))
+    }
+
     fn compare(&self, reader: &str, signal: Signal, owed: &[Record], mut found: Vec<Record>) {
         found.sort_unstable();
         let sent = &self.sent.lock()[signal as usize];
+        let is_lost = |record: &&Record| {
+            found.binary_search(record).is_err() && !self.may_be_deleted(signal, record)
+        };
         let problems = [
-            ("lacks", owed.iter().find(|record| found.binary_search(record).is_err())),
+            ("lacks", owed.iter().find(is_lost)),
             ("repeats", found.windows(2).find(|pair| pair[0] == pair[1]).map(|pair| &pair[0])),
             ("makes up", found.iter().find(|record| !sent.contains_key(record))),
         ];

@@ -5,6 +5,7 @@
 //! acknowledgments, as are the answers of owners and followers.
 
 mod cold;
+mod deletions;
 mod faults;
 mod ledger;
 mod records;
@@ -39,6 +40,7 @@ const HOUR_MS: i64 = 3_600_000;
 /// The backfill begins so long ago, and gains an hour every few seconds, so that its series end.
 const BACKFILL_MS: i64 = 20 * HOUR_MS;
 const BACKFILL_SPEED: i64 = 1000;
+const FIRST_SEED_THAT_DELETES: u64 = 1 << 32;
 
 /// Makes up what senders send: series that come, go and return, with records that are current, old and late.
 struct Senders {
@@ -151,6 +153,7 @@ async fn run(seed: u64) -> (Vec<String>, Checks) {
     tokio::select! {
         biased;
         () = faults => {}
+        () = deletions::keep_deleting(&ledger), if seed >= FIRST_SEED_THAT_DELETES => {}
         () = keep_sending(&ledger, seed, &mut requests) => {}
     }
     if world.violations().is_empty() {
@@ -211,6 +214,12 @@ fn first_failure(seeds: Range<u64>, removed: Option<Safeguard>) -> Option<(u64, 
 fn the_bucket_alone_has_every_acknowledged_record_whoever_inherits_what() {
     let first = number_from("TREERING_FIRST_SEED", 0);
     assert_eq!(first_failure(first..first + number_from("TREERING_SEEDS", 48), None), None);
+}
+
+#[test]
+fn so_it_does_while_purges_end_series_and_drop_their_labels() {
+    let first = FIRST_SEED_THAT_DELETES + number_from("TREERING_FIRST_SEED", 0);
+    assert_eq!(first_failure(first..first + number_from("TREERING_SEEDS", 16), None), None);
 }
 
 #[test]

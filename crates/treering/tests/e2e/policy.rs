@@ -208,8 +208,7 @@ fn a_gateway_that_cannot_confirm_its_rules_acknowledges_no_drop() {
 }
 
 #[test]
-#[should_panic = "the bucket still has the labels"]
-fn known_issue_the_labels_of_a_deleted_series_leave_the_bucket() {
+fn the_labels_of_a_deleted_series_leave_the_bucket() {
     // It only shortens the wait for `processed`.
     let cluster = Cluster::start(1, &[("TREERING_QUERY_TIMEOUT", "5s")]);
     let shop = shop(&cluster);

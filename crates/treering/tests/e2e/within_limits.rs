@@ -58,8 +58,7 @@ fn history_takes_no_share_of_the_clusters_limit_and_may_catch_up() {
 }
 
 #[test]
-#[should_panic = "deleted series still count"]
-fn known_issue_deleted_series_leave_room_for_new_ones() {
+fn deleted_series_leave_room_for_new_ones() {
     // The time-out only shortens the wait for `processed`.
     let settings = [("TREERING_TENANT_SERIES", "1"), ("TREERING_QUERY_TIMEOUT", "5s")];
     let cluster = Cluster::start(1, &settings);
