@@ -131,10 +131,12 @@ impl Relabel {
 
     /// Whether no series has a name after this rule.
     fn removes_name(&self) -> bool {
+        // On a copy, so that the rule stays uncompiled until a sample meets it.
+        let matches_name = || self.regex.clone().regex().is_match(METRIC_NAME);
         match self.action {
             Action::Keep | Action::Drop => false,
-            Action::LabelKeep => !self.regex.regex().is_match(METRIC_NAME),
-            Action::LabelDrop => self.regex.regex().is_match(METRIC_NAME),
+            Action::LabelKeep => !matches_name(),
+            Action::LabelDrop => matches_name(),
             Action::Replace => {
                 self.target_label == METRIC_NAME
                     && self.replacement.is_empty()

@@ -50,6 +50,7 @@ use treering_engine::{Backend, Scope};
 
 pub use self::catalog::{GROUPS_FOLDER, check_groups, have_same_groups, missing_groups};
 pub use self::recorder::Readers;
+pub use self::yaml::check as check_yaml;
 use self::{alerts::Turns, catalog::Catalog, notifier::Notifier, watermark::Watermark};
 
 /// Work that needs a [`Query`].

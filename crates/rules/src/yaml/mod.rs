@@ -56,6 +56,13 @@ struct Size {
     bytes: usize,
 }
 
+/// Refuses a text that passes the limits, or has a key twice, for a reader that checks neither.
+pub fn check(text: &str) -> Result<(), Error> {
+    let mut reader = Reader::new(text)?;
+    while reader.next_document()?.is_some() {}
+    Ok(())
+}
+
 pub struct Reader<'a> {
     events: Events<'a>,
     anchors: HashMap<String, (Node, Size)>,

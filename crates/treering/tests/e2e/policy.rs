@@ -35,6 +35,23 @@ fn a_limits_file_that_says_anything_twice_is_refused() {
 }
 
 #[test]
+fn a_short_limits_file_that_stands_for_too_much_is_refused() {
+    let cluster = Cluster::start(1, &[]);
+    let tenants =
+        |block: &str| String::from_iter((0..3000).map(|at| format!("  t{at}: {block}\n")));
+    let inherited = |settings| format!("limits: {{{settings}}}\noverrides:\n{}", tenants("{}"));
+    let blocked = format!("blocked_queries: [{{pattern: {}}}]", "x".repeat(30_000));
+    for (text, status, cause) in [
+        (format!("overrides:\n  a: &a {{{blocked}}}\n{}", tenants("*a")), 400, "aliases"),
+        (inherited(&*blocked), 422, "may take 16 MiB"),
+        (inherited(r"drop_lines: ['{a=~`\pL{20}`}']"), 422, "may compile to"),
+    ] {
+        let reply = load_limits(&shop(&cluster), &text);
+        assert!(reply.0 == status && reply.1.contains(cause), "{cause}: {reply:?}");
+    }
+}
+
+#[test]
 fn tenants_that_read_their_limits_together_share_one_parsing_of_the_file() {
     let cluster = Cluster::start(1, &[]);
     let block = |at| {

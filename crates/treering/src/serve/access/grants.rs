@@ -68,6 +68,14 @@ impl Grant {
         Ok(Self { tenants, rights, selectors })
     }
 
+    /// An estimate, in which each tenant and matcher counts as a node of a set does.
+    pub fn memory_bytes(&self) -> usize {
+        const ITEM_BYTES: usize = 400;
+        let matchers = self.selectors.iter().flatten();
+        let matchers = matchers.map(|matcher| matcher.value().len() + matcher.compiled_bytes());
+        self.tenants.iter().map(String::len).chain(matchers).map(|bytes| bytes + ITEM_BYTES).sum()
+    }
+
     fn allows(&self, right: Right, tenant: &str) -> bool {
         self.rights.contains(&right)
             && (self.tenants.contains(ANY_TENANT) || self.tenants.contains(tenant))
@@ -87,8 +95,13 @@ impl Identity {
     /// The tenant of a request that names none: the only one for which they have these rights.
     pub fn default_tenant(&self, rights: &[Right]) -> Tenant {
         let listed = self.grants.iter().flat_map(|grant| &grant.tenants);
-        let usable = listed.clone().filter(|name| self.lacks(rights, name).is_none());
-        let usable = BTreeSet::from_iter(usable);
+        let mut usable = BTreeSet::from_iter(listed.clone());
+        for right in rights {
+            let having = self.grants.iter().filter(|grant| grant.rights.contains(right));
+            let allowed =
+                BTreeSet::from_iter(having.flat_map(|grant| &grant.tenants).map(String::as_str));
+            usable.retain(|name| allowed.contains(ANY_TENANT) || allowed.contains(name.as_str()));
+        }
         // So that the refusal names the tenant that was meant.
         let usable = if usable.is_empty() { listed.collect() } else { usable };
         match usable.first() {

@@ -9,7 +9,7 @@ use anyhow::{Context, Result, ensure};
 use axum::http::StatusCode;
 use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD};
 use jsonwebtoken::{Algorithm, Header, Validation, errors::ErrorKind};
-use quick_cache::sync::Cache;
+use quick_cache::{OptionsBuilder, Weighter, sync::Cache};
 use serde::Deserialize;
 use serde_json::Value;
 
@@ -17,7 +17,7 @@ use super::{
     Denial,
     claims::{self, Mapping},
     file::Fingerprint,
-    grants::Identity,
+    grants::{Grant, Identity},
     keys::{Fetched, Key, Keys, Origin},
 };
 
@@ -25,6 +25,10 @@ use super::{
 const LEEWAY_SECS: u64 = 90;
 /// Checking a signature and mapping claims costs more than a small write does.
 const REMEMBERED_TOKENS: usize = 4096;
+/// A token with many groups gives as many grants, each of which may have compiled patterns.
+const REMEMBERED_BYTES: usize = 64 << 20;
+/// A token that takes more than one shard's share is not remembered.
+const SHARDS: usize = 4;
 /// The algorithms with a public key. With a shared secret, whoever can check a token can make one.
 const ALGORITHMS: [Algorithm; 9] = {
     use Algorithm::*;
@@ -53,7 +57,7 @@ pub struct Provider {
     audiences: Vec<String>,
     keys: Arc<Keys>,
     mappings: Vec<Mapping>,
-    verified: Cache<Fingerprint, Verified>,
+    verified: Remembered,
 }
 
 #[derive(Clone)]
@@ -62,6 +66,25 @@ struct Verified {
     expires_secs: u64,
     /// The token is checked again once the provider's keys have changed.
     keys: Weak<[Key]>,
+}
+
+type Remembered = Cache<Fingerprint, Verified, ByMemory>;
+
+#[derive(Clone)]
+struct ByMemory;
+
+impl Weighter<Fingerprint, Verified> for ByMemory {
+    fn weight(&self, _: &Fingerprint, verified: &Verified) -> u64 {
+        let grants: usize = verified.identity.grants.iter().map(Grant::memory_bytes).sum();
+        grants.max(REMEMBERED_BYTES / REMEMBERED_TOKENS) as u64
+    }
+}
+
+fn none_remembered() -> Remembered {
+    let mut options = OptionsBuilder::new();
+    options.shards(SHARDS).estimated_items_capacity(REMEMBERED_TOKENS);
+    let options = options.weight_capacity(REMEMBERED_BYTES as u64).build().expect("all are set");
+    Cache::with_options(options, ByMemory, Default::default(), Default::default())
 }
 
 type Verdict = Result<Verified, Denial>;
@@ -91,7 +114,7 @@ impl Provider {
             Some(provider) => provider.keys.clone(),
             None => Keys::follow(origin)?,
         };
-        Ok(Self { audiences, keys, mappings, verified: Cache::new(REMEMBERED_TOKENS) })
+        Ok(Self { audiences, keys, mappings, verified: none_remembered() })
     }
 
     pub fn issuer(&self) -> &str {
@@ -231,4 +254,24 @@ pub fn identify(
     let verified = verdict?;
     provider.verified.insert(*fingerprint, verified.clone());
     Ok(verified.identity)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::serve::access::Right;
+
+    #[test]
+    fn remembered_tokens_are_bounded_by_their_memory() {
+        let selectors = Some(vec![r#"{team=~"cart-[a-z]+-.+-x"}"#.into()]);
+        let grant = || Grant::new(vec!["prod".into()], vec![Right::Read], selectors.clone());
+        let grants = Vec::from_iter((0..200).map(|_| grant().unwrap()));
+        // A node was measured to hold this much for each such token.
+        let token_bytes = 180 << 10;
+        let identity = Arc::new(Identity { name: String::new(), label: None, grants });
+        let verified = Verified { identity, expires_secs: 0, keys: Weak::<[Key; 0]>::new() };
+        let remembered = none_remembered();
+        (0..1000).for_each(|_| remembered.insert(rand::random(), verified.clone()));
+        assert!((1..REMEMBERED_BYTES * 3 / 2).contains(&(remembered.len() * token_bytes)));
+    }
 }

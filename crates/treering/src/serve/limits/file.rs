@@ -1,6 +1,6 @@
 //! The file's blocks of settings, before the settings are read.
 
-use std::fmt;
+use std::{collections::BTreeMap, fmt};
 
 use serde::{
     Deserialize, Deserializer,
@@ -15,32 +15,7 @@ pub struct File {
     /// For all tenants.
     #[serde(alias = "limits_config")]
     pub limits: Block,
-    pub overrides: Blocks,
-}
-
-/// Each tenant's name and limits. A map would keep only the last of a name, in silence.
-#[derive(Default)]
-pub struct Blocks(pub Vec<(String, Block)>);
-
-impl<'de> Deserialize<'de> for Blocks {
-    fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
-        from.deserialize_map(Self::default())
-    }
-}
-
-impl<'de> Visitor<'de> for Blocks {
-    type Value = Self;
-
-    fn expecting(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
-        out.write_str("a map of tenants")
-    }
-
-    fn visit_map<A: MapAccess<'de>>(mut self, mut map: A) -> Result<Self, A::Error> {
-        while let Some(block) = map.next_entry()? {
-            self.0.push(block);
-        }
-        Ok(self)
-    }
+    pub overrides: BTreeMap<String, Block>,
 }
 
 /// Settings by name. The fields of rules for relabelling keep their text, whatever it looks like.
@@ -68,9 +43,7 @@ impl<'de> Visitor<'de> for Block {
             } else {
                 map.next_value()?
             };
-            if self.0.insert(name.as_str().into(), value).is_some() {
-                return Err(Error::custom(format!("duplicate entry with key {name:?}")));
-            }
+            self.0.insert(name.into(), value);
         }
         Ok(self)
     }

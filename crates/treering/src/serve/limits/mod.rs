@@ -1,6 +1,7 @@
 //! The file of tenants' limits, which lies in the bucket. Its names are those of Mimir, Loki and Tempo.
 
 mod file;
+mod quota;
 
 use std::{
     cmp::Reverse,
@@ -31,7 +32,7 @@ use treering_map::show_duration;
 use treering_metrics::MetricsEngine;
 use treering_node::{Draft, MayHaveSamples, Node};
 
-use self::file::File;
+use self::{file::File, quota::Quota};
 use super::{
     access::{Caller, Denial, Right},
     admin::Failure,
@@ -242,16 +243,18 @@ struct Parsed {
 
 impl Parsed {
     fn new(text: String) -> Result<Self> {
+        treering_rules::check_yaml(&text).map_err(invalid)?;
         let File { limits, overrides } = serde_norway::from_str(&text).map_err(invalid)?;
-        let read = |place: &str, settings| {
-            Limits::read(&limits.0, settings).map_err(|error| invalid(format!("{place}: {error}")))
+        let mut quota = Quota::default();
+        let mut read = |place: &str, settings| {
+            let terms = Limits::read(&limits.0, settings);
+            let terms = terms.map_err(|error| invalid(format!("{place}: {error}")))?;
+            quota.add(&terms).map(|()| terms)
         };
         let defaults = read("limits", Mapping::new())?;
         let mut tenants = BTreeMap::new();
-        for (name, settings) in overrides.0 {
-            if tenants.insert(Tenant::new(&name)?, read(&name, settings.0)?).is_some() {
-                return Err(invalid(format!("overrides: tenant {name} is there twice")));
-            }
+        for (name, settings) in overrides {
+            tenants.insert(Tenant::new(&name)?, read(&name, settings.0)?);
         }
         Ok(Self { text, defaults, tenants })
     }
@@ -370,8 +373,7 @@ async fn show_own(
             *last = (policy.text.clone(), serde_norway::from_str(&policy.text).map_err(invalid)?);
         }
         let File { limits, overrides } = &last.1;
-        let of_tenant = overrides.0.iter().rfind(|entry| entry.0 == tenant.as_str());
-        let all = [limits].into_iter().chain(of_tenant.map(|entry| &entry.1));
+        let all = [limits].into_iter().chain(overrides.get(tenant.as_str()));
         Ok(Json(all.flat_map(|block| block.0.clone()).collect()))
     };
     tokio::task::spawn_blocking(look_up).await.map_err(Error::from)?
