@@ -7,7 +7,7 @@
 **Cause.** Rules knew of failing writes only from their own probe, which meets no limit and needs only one database.
 
 **Fix.** Gateways [tell the queriers](../alerts-and-revisions.md#senders-that-the-cluster-turns-away) of each tenant and signal whose writes get 503, or are left waiting until their sender gives up. The watermark of the rules that read those stands at the first refusal.
-Probes carry one spell that covers all, so a restart of every node ends no alert at once.
+Probes carry one spell that covers all, so a restart of every node ends no alert. The first version took that spell for an outage of the cluster, which ran out although the sender was still being refused.
 
 **Tests.** `late_senders::alerts_go_as_with_all_records_in_time`, three more in that module on refusals, and `rules::no_node_ends_an_alert_while_one_gateway_turns_its_senders_away` on real nodes.
 

@@ -61,7 +61,14 @@ struct Noted {
 
 /// What one node knows of each flow's last spell. Clones share it.
 #[derive(Clone, Default)]
-pub struct Setbacks(Arc<Mutex<BTreeMap<Flow, Noted>>>);
+pub struct Setbacks(Arc<Mutex<Known>>);
+
+#[derive(Default)]
+struct Known {
+    by_flow: BTreeMap<Flow, Noted>,
+    /// A spell of which it is not known whose it is.
+    inherited: Option<Spell>,
+}
 
 impl Setbacks {
     /// This node has turned away a write, which had waited through the `spell`.
@@ -76,16 +83,24 @@ impl Setbacks {
         }
     }
 
+    /// Takes [`Self::of_all_flows`] from before this node started. It holds for every flow, and goes
+    /// on for those that are refused again before it is over.
+    pub fn inherit(&self, spell: Spell) {
+        let Known { by_flow, inherited } = &mut *self.0.lock();
+        *inherited = Some(inherited.map_or(spell, |earlier| earlier.join(spell)));
+        by_flow.values_mut().for_each(|noted| noted.spell = noted.spell.join(spell));
+    }
+
     fn add(&self, flow: Flow, new: Noted) {
-        let mut all = self.0.lock();
-        let noted = all.entry(flow).or_insert(new);
-        noted.spell = noted.spell.join(new.spell);
+        let Known { by_flow, inherited } = &mut *self.0.lock();
+        let noted = by_flow.entry(flow).or_insert(new);
+        noted.spell = inherited.iter().copied().fold(noted.spell.join(new.spell), Spell::join);
         noted.is_witnessed |= new.is_witnessed;
     }
 
     /// Forgets the spells that are over, and gives those of the rest in which this node had a part.
     pub fn witnessed(&self, now_ms: i64) -> Vec<(Flow, Spell)> {
-        let mut all = self.0.lock();
+        let all = &mut self.0.lock().by_flow;
         all.retain(|_, noted| now_ms < noted.spell.end_ms());
         let witnessed = all.iter().filter(|(_, noted)| noted.is_witnessed);
         witnessed.map(|(&flow, noted)| (flow, noted.spell)).collect()
@@ -93,15 +108,16 @@ impl Setbacks {
 
     /// The time from which senders of some flows may still owe records.
     pub fn owed_from_ms(&self, flows: &[Flow], now_ms: i64) -> Option<i64> {
-        let all = self.0.lock();
-        let spells = flows.iter().filter_map(|flow| all.get(flow)).map(|noted| noted.spell);
+        let Known { by_flow, inherited } = &*self.0.lock();
+        let spell_of = |flow| by_flow.get(flow).map(|noted| noted.spell).or(*inherited);
+        let spells = flows.iter().filter_map(spell_of);
         spells.filter(|spell| now_ms < spell.end_ms()).map(|spell| spell.first_ms).min()
     }
 
     /// A spell that covers all that are not over.
     pub fn of_all_flows(&self, now_ms: i64) -> Option<Spell> {
-        let all = self.0.lock();
-        let spells = all.values().map(|noted| noted.spell);
+        let Known { by_flow, inherited } = &*self.0.lock();
+        let spells = by_flow.values().map(|noted| noted.spell).chain(*inherited);
         spells.filter(|spell| now_ms < spell.end_ms()).reduce(Spell::hull)
     }
 }

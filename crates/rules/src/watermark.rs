@@ -41,6 +41,15 @@ pub struct Watermark {
     outages: Vec<Outage>,
 }
 
+#[derive(Serialize, Deserialize)]
+struct Probe {
+    #[serde(flatten)]
+    watermark: Watermark,
+    /// Covers all that its node knew of. No gateway may be left to tell a starting node whose they were.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    setbacks: Option<Spell>,
+}
+
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 struct Outage {
     since_ms: i64,
@@ -60,15 +69,6 @@ impl Watermark {
     /// When writes last worked, if they fail now. A node that has just started does not know.
     pub fn failing_since_ms(&self, now: i64) -> Option<i64> {
         (self.worked_ms > 0 && !self.writes_work(now)).then_some(self.worked_ms)
-    }
-
-    /// As a starting node is to learn it. That has yet to hear whose writes were turned away.
-    fn with_setbacks(mut self, all: Option<Spell>, now: i64) -> Self {
-        let outage =
-            |spell: Spell| Outage { since_ms: spell.first_ms, wait_ms: spell.end_ms() - now };
-        self.outages.extend(all.map(outage));
-        self.outages.sort_by_key(|outage| outage.since_ms);
-        self
     }
 
     fn note_success(&mut self, now: i64) {
@@ -150,13 +150,15 @@ async fn probe(ruler: &Arc<Ruler>) -> Result<()> {
     };
     let mut known = ruler.watermark.lock().clone();
     let now = ruler.now_millis();
-    let told = known.clone().with_setbacks(ruler.config.setbacks.of_all_flows(now), now);
+    let told =
+        Probe { watermark: known.clone(), setbacks: ruler.config.setbacks.of_all_flows(now) };
     let written = stream().write(ruler, ruler.config.host.time(), &to_json(&told)).await;
     let now = ruler.now_millis();
     if let Err(error) = written {
         if known.worked_ms == 0 {
             // It has started in an outage. If that is only its own, writes still fail for it.
-            let mut known = newest(known, others(ruler, now).await?, first_rule_ms.min(now));
+            let mut known =
+                newest(known, learn_from_probes(ruler, now).await?, first_rule_ms.min(now));
             known.worked_ms = known.worked_ms.min(now - SHORTEST_OUTAGE_MS);
             *ruler.watermark.lock() = known;
         }
@@ -164,7 +166,7 @@ async fn probe(ruler: &Arc<Ruler>) -> Result<()> {
     }
     if !known.writes_work(now) {
         // If they cannot be read, the gap counts as everyone's.
-        let others = others(ruler, now).await.unwrap_or_default();
+        let others = learn_from_probes(ruler, now).await.unwrap_or_default();
         known = newest(known, others, first_rule_ms.min(now));
     }
     known.note_success(now);
@@ -172,12 +174,16 @@ async fn probe(ruler: &Arc<Ruler>) -> Result<()> {
     Ok(())
 }
 
-/// What the last probes of all nodes hold.
-async fn others(ruler: &Arc<Ruler>, now: i64) -> Result<Vec<Watermark>> {
+/// The watermarks in the last probes of all nodes. It inherits their setbacks.
+async fn learn_from_probes(ruler: &Arc<Ruler>, now: i64) -> Result<Vec<Watermark>> {
     let read = move |ruler: Arc<Ruler>, query| async move {
         stream().latest(&*ruler.config.backend, &query, now - OUTAGE_TOLERANCE_MS).await
     };
-    ruler.query(&Tenant::default(), read).await
+    let probes: Vec<Probe> = ruler.query(&Tenant::default(), read).await?;
+    for spell in probes.iter().filter_map(|probe| probe.setbacks) {
+        ruler.config.setbacks.inherit(spell);
+    }
+    Ok(probes.into_iter().map(|probe| probe.watermark).collect())
 }
 
 fn newest(mut known: Watermark, others: Vec<Watermark>, first_rule_ms: i64) -> Watermark {

@@ -161,10 +161,12 @@ pub enum Depth {
 #[derive(Default)]
 pub struct Watch {
     signals: BTreeMap<Source, Watched>,
-    /// A database that is not here counts as changed wherever it has ever been written.
+    /// A database that is not in these counts as changed wherever it has ever been written.
     pub seen_recent: Seen,
-    /// One that is not here counts as unchanged, or each new rule would have to go through a whole day.
     pub seen_distant: Seen,
+    /// Whether keys have been added since the last distant look. The next one then takes their
+    /// databases as it finds them, or each new rule would have its group go through a whole day.
+    has_new_keys: bool,
     pub removals: Arc<Removals>,
     /// The ids by which deletions name the group's rules.
     pub readers: BTreeSet<u32>,
@@ -181,6 +183,7 @@ impl Watch {
         watched.reach.widen(reach);
         if watched.keys.intersect(&keys) != keys {
             watched.keys = watched.keys.union(&keys);
+            self.has_new_keys = true;
             self.due_ms = 0;
             self.distant_due_ms = 0;
         }
@@ -221,11 +224,12 @@ impl Watch {
             &self.readers,
             [times.start, ruler.now_millis()],
         ));
+        let (seen, takes_new_as_found) = match depth {
+            Depth::Recent => (&mut self.seen_recent, false),
+            Depth::Distant => (&mut self.seen_distant, std::mem::take(&mut self.has_new_keys)),
+        };
+        let unknown = (!takes_new_as_found).then(Revision::default);
         for (source @ &(_, signal), survey) in self.signals.keys().zip(surveys) {
-            let (seen, unknown) = match depth {
-                Depth::Recent => (&mut self.seen_recent, Some(Revision::default())),
-                Depth::Distant => (&mut self.seen_distant, None),
-            };
             let seen = seen.entry(hash(source)).or_default();
             for (id, changes) in &survey.databases {
                 let last = seen.entry(id.epoch).or_default().insert(id.range, changes.revision());

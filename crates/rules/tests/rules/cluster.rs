@@ -69,6 +69,8 @@ pub struct Faults {
     pub little_memory: AtomicBool,
     /// Unless it is 0, nodes' time stands here until a clock that is 90 s slow passes it.
     pub map_time_ms: AtomicI64,
+    /// Surveys leave the databases out, as they do those of an archived epoch.
+    pub archived: AtomicBool,
     /// The floor of the retention, as rules learn of it.
     pub floor_ms: AtomicI64,
     /// The next write of samples takes so many seconds, as if its node had paused just before.
@@ -129,7 +131,9 @@ impl Host for World {
 
     async fn changes(&self, query: &Query, scope: &Scope) -> Result<Survey> {
         let floor = treering_core::Timestamp::from_millis(self.faults.floor_ms.load(Relaxed));
-        Ok(Survey { floor, ..self.local(scope.signal).changes(query, scope).await?.unwrap() })
+        let mut survey = self.local(scope.signal).changes(query, scope).await?.unwrap();
+        survey.databases.retain(|_| !self.faults.archived.load(Relaxed));
+        Ok(Survey { floor, ..survey })
     }
 
     async fn policy(&self) -> Result<Arc<Policy>> {

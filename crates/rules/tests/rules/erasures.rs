@@ -502,3 +502,18 @@ async fn samples_that_a_backup_lacks_are_recorded_again_and_those_that_it_has_st
     assert_eq!(cluster.samples("copy{pod='b'}").await, of_a);
     assert_eq!(cluster.samples("of_b").await, of_a);
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic = "the rule is frozen"]
+async fn known_issue_a_window_past_the_retention_is_revised_while_only_other_series_expire() {
+    let cluster = Cluster::start(1).await;
+    cluster.write(&[("__name__", "other")], &[(START_MS - 4_000_000, 1.0)]).await;
+    cluster.faults.floor_ms.store(START_MS - 3_600_000, Relaxed);
+    send(&cluster, "a", -1).await;
+    let rules = json!([record("total", "sum(sum_over_time(raw[2h]))")]);
+    cluster.store("ns", &group("g", "2s", rules).to_string()).await;
+    cluster.wait(30).await;
+    send(&cluster, "b", -1).await;
+    cluster.wait(60).await;
+    assert_eq!(cluster.samples("total").await[0].1, 2.0, "the rule is frozen");
+}

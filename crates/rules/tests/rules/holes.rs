@@ -114,3 +114,16 @@ async fn a_stop_that_outlasts_the_backfill_is_filled_as_far_as_that_goes_and_nam
     let error = error_of(&cluster, "clock").await;
     assert!(error.contains("from 2027-01-15T08:0") && error.contains("too old"), "{error}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_record_that_takes_its_epoch_out_of_the_archive_revises_distant_times() {
+    let cluster = Cluster::start(1).await;
+    cluster.faults.archived.store(true, Relaxed);
+    let rules = group("g", "1m", json!([record("count", "count_over_time(raw[1m])")]));
+    cluster.store("ns", &rules.to_string()).await;
+    cluster.wait(5000).await;
+    cluster.write(&[("__name__", "raw")], &[(START_MS + 100_000, 1.0)]).await;
+    cluster.faults.archived.store(false, Relaxed);
+    cluster.wait(400).await;
+    assert_eq!(cluster.samples_within("count", "1d").await.len(), 1);
+}

@@ -240,8 +240,9 @@ async fn refusals_hold_an_alert_across_a_restart_of_all_nodes() {
     cluster.forget_refusals();
     cluster.restart("a", 0).await;
     cluster.wait(40).await;
+    turn_away_until(&cluster, Signal::Metrics, 300).await;
     assert_eq!(cluster.alertmanager.ended(), NONE);
-    cluster.wait(60).await;
+    cluster.wait(90).await;
     assert_eq!(cluster.alertmanager.ended().len(), 2);
 }
 
@@ -255,4 +256,43 @@ async fn a_node_that_starts_while_writes_fail_works_out_what_its_alerts_read() {
     cluster.restart("a", 0).await;
     cluster.wait_until(115).await;
     assert!(cluster.alertmanager.is_firing("Recorded"));
+}
+
+/// Failures are recorded by a slower group than requests are, and so revised later.
+async fn a_late_request_resolves_no_ratio(idle_rules: usize) {
+    let cluster = Cluster::start(1).await;
+    let send = async |pod, requests: f64| {
+        let series = |(name, value)| {
+            (Labels::from_pairs([("__name__", name), ("pod", pod)]), vec![(START_MS, value)])
+        };
+        cluster
+            .write_at_once([("requests", requests), ("failures", requests / 2.0)].map(series))
+            .await;
+    };
+    send("small", 2.0).await;
+    let idle = (0..idle_rules).map(|n| record("job:requests", &format!("idle{n}")));
+    let rules = [
+        record("job:requests", "sum(requests)"),
+        alert("Burning", "job:failures / job:requests > 0.4"),
+    ];
+    let slow = Vec::from_iter(idle.chain([record("job:failures", "sum(failures)")]));
+    cluster
+        .store("ns", &file([group("fast", "2s", json!(rules)), group("slow", "1m", slow.into())]))
+        .await;
+    cluster.wait(130).await;
+    assert!(cluster.alertmanager.is_firing("Burning"));
+    send("large", 2000.0).await;
+    cluster.wait(90).await;
+    assert_eq!(cluster.alertmanager.ended(), NONE, "half a revision resolved it");
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_alert_on_two_groups_outlasts_the_time_between_their_revisions() {
+    a_late_request_resolves_no_ratio(90).await;
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic = "half a revision resolved it"]
+async fn known_issue_so_does_one_that_reads_over_100_rules() {
+    a_late_request_resolves_no_ratio(100).await;
 }
