@@ -2,7 +2,9 @@
 //!
 //! Only a function that takes a fall for a restart asks this. No name or shape makes a series a counter.
 
-use std::collections::HashMap;
+use std::{cmp::Ordering, collections::HashMap};
+
+use itertools::Itertools;
 
 use super::{
     choose::{LOOKAHEAD_MS, Pick, Timelines},
@@ -23,6 +25,8 @@ type Times = (i64, i64);
 /// Each replica's readings of one counter. A histogram is read as its count.
 pub struct Counter {
     readings: Vec<Vec<Reading>>,
+    /// The dates at which all readings together do not rise or stay.
+    falls: Vec<i64>,
     /// No verdict rests on readings outside these times.
     pub sight: Times,
     /// What [`skew::ahead_ms`] gave, by the replicas and the times that it looked at.
@@ -52,8 +56,20 @@ impl Counter {
             Value::Float(count) => Reading { time, count },
             Value::Histogram(histogram) => Reading { time, count: histogram.count },
         };
-        let readings = replicas.iter().map(|samples| samples.iter().map(reading).collect());
-        Self { readings: readings.collect(), sight: (i64::MIN, i64::MAX), skews: HashMap::new() }
+        let readings: Vec<Vec<_>> =
+            replicas.iter().map(|samples| samples.iter().map(reading).collect()).collect();
+        let all = readings.iter().kmerge_by(|a, b| a.time < b.time);
+        let is_fall = |(before, now): &(&Reading, &Reading)| {
+            before.count.partial_cmp(&now.count).is_none_or(Ordering::is_gt)
+        };
+        let falls = all.tuple_windows().filter(is_fall).map(|(_, now)| now.time).collect();
+        Self { readings, falls, sight: (i64::MIN, i64::MAX), skews: HashMap::new() }
+    }
+
+    /// Whether the dates show no fall in some times. That is the usual case, and nothing is then proven or denied.
+    pub fn is_in_order(&self, (start, end): Times) -> bool {
+        let next = self.falls.get(self.falls.partition_point(|&time| time <= start));
+        next.is_none_or(|&time| time > end)
     }
 
     fn evidence(&self, near_ms: i64, before_ms: i64) -> Times {
@@ -111,12 +127,15 @@ impl Counter {
     /// It was if a proven skew says so. And a scrape may read the target up to an interval after its
     /// date, so within that time a fall that the replicas deny is no restart.
     pub fn is_older(&mut self, timelines: &Timelines<'_>, late: Pick, early: Pick) -> bool {
+        let (start, end) = self.evidence(early.1, FAR_EVIDENCE_MS);
+        if self.is_in_order((start, end)) {
+            return false;
+        }
         let ahead_ms = self.ahead_ms([late.0, early.0], early.1).unwrap_or(0);
         let later_ms = late.1 - ahead_ms - early.1;
         if later_ms <= 0 {
             return true;
         }
-        let (start, end) = self.evidence(early.1, FAR_EVIDENCE_MS);
         let early_count = self.from(early)[0].count;
         let since = between(self.from(late), (start, end));
         since.first().is_some_and(|reading| reading.count < early_count)

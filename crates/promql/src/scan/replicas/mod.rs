@@ -376,6 +376,9 @@ impl<'a> Pair<'a> {
         runs: &mut Vec<Run>,
     ) -> Vec<i64> {
         counter.sight = (start - MAX_SKEW_MS, end + MAX_SKEW_MS);
+        if counter.is_in_order(counter.sight) {
+            return vec![0; self.samples.len()];
+        }
         let last = runs[runs.len() - 1].replica;
         let mut proven = vec![None; self.samples.len()];
         for [before, after] in runs.array_windows().rev() {
