@@ -112,3 +112,5 @@ What the mends hide of a crash loop's growth was not measured again. The tests t
 `a_range_function_under_a_subquery_counts_each_restart_of_a_crash_loop_once` fails without the bound, and the tests of seeds 558 and 3265 were expected failures.
 
 The cost was not timed. A switch in a crash loop tries up to 81 skews, once for all steps.
+
+**Since 0.7.0** [dates are believed unless a skew is proven](ha-right-clocks.md), and the rules above are gone.

@@ -52,3 +52,5 @@ With `PAIRS=1500`, one seed misses that test's lower bound on `increase`, 1,585 
 
 A pair's `rate` reads 200 s more on each side, and its instant selector 5 minutes ahead where it read one. So cached results and recorded samples of pairs are checked again for that long. A subquery of a plain selector under `rate` reads
 10 minutes further back and uses no summaries, for any series. None of this was timed. A task has one more byte, which 0.5.0 ignores.
+
+**Since 0.7.0** [dates are believed unless a skew is proven](ha-right-clocks.md), and the rules above are gone.

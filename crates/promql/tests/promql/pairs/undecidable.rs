@@ -29,6 +29,14 @@ fn count(time: i64) -> Option<f64> {
     Some(FIRST_COUNT + time as f64)
 }
 
+/// A server that was sent just what a pair lists for a window.
+async fn server_of_listing(pair: &Local, window: &Range<i64>) -> Local {
+    let listed = over(pair, "hits_total$", window).await;
+    let samples = listed.into_iter().map(|(date, value)| (date, Sample::Float(value))).collect();
+    let data = vec![(Labels::from_pairs([("__name__", "hits_total")]), samples)];
+    store(&data, Layout::Head).await
+}
+
 async fn store_both(skewed: Data, right: Data) -> Local {
     assert_eq!(format!("{skewed:?}"), format!("{right:?}"));
     store(&right, Layout::Head).await
@@ -71,11 +79,8 @@ async fn a_skew_that_a_slow_scrape_explains_dates_nothing_anew() {
     let skewed = sent(pair(-14_000), |_, time| count(time));
     let right = sent(pair(0), |replica, time| count(time + 14_000 * replica as i64));
     let local = store_both(skewed, right).await;
-    let listed = over(&local, "hits_total$", &(0..END_MS)).await;
-    let samples = listed.into_iter().map(|(date, value)| (date, Sample::Float(value))).collect();
-    let data = vec![(Labels::from_pairs([("__name__", "hits_total")]), samples)];
     let text = "increase(hits_total$)";
-    let expected = number(&store(&data, Layout::Head).await, text, &(0..END_MS)).await;
+    let expected = number(&server_of_listing(&local, &(0..END_MS)).await, text, &(0..END_MS)).await;
     assert_eq!(number(&local, text, &(0..END_MS)).await, expected);
 }
 
@@ -101,4 +106,17 @@ async fn a_marker_that_no_replica_has_answered_yet_ends_the_series() {
     let failed = sent(pair(), |replica, time| (time < 10 * MINUTE || replica == 1).then_some(1.0));
     let local = store_both(gone, failed).await;
     assert_eq!(ask(&local, "hits_total", Timing::instant(now_ms)).await, []);
+}
+
+/// The one history with right clocks that passes for a skew. Its target restarts once in every scrape interval,
+/// so that each replica meets it a little older each time, and no scrape fails.
+#[tokio::test]
+#[should_panic(expected = "it is taken for a skew")]
+async fn known_issue_a_target_that_restarts_in_step_with_its_scrapes_is_read_by_its_dates() {
+    let pair = [replica(0, 0, 0..10 * MINUTE), replica(500, 0, 2 * MINUTE..END_MS)];
+    let local = store(&sent(pair, |_, time| Some((time % 14_900) as f64)), Layout::Head).await;
+    let window = 0..15 * MINUTE;
+    let text = "increase(hits_total$)";
+    let expected = number(&server_of_listing(&local, &window).await, text, &window).await;
+    assert_eq!(number(&local, text, &window).await, expected, "it is taken for a skew");
 }
