@@ -22,3 +22,12 @@ Ignoring such folders everywhere would weaken that check for buckets of releases
 - The guard first demanded that no object at all appears late. A round's backup map can, after the coordinator has replaced it. Only the last one is ever used, and the next renewal deletes the rest.
 
 **Cost,** counted from the code: one GET for each new file, one PUT and one deletion for each new database, and one more GET for each object that changes. A round reads the target's map a few more times. The first node lists the folders of databases once more.
+
+With 96 databases and 192 small files, on a local store that answers in 20 ms, three runs each in turn:
+
+| Run | 0.6.0, release build | Now, dev build |
+| --- | --- | --- |
+| The first | 2.95 to 2.96 s | 5.00 to 5.04 s |
+| A later one, with nothing new | 1.58 to 1.62 s | 1.79 to 1.80 s |
+
+Large files were not tried. Each adds the same one request.

@@ -8,6 +8,6 @@
 
 **Fix.** A run copies the volumes that its source names, and deletes those that it no longer does.
 
-**Test.** `sim::archive::a_backup_has_the_volumes_with_which_its_source_can_be_repaired`.
+**Test.** `sim::archive::a_backup_has_the_volumes_with_which_its_source_can_be_repaired` fails without the fix.
 
 **Cost.** One more GET for each volume in a run.

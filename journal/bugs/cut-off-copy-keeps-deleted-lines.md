@@ -10,6 +10,6 @@
 
 **Rejected.** Listing every file at the start takes hundreds of requests, and misses one that lands later. The leap of a backup map would pass the copy's own backup map, whose restore could then grant a token twice.
 
-**Test.** `sim::stopped_rounds::nodes_on_a_copy_sweep_the_file_of_a_later_owner_that_a_stopped_round_left`.
+**Test.** `sim::stopped_rounds::nodes_on_a_copy_sweep_the_file_of_a_later_owner_that_a_stopped_round_left` fails without the fix.
 
 **Cost.** None.

@@ -10,6 +10,6 @@
 
 **Rejected.** Running again until the policy holds still would fail the backups of a cluster with many deletions.
 
-**Test.** `sim::stopped_rounds::a_round_has_the_policy_of_its_end_and_the_purges_of_its_start`.
+**Test.** `sim::stopped_rounds::a_round_has_the_policy_of_its_end_and_the_purges_of_its_start` fails without the fix.
 
 **Cost.** If a deletion came during the last run, a cluster that starts on the copy looks at every database once.
