@@ -438,6 +438,15 @@ async fn samples_outlast_the_input_that_a_subquery_read_at_its_steps() {
     }
 }
 
+async fn record_two_hours_with_a_late_sender(cluster: &Cluster) {
+    send(cluster, "a", -1).await;
+    let rules = json!([record("total", "sum(sum_over_time(raw[2h]))")]);
+    cluster.store("ns", &group("g", "2s", rules).to_string()).await;
+    cluster.wait(30).await;
+    send(cluster, "b", -1).await;
+    cluster.wait(60).await;
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_window_that_reaches_past_the_retention_is_revised_while_nothing_has_expired() {
     for is_of_tenant in [false, true] {
@@ -450,12 +459,7 @@ async fn a_window_that_reaches_past_the_retention_is_revised_while_nothing_has_e
         } else {
             cluster.faults.floor_ms.store(START_MS - period.as_millis() as i64, Relaxed);
         }
-        send(&cluster, "a", -1).await;
-        let rules = json!([record("total", "sum(sum_over_time(raw[2h]))")]);
-        cluster.store("ns", &group("g", "2s", rules).to_string()).await;
-        cluster.wait(30).await;
-        send(&cluster, "b", -1).await;
-        cluster.wait(60).await;
+        record_two_hours_with_a_late_sender(&cluster).await;
         let total = cluster.samples("total").await;
         assert!(total.len() > 40 && total.iter().all(|sample| sample.1 == 2.0), "{total:?}");
     }
@@ -509,11 +513,6 @@ async fn known_issue_a_window_past_the_retention_is_revised_while_only_other_ser
     let cluster = Cluster::start(1).await;
     cluster.write(&[("__name__", "other")], &[(START_MS - 4_000_000, 1.0)]).await;
     cluster.faults.floor_ms.store(START_MS - 3_600_000, Relaxed);
-    send(&cluster, "a", -1).await;
-    let rules = json!([record("total", "sum(sum_over_time(raw[2h]))")]);
-    cluster.store("ns", &group("g", "2s", rules).to_string()).await;
-    cluster.wait(30).await;
-    send(&cluster, "b", -1).await;
-    cluster.wait(60).await;
+    record_two_hours_with_a_late_sender(&cluster).await;
     assert_eq!(cluster.samples("total").await[0].1, 2.0, "the rule is frozen");
 }
