@@ -8,8 +8,9 @@ use treering_files::Files;
 
 use super::holds_samples;
 use crate::{
+    STALE_NAN,
     codec::Value,
-    histogram::Flat,
+    histogram::{Flat, Histogram},
     id::Id,
     samples::{Millis, Run},
     segment::{Merge, Segment, index::Block, last_times::is_spare},
@@ -27,9 +28,8 @@ const RUNS_PER_TASK: usize = 16 << 10;
 
 type Last = (Id, i64, Option<f64>);
 
-/// A time, and the newest time of each series that has a sample after it, with its value if that is a float.
-/// A series may be listed
-/// several times, with some of its other times.
+/// A time, and the newest time of each series that has a sample after it, with its value if that is a float
+/// or a stale marker. A series may be listed several times, with some of its other times.
 pub async fn newest(files: &Files, list: &[FileMeta]) -> Result<(i64, Vec<Last>)> {
     let mut newest: Vec<_> =
         list.iter().filter(|file| holds_samples(file) && !is_spare(file)).collect();
@@ -49,9 +49,14 @@ pub async fn newest(files: &Files, list: &[FileMeta]) -> Result<(i64, Vec<Last>)
 
     let (floats, histograms) = futures::try_join!(
         last_times::<f64>(&floats, after(unread_ms), |&value| Some(value)),
-        last_times::<Flat>(&histograms, after(unread_ms), |_| None),
+        last_times::<Flat>(&histograms, after(unread_ms), marker_of),
     )?;
     Ok((unread_ms, [floats, histograms].concat()))
+}
+
+/// Stale markers are equal whatever their form.
+fn marker_of(histogram: &Flat) -> Option<f64> {
+    Histogram::is_flat_stale(histogram).then_some(STALE_NAN)
 }
 
 fn after(time_ms: i64) -> Millis {

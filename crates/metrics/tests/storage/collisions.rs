@@ -171,11 +171,15 @@ async fn a_series_whose_dropped_label_changes_in_a_scrape_misses_no_sample() {
 #[tokio::test]
 async fn a_stale_histogram_makes_room_for_another_source() {
     for (sum, refused) in [(0.0, 1), (STALE_NAN, 0)] {
-        let local = local().await;
-        let mut batch = batch_of(&[(of_user(1), START - MINUTE, STALE_NAN)]);
-        batch.histogram(START, &Histogram { sum, ..Histogram::default() });
-        local.write(Arc::new(batch)).await.unwrap();
-        assert_eq!(send(&local, &[(of_user(2), START + 1, 1.0)]).await.len(), refused);
+        for stage in [Stage::InMemory, Stage::Flushed, Stage::Replayed, Stage::Reopened] {
+            let local = local().await;
+            let mut batch = batch_of(&[(of_user(1), START - MINUTE, STALE_NAN)]);
+            batch.histogram(START, &Histogram { sum, ..Histogram::default() });
+            local.write(Arc::new(batch)).await.unwrap();
+            stage.reach(&local).await;
+            let found = send(&local, &[(of_user(2), START + 1, 1.0)]).await;
+            assert_eq!(found.len(), refused, "{sum} {stage:?}");
+        }
     }
 }
 

@@ -167,3 +167,22 @@ async fn known_issue_a_large_steady_job_may_grow_beside_a_runaway_metric() {
     let refused = send_rows(&database, (1200..1203).map(row).collect()).await;
     assert_eq!(refused, Some(0), "a steady job is taken for a runaway");
 }
+
+/// An opening reads only the newest files, and dates every other series at the end of those that it has not read.
+#[tokio::test]
+#[should_panic = "ended series count again"]
+async fn known_issue_series_that_ended_over_an_hour_ago_do_not_count_after_an_opening() {
+    let database = Stepped::new().await;
+    send(&database, 0..10).await;
+    let later_ms = 70 * 60_000;
+    for second in 1..=20 {
+        send_at(&database, 100..101, later_ms + second * 1000).await;
+        flush(&database, second).await;
+    }
+    let writer = writer();
+    let database = limited(&writer, database).await;
+    assert_eq!(send_at(&database, 100..101, later_ms + 21_000).await, Some(0));
+    let report = writer.limit().uses(Timestamp::from_millis(later_ms + 21_000));
+    let used: usize = report.uses.values().map(|usage| usage.used).sum();
+    assert_eq!(used, 1, "ended series count again");
+}
