@@ -10,7 +10,7 @@ millisecond, each alone in two requests.
 - A line at a whole second that is its stream's only one is now known by its request, so any difference between the two requests keeps
   both. A copy that comes beside finer times of its stream is still its repeat.
 - That alone doubled a fine clock's lines: an outside checker puts lines on the cutovers' whole seconds and resends them in new company, and
-  it reported 98 doubles in its answers within five minutes. So a gateway remembers the streams that it has seen with finer times (`logs/fine_clocks.rs`), and
+  it reported 98 doubles in its answers within five minutes. So a gateway remembers the streams that it has seen with finer times ([now its writer does](lone-line-doubles-through-a-new-gateway.md)), and
   their lone lines are known by content. Memory had been rejected because it differs between a request and its resend. With aliases that does no harm:
   either origin is a repeat of the other. The same seed then reported none.
 - A storm with a clock of milliseconds lost lines at every batch's edge. Where a request has one text twice in a millisecond and again in

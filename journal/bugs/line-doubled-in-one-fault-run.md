@@ -17,4 +17,6 @@ Such a line [counts again](rebatched-whole-seconds-double.md) if it is its strea
 **Fix.** That checker, which is not in this repository, now gives such lines a position. The project's own needed no change. `treering-faults` allows for the case in `check/whole_seconds.rs`, and the scripts
 in `experiments/outside-check` resend whole seconds only unchanged.
 
-**Test.** `a_lone_line_on_a_whole_second_counts_again_in_other_company_until_its_clock_is_known` has the documented counts.
+**Test.** `a_lone_line_on_a_whole_second_counts_again_in_other_company_unless_its_stream_has_finer_times` has the documented counts.
+
+**Since then** it has been [fixed for streams that have finer times](lone-line-doubles-through-a-new-gateway.md).

@@ -11,7 +11,7 @@ Its origins also had as aliases only those of 0.3.0 and earlier, so a lone line 
 without them is its alias ([origins](../../docs/internals/format/history.md#log-lines)).
 
 **Tests.** `an_unchanged_resend_counts_once_across_an_upgrade_in_either_order` and
-`a_line_with_gaps_counts_once_across_the_upgrade_whichever_gateway_knows_its_clock` failed before.
+`a_line_with_gaps_counts_once_across_the_upgrade_whichever_request_shows_its_clock` failed before.
 
 **What is left (open).**
 

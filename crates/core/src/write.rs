@@ -144,6 +144,11 @@ pub trait Sink: Send + Sync + 'static {
         Timestamp::MIN
     }
 
+    /// The time from which records take the identity of cluster version 6.
+    fn version_6_from(&self) -> Timestamp {
+        Timestamp::MIN
+    }
+
     /// All records that came from a backup are dated before this.
     fn restored_below(&self) -> Timestamp {
         Timestamp::MIN

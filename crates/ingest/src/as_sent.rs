@@ -55,7 +55,8 @@ pub fn metadata(stream: &Labels, line: &str, shown: &Labels) -> Labels {
     let given = given.map(String::as_str);
     // The line may be dated before an upgrade of the target, where older rules apply.
     let earlier = level::format_2::of_labels(&stream);
-    if level::detect(level::of_labels(&stream), &others, line) == given
+    let is_given = |rules| level::detect(rules, level::of_labels(&stream), &others, line) == given;
+    if [&level::RULES, &level::VERSION_5].into_iter().all(is_given)
         && level::version_4::detect(earlier, &others, line) == given
     {
         level::format_2::add(&mut others, earlier, line);

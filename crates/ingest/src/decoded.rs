@@ -6,7 +6,6 @@ use treering_core::{
     Batch, Error, KeyScheme, Labels, LabelsRef, Reason, Refusals, Result, Selectors, Tenant,
     Timestamp, relabel::Relabelling,
 };
-use treering_logs::FineClocks;
 use treering_metrics::hides_team;
 
 use crate::{
@@ -41,6 +40,8 @@ pub(crate) struct Context<'a> {
     pub finer_identity_from: Timestamp,
     /// See [`treering_core::Sink::version_5_from`].
     pub version_5_from: Timestamp,
+    /// See [`treering_core::Sink::version_6_from`].
+    pub version_6_from: Timestamp,
     /// The hash of the request's `Idempotency-Key`.
     pub request_key: Option<u64>,
     /// See [`treering_core::TenantLimits::reject_unidentified_lines`].
@@ -48,7 +49,6 @@ pub(crate) struct Context<'a> {
     pub seen_metadata: &'a SeenMetadata,
     /// See [`treering_core::Overrides::last_removal`].
     pub last_removal: u64,
-    pub fine_clocks: &'a FineClocks,
     pub relabel: &'a Relabelling,
     /// See [`treering_core::WritePolicy::map_time`].
     pub map_time: Timestamp,

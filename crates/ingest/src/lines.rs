@@ -58,7 +58,7 @@ pub(crate) fn decode<'a>(
         let mut lines = Lines::new(context, body_bytes, identity, is_first);
         read(&mut lines)?;
         let Lines { batch, refusals, expanded_bytes, has_other_side, .. } = lines;
-        let batch = batch.finish_request(identity, context.fine_clocks);
+        let batch = batch.finish_request(identity, context.version_6_from);
         Result::<_>::Ok((batch, refusals, expanded_bytes, has_other_side))
     };
     let (mut batch, mut refusals, mut expanded_bytes, goes_on) = reading(identities[0], true)?;
@@ -263,7 +263,9 @@ impl<'a> Lines<'a> {
                         line,
                     )
                 } else {
-                    level::detect(stream.level.current.as_deref(), metadata, line)
+                    let is_version_6 = time >= self.context.version_6_from;
+                    let rules = if is_version_6 { &level::RULES } else { &level::VERSION_5 };
+                    level::detect(rules, stream.level.current.as_deref(), metadata, line)
                 };
                 let forms = u64::from(kind) << 17 | u64::from(metadata.has_clash()) << 16;
                 let finer = (time >= self.context.finer_identity_from)

@@ -24,7 +24,6 @@ use treering_core::{
     setbacks::{Setbacks, Spell, flow},
 };
 use treering_engine::Databases;
-use treering_logs::FineClocks;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{
@@ -113,7 +112,6 @@ pub struct Ingest {
     admission: Arc<Admission>,
     seen_metadata: SeenMetadata,
     spellings: Spellings,
-    fine_clocks: FineClocks,
     /// By signal, since looking them up would show in the cost of a small request.
     meters: [(Counter, Histogram); 3],
 }
@@ -163,16 +161,7 @@ impl Ingest {
             (records, histogram!("treering_write_duration_seconds", "signal" => signal))
         });
         let spellings = Spellings::new(config.store.clone());
-        let fine_clocks = FineClocks::default();
-        let ingest = Arc::new(Self {
-            sink,
-            config,
-            admission,
-            seen_metadata,
-            spellings,
-            fine_clocks,
-            meters,
-        });
+        let ingest = Arc::new(Self { sink, config, admission, seen_metadata, spellings, meters });
         http::routes().merge(grpc::routes()).with_state(ingest)
     }
 
@@ -454,6 +443,7 @@ impl Ingest {
             is_relabelled,
             key_scheme: self.sink.key_scheme(),
             version_5_from: self.sink.version_5_from(),
+            version_6_from: self.sink.version_6_from(),
             tenant: claims.as_ref().unwrap_or(&tenant),
             memory: Memory::new(&take_memory),
             now: (self.config.now)(),
@@ -464,7 +454,6 @@ impl Ingest {
                 && !has_run,
             seen_metadata: &self.seen_metadata,
             last_removal: self.config.overrides.last_removal(&tenant),
-            fine_clocks: &self.fine_clocks,
             otlp_suffixes: self.config.otlp_suffixes,
             otlp_promoted: &self.config.otlp_promoted,
             has_single_senders: *has_single_senders,

@@ -9,7 +9,6 @@ use treering_core::{Batch, Key, KeyScheme, LabelsRef, Signal, Tenant, Timestamp}
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::{
-    FineClocks,
     entry::{END, field_of, has_position, identity_of, put_derived_text, put_text},
     ordinal::{self, COUNT_BITS},
     origin,
@@ -176,14 +175,15 @@ impl LogBatchBuilder {
     }
 
     /// Ends a request of log lines, whose clocks may have only whole seconds.
-    pub fn finish_request(mut self, identity: Identity, fine_clocks: &FineClocks) -> LogBatch {
+    /// See [`treering_core::Sink::version_6_from`].
+    pub fn finish_request(mut self, identity: Identity, version_6_from: Timestamp) -> LogBatch {
         let LogBatch { rows, texts, streams, .. } = &mut self.batch;
         let pushed_order = (!self.left_out.is_empty())
             .then(|| (0..rows.len()).sorted_by_key(|&at| rows[at].stream));
         rows.sort_by_key(|row| row.stream);
         let stream_hash = |stream| streams[stream as usize].0.0;
         let key = if let Identity::Current { key } = identity { key } else { None };
-        origin::set_origins(rows, texts, (key, self.has_positions, fine_clocks), stream_hash);
+        origin::set_origins(rows, texts, (key, self.has_positions, version_6_from), stream_hash);
         if let Identity::Format2 { key } = identity {
             origin::set_exact_origins(rows, texts, key, stream_hash);
         }

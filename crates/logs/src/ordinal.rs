@@ -276,6 +276,15 @@ fn split(ordinal: u64) -> (Origin, u32) {
     (Origin(ordinal >> COUNT_BITS), (ordinal % (1 << COUNT_BITS)) as u32)
 }
 
+/// The ordinal that a line has with a fine clock, if its request left its clock open.
+pub(crate) fn with_fine_clock(ordinal: u64) -> Option<u64> {
+    let (origin, count) = split(ordinal);
+    let is_open = origin.is_placed()
+        && !origin.is_placed_with_gaps()
+        && origin.place() == Place::Unsure as u64;
+    is_open.then(|| Origin::BY_CHANCE.first_ordinal() | u64::from(count))
+}
+
 /// Whether two copies of a line came with one `Idempotency-Key`, and so are no twins.
 pub(crate) fn share_key(first: u64, second: u64) -> bool {
     let origin = split(first).0;

@@ -7,6 +7,9 @@
 //! they are common, and no request shows which instants it shares with others: a slow line, a sorted
 //! batch or a second sender can reach into any. So those lines are known by their request, which
 //! only an unchanged resend shares.
+//!
+//! A request's bytes alone decide all this, and each stream's clock is judged by its own lines. One line
+//! shows no clock, so its writer [settles that](crate::lone_line) by the stored ones.
 
 use std::collections::BTreeMap;
 
@@ -16,7 +19,6 @@ use treering_core::Timestamp;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::{
-    FineClocks,
     batch::Row,
     entry::{has_position, identity_of, is_known_by_position, metadata_of},
     ordinal::{Origin, Place, Request, SECOND_NANOS},
@@ -42,8 +44,12 @@ pub(crate) fn reading_of(nanos: i64, text: &[u8]) -> Option<&[u8]> {
         .then(|| metadata_of(text, &[OBSERVED]))?
 }
 
+pub(crate) fn is_whole_second(time: Timestamp) -> bool {
+    time.0 % SECOND_NANOS == 0
+}
+
 fn is_whole(row: &Row) -> bool {
-    row.time.0 % SECOND_NANOS == 0
+    is_whole_second(row.time)
 }
 
 fn by_stream(rows: &[Row]) -> impl Iterator<Item = &[Row]> {
@@ -54,29 +60,33 @@ fn by_stream(rows: &[Row]) -> impl Iterator<Item = &[Row]> {
 pub(crate) fn set_origins(
     rows: &mut [Row],
     texts: &[u8],
-    (key, has_positions, fine_clocks): (Option<u64>, bool, &FineClocks),
+    (key, has_positions, version_6_from): (Option<u64>, bool, Timestamp),
     stream_hash: impl Fn(u32) -> u64,
 ) {
-    // One line alone says nothing of its clock, but a request of several whole seconds does.
+    // Before version 6, other streams decided too: by their clocks, and by their observed times.
     let all_are_coarse = rows.iter().all(is_whole) && rows.iter().any(|r| r.time != rows[0].time);
-    let observes_each_line = observes_each_line(rows, texts);
+    let shared_times: HashSet<_> = observed_times(rows, texts).duplicates().collect();
     let mut request = None;
     let mut ordinals = Vec::new();
     let mut start = 0;
     for stream in by_stream(rows) {
-        let is_coarse = all_are_coarse || has_coarse_clock(stream);
+        let is_coarse =
+            all_are_coarse && stream[0].time < version_6_from || has_coarse_clock(stream);
         let first_until = is_coarse.then(|| edges(stream.iter().filter(|row| is_whole(row))).0);
         let storm = Storm::of(stream, texts);
-        let stream_id = stream_hash(stream[0].stream);
-        if !is_coarse && !stream.iter().all(is_whole) {
-            fine_clocks.insert(stream_id);
-        }
-        let has_unknown_clock = stream.len() == 1 && !fine_clocks.contains(stream_id);
+        // Many receivers give one time to all that they fetch at once.
+        let observes_each_line = shared_times.is_empty()
+            || observed_times(stream, texts).all(|time| !shared_times.contains(&time));
         let offsets = if has_positions { count_offsets(stream, texts) } else { 0 };
         for (at, row) in (start..).zip(stream) {
             let text = &texts[row.text.clone()];
             let is_whole = is_whole(row);
             let mut hashed = || *request.get_or_insert_with(|| hash(rows, texts, &stream_hash));
+            let has_own_time = || {
+                observes_each_line
+                    && (row.time >= version_6_from || shared_times.is_empty())
+                    && finely_observed(text).is_some()
+            };
             let mut of = |place| Origin::of(hashed(), place);
             let origin = match first_until.filter(|_| is_whole) {
                 _ if has_positions && has_position(text) => continue,
@@ -85,12 +95,10 @@ pub(crate) fn set_origins(
                 _ if is_whole && offsets == 1 && stream.len() == 1 && offset(text).is_some() => {
                     Origin::OBSERVED
                 }
-                _ if is_whole && observes_each_line && finely_observed(text).is_some() => {
-                    Origin::OBSERVED
-                }
+                _ if is_whole && has_own_time() => Origin::OBSERVED,
                 Some(until) if row.time <= until => of(Place::First),
                 Some(_) => of(Place::Later),
-                None if is_whole && has_unknown_clock => of(Place::Unsure),
+                None if is_whole && stream.len() == 1 => of(Place::Unsure),
                 None if let Some(storm) = &storm
                     && storm.may_go_on(row.time, text) =>
                 {
@@ -157,11 +165,10 @@ fn hash(rows: &[Row], texts: &[u8], stream_hash: impl Fn(u32) -> u64) -> Request
     request
 }
 
-/// Whether no two lines at whole seconds share their observed time. Many receivers give one to all
-/// that they fetch at once.
-fn observes_each_line(rows: &[Row], texts: &[u8]) -> bool {
+/// Of the lines at whole seconds.
+fn observed_times(rows: &[Row], texts: &[u8]) -> impl Iterator<Item = i64> {
     let whole = rows.iter().filter(|row| is_whole(row));
-    whole.filter_map(|row| finely_observed(&texts[row.text.clone()])).all_unique()
+    whole.filter_map(|row| finely_observed(&texts[row.text.clone()]))
 }
 
 /// How many offsets a stream's lines have, or zero if two different lines share one: an `offset` may
@@ -178,7 +185,7 @@ fn count_offsets(rows: &[Row], texts: &[u8]) -> usize {
 }
 
 /// The observed time of a line whose identity leaves it out.
-fn observed_apart(text: &[u8]) -> Option<&[u8]> {
+pub(crate) fn observed_apart(text: &[u8]) -> Option<&[u8]> {
     metadata_of(&text[identity_of(text).len()..], &[OBSERVED])
 }
 

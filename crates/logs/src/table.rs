@@ -24,12 +24,13 @@ use crate::{
     compact::{count_repeats, merge},
     head::{Generation, Head},
     id_set::IdSetWriter,
+    lone_line::{self, LoneLine},
     number_index::MovedNumbers,
     pack::Purpose,
     page::PlainRoom,
     part::Part,
     reply,
-    twins::{RecentLines, Shares},
+    twins::{Clocks, RecentLines, Shares},
 };
 
 pub(crate) struct LogTable {
@@ -57,6 +58,14 @@ impl Weigh for Named {
     }
 }
 
+/// A damaged file fails the queries that need it, and stops no write.
+fn unless_damage(search: Result<()>) -> Result<()> {
+    match search {
+        Err(Error::Unavailable(_) | Error::Overloaded(_)) => search,
+        Ok(()) | Err(_) => Ok(()),
+    }
+}
+
 fn new_search_seed() -> u64 {
     static SEEDS: AtomicU64 = AtomicU64::new(0);
     SEEDS.fetch_add(1, Relaxed)
@@ -74,6 +83,41 @@ impl LogTable {
         let (head, tenure, was_read) = Default::default();
         let search_seed = new_search_seed().into();
         Self { head, active, searches, plain_room, search_seed, tenure, files, stored, was_read }
+    }
+
+    fn clocks<'a>(&self, part: &'a [u8]) -> Clocks<'a> {
+        let lines = LoneLine::all_in(part);
+        if lines.is_empty() { Clocks::default() } else { self.stored.lock().0.clocks(lines) }
+    }
+
+    /// Logs as one record the parts whose lone lines are settled. The others are to be written alone.
+    fn append<'a>(
+        &'a self,
+        parts: Vec<Option<Result<Bytes>>>,
+        bounds: Bounds,
+        log: &dyn Log,
+    ) -> Together<'a> {
+        let now = log.now();
+        let mut records = Vec::with_capacity(parts.len());
+        let mut whole_time = TimeRange::EMPTY;
+        let mut take = |part: Option<Result<Bytes>>| {
+            let Some(part) = part else { return Ok(Fate::Alone) };
+            let Admitted { record, time, mut refusals, first_rows } =
+                admit(part?, bounds, now, &self.active, &self.tenure)?;
+            if time.is_empty() {
+                return Ok(Fate::Decided(Ok(Outcome { refusals, ..Outcome::default() })));
+            }
+            records.push(record.clone());
+            whole_time = whole_time.hull(time);
+            Ok(Fate::Checked(Box::pin(async move {
+                self.name_repeats(&record, &first_rows, &mut refusals).await?;
+                Ok(Outcome { refusals, ..Outcome::default() })
+            })))
+        };
+        let fate = |part| take(part).unwrap_or_else(|error| Fate::Decided(Err(error)));
+        let fates = parts.into_iter().map(fate).collect();
+        let applied = (!records.is_empty()).then(|| log.append(mixed::join(&records), whole_time));
+        Together { applied, fates }
     }
 
     /// Names the lines of an applied record that may be twins, and count once.
@@ -94,13 +138,8 @@ impl LogTable {
         }
         let search = async {
             let mut named = Refusals::default();
-            match self.searches.find_in_files(&mut suspects, &self.files, &list).await {
-                Err(error @ (Error::Unavailable(_) | Error::Overloaded(_))) => return Err(error),
-                // A damaged file fails the queries that need it, and stops no write.
-                Ok(()) | Err(_) => {
-                    suspects.iter().for_each(|suspect| suspect.name_repeats(&mut named))
-                }
-            }
+            unless_damage(self.searches.find_in_files(&mut suspects, &self.files, &list).await)?;
+            suspects.iter().for_each(|suspect| suspect.name_repeats(&mut named));
             Ok(Named(named))
         };
         // A search can outlast its request. If each retry began another, none would ever end in time.
@@ -137,7 +176,15 @@ impl LogTable {
 #[async_trait]
 impl Table for LogTable {
     async fn write(&self, part: Bytes, bounds: Bounds, log: &dyn Log) -> Result<Outcome> {
-        self.write_together(&[part], bounds, log).only_outcome().await
+        let mut clocks = self.clocks(&part);
+        if clocks.need_files() {
+            let list = self.stored.lock().1.clone();
+            unless_damage(Box::pin(clocks.ask_files(&self.searches, &self.files, &list)).await)?;
+        }
+        let settled = Some(lone_line::settle(&part, &clocks.fine));
+        let outcome = self.append(vec![settled], bounds, log).only_outcome().await?;
+        self.stored.lock().0.note_clocks(&clocks);
+        Ok(outcome)
     }
 
     fn write_together<'a>(
@@ -146,26 +193,11 @@ impl Table for LogTable {
         bounds: Bounds,
         log: &dyn Log,
     ) -> Together<'a> {
-        let now = log.now();
-        let mut records = Vec::with_capacity(parts.len());
-        let mut whole_time = TimeRange::EMPTY;
-        let mut take = |part: &Bytes| {
-            let Admitted { record, time, mut refusals, first_rows } =
-                admit(part.clone(), bounds, now, &self.active, &self.tenure)?;
-            if time.is_empty() {
-                return Ok(Fate::Decided(Ok(Outcome { refusals, ..Outcome::default() })));
-            }
-            records.push(record.clone());
-            whole_time = whole_time.hull(time);
-            Ok(Fate::Checked(Box::pin(async move {
-                self.name_repeats(&record, &first_rows, &mut refusals).await?;
-                Ok(Outcome { refusals, ..Outcome::default() })
-            })))
+        let settle = |part: &Bytes| {
+            let clocks = self.clocks(part);
+            (!clocks.need_files()).then(|| lone_line::settle(part, &clocks.fine))
         };
-        let fate = |part| take(part).unwrap_or_else(|error| Fate::Decided(Err(error)));
-        let fates = parts.iter().map(fate).collect();
-        let applied = (!records.is_empty()).then(|| log.append(mixed::join(&records), whole_time));
-        Together { applied, fates }
+        self.append(parts.iter().map(settle).collect(), bounds, log)
     }
 
     fn apply(&self, record: Bytes) -> Result<()> {

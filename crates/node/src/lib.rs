@@ -488,6 +488,10 @@ impl Sink for Node {
         self.map().start_of(treering_map::version::FENCED_UPGRADE)
     }
 
+    fn version_6_from(&self) -> Timestamp {
+        self.map().start_of(treering_map::version::RELEASE_0_7_0)
+    }
+
     fn restored_below(&self) -> Timestamp {
         self.map().restored_below.unwrap_or(Timestamp::MIN)
     }

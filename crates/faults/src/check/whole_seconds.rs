@@ -20,10 +20,7 @@ fn shows_whole_seconds(request: &[Record], stream: u32) -> bool {
     };
     let (seconds, whole) = tally(true);
     let (instants, finer) = tally(false);
-    let spans_seconds = request.iter().any(|record| record.time_ms != request[0].time_ms);
-    finer == 0 && whole >= 2
-        || seconds >= 2 && whole * instants > 2 * finer * seconds
-        || spans_seconds && request.iter().all(is_whole)
+    finer == 0 && whole >= 2 || seconds >= 2 && whole * instants > 2 * finer * seconds
 }
 
 /// The different requests that a line came in, apart from those that showed its clock to be fine.

@@ -3,7 +3,7 @@
 //! Lines are often cut short or only partly structured, so both readers keep what comes before a
 //! fault. They stop at the field, which mostly comes early.
 
-use super::words::is_space;
+use super::{names::of_pino_number, words::is_space};
 
 /// Elastic's name for the field.
 const DOTTED: &str = "log.level";
@@ -22,9 +22,9 @@ fn string_end(text: &[u8], open: usize) -> Option<usize> {
 }
 
 /// The first field with one of these names in the object that the line begins with, or else of an object directly in it.
-/// A number counts only if none is text.
+/// A number counts only if none is text, unless it `heeds_pino` and that is pino's.
 #[inline]
-pub(super) fn in_json<'a>(line: &'a str, names: [&[&str]; 2]) -> Option<&'a str> {
+pub(super) fn in_json<'a>(line: &'a str, names: [&[&str]; 2], heeds_pino: bool) -> Option<&'a str> {
     let text = line.as_bytes();
     let mut at = 0;
     let mut objects = 0;
@@ -44,6 +44,11 @@ pub(super) fn in_json<'a>(line: &'a str, names: [&[&str]; 2]) -> Option<&'a str>
                     match (objects, arrays, value.strip_prefix('"')) {
                         (1, 0, Some(text)) => return Some(text),
                         (2, 0, Some(text)) => nested = nested.or(Some(text)),
+                        (1, 0, None)
+                            if heeds_pino && name == "level" && of_pino_number(value).is_some() =>
+                        {
+                            return Some(value);
+                        }
                         (1, 0, None) if value.starts_with(|c: char| c.is_ascii_digit()) => {
                             number = Some(value);
                         }

@@ -2,7 +2,7 @@
 //!
 //! Every copy of a line must get the same level: a filter skips the blocks that lack a level, and so
 //! would not see that a later copy is a repeat. The rules may therefore change only by record time,
-//! and [`format_2`] and [`version_4`] keep the earlier ones.
+//! and [`format_2`], [`version_4`] and [`VERSION_5`] keep the earlier ones.
 
 mod fields;
 pub(crate) mod format_2;
@@ -82,25 +82,29 @@ fn of_label(value: &str) -> Option<&'static str> {
 /// `metadata` has been packed.
 #[inline]
 pub(crate) fn detect<'a>(
+    rules: &LineRules,
     of_stream: Option<&'a str>,
     metadata: &'a LabelSet,
     line: &str,
 ) -> Option<&'a str> {
+    let of_line = || rules.level_of(&without_escape_codes(line));
     if metadata.len() == 0 {
-        return Some(of_stream.unwrap_or_else(|| of_line(line)));
+        return Some(of_stream.unwrap_or_else(of_line));
     } else if first_of(metadata, &[LABEL]).is_some() {
         return None;
     }
     let given = [of_stream, of_labels(metadata)].into_iter().flatten();
     let known = given.clone().find_map(names::of_name);
     let numbered = || names::of_severity_number(first_of(metadata, &["severity_number"])?);
-    Some(known.or_else(numbered).or(given.into_iter().next()).unwrap_or_else(|| of_line(line)))
+    Some(known.or_else(numbered).or(given.into_iter().next()).unwrap_or_else(of_line))
 }
 
 /// How a level is found in a line itself.
-struct LineRules {
+pub(crate) struct LineRules {
     fields: &'static [&'static str],
     json_only_fields: &'static [&'static str],
+    /// Whether pino's `level` counts like a field of text, and so before those of the objects that are logged.
+    heeds_pino: bool,
     of_logfmt_value: fn(&str) -> Option<&'static str>,
     of_json_value: fn(&str) -> Option<&'static str>,
     of_text: fn(&str) -> Option<&'static str>,
@@ -110,7 +114,8 @@ impl LineRules {
     /// A field of the line, or else the first word that is a level.
     #[inline]
     fn level_of(&self, line: &str) -> &'static str {
-        let in_json = |text| fields::in_json(text, [self.fields, self.json_only_fields]);
+        let in_json =
+            |text| fields::in_json(text, [self.fields, self.json_only_fields], self.heeds_pino);
         // What comes before the fields, such as a container runtime's prefix, may name a level too.
         let prefix =
             |mark| (self.of_text)(&line[..memchr::memchr(mark, line.as_bytes()).unwrap_or(0)]);
@@ -126,17 +131,18 @@ impl LineRules {
     }
 }
 
-fn of_line(line: &str) -> &'static str {
-    const RULES: LineRules = LineRules {
-        fields: &FIELDS,
-        // HashiCorp's name and Serilog's.
-        json_only_fields: &["@level", "@l"],
-        of_logfmt_value: names::of_field,
-        of_json_value,
-        of_text: words::first_level,
-    };
-    RULES.level_of(&without_escape_codes(line))
-}
+pub(crate) const RULES: LineRules = LineRules {
+    fields: &FIELDS,
+    // HashiCorp's name and Serilog's.
+    json_only_fields: &["@level", "@l"],
+    heeds_pino: true,
+    of_logfmt_value: names::of_field,
+    of_json_value,
+    of_text: words::first_level,
+};
+
+/// Until cluster version 6.
+pub(crate) const VERSION_5: LineRules = LineRules { heeds_pino: false, ..RULES };
 
 fn of_json_value(mut rest: &str) -> Option<&'static str> {
     // Winston colours the level before it writes the JSON.
@@ -150,6 +156,10 @@ fn of_json_value(mut rest: &str) -> Option<&'static str> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    fn of_line(line: &str) -> &'static str {
+        RULES.level_of(line)
+    }
 
     #[test]
     fn a_lines_own_field_is_found_whatever_its_other_values_say() {

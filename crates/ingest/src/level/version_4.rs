@@ -10,6 +10,7 @@ use crate::label_set::LabelSet;
 const RULES: LineRules = LineRules {
     fields: &FIELDS,
     json_only_fields: &[],
+    heeds_pino: false,
     of_logfmt_value: of_field,
     of_json_value: of_field,
     of_text: lone_word,

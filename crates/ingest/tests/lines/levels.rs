@@ -155,3 +155,24 @@ async fn lines_from_before_version_5_keep_the_levels_that_their_stored_copies_ha
         }
     }
 }
+
+#[tokio::test]
+async fn pinos_level_comes_before_those_of_what_it_logs_from_version_6() {
+    for (line, earlier, later) in [
+        (r#"{"level":50,"user":{"id":7,"level":"gold"}}"#, "unknown", "error"),
+        (r#"{"err":{"severity":"ERROR"},"level":30}"#, "error", "info"),
+        (r#"{"level":50,"severity":"minor"}"#, "unknown", "error"),
+        (r#"{"level":40,"severity":3}"#, "unknown", "warn"),
+        (r#"stdout F {"level":50,"alert":{"severity":"warning"}}"#, "warn", "error"),
+        (r#"{"level":3,"log":{"level":"error"}}"#, "error", "error"),
+        (r#"{"severity":30,"level":"error"}"#, "error", "error"),
+    ] {
+        let (path, body) = pushed(line);
+        for (start, expected) in [(START + 1, earlier), (START, later)] {
+            let cluster = Cluster::new(Timestamp::MIN).await;
+            *cluster.version_6_from.lock() = Timestamp(start);
+            post(&cluster.gateway(Timestamp(START)), path, &body, None).await;
+            assert_eq!(cluster.read().await[0].2.get("detected_level"), Some(expected), "{line}");
+        }
+    }
+}

@@ -30,6 +30,7 @@ struct Cluster {
     switch: Timestamp,
     finer_from: Mutex<Timestamp>,
     version_5_from: Mutex<Timestamp>,
+    version_6_from: Mutex<Timestamp>,
     /// Each row that was written, as a part of its own.
     rows: Mutex<Vec<(Timestamp, Bytes)>>,
 }
@@ -59,6 +60,10 @@ impl Sink for Cluster {
     fn version_5_from(&self) -> Timestamp {
         *self.version_5_from.lock()
     }
+
+    fn version_6_from(&self) -> Timestamp {
+        self.switch.max(*self.version_6_from.lock())
+    }
 }
 
 impl Cluster {
@@ -73,6 +78,7 @@ impl Cluster {
             switch,
             finer_from: Mutex::new(Timestamp::MIN),
             version_5_from: Mutex::new(Timestamp::MIN),
+            version_6_from: Mutex::new(Timestamp::MIN),
             rows: Mutex::default(),
         })
     }

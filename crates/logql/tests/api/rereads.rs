@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use treering_core::{Labels, Sink, Timestamp};
-use treering_logs::{FineClocks, Identity, Line, LogBatchBuilder, OBSERVED};
+use treering_logs::{Identity, Line, LogBatchBuilder, OBSERVED};
 
 use crate::support::{Layout, SECOND, START, Store, items, labels};
 
@@ -25,7 +25,7 @@ async fn read_file(store: &Store, observed: &str) {
             dropped: 0,
         });
     }
-    let batch = batch.finish_request(Identity::Current { key: None }, &FineClocks::default());
+    let batch = batch.finish_request(Identity::Current { key: None }, Timestamp::MIN);
     assert!(store.local.write(Arc::new(batch)).await.unwrap().is_empty());
 }
 

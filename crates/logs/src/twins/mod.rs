@@ -1,11 +1,12 @@
 //! Names the lines of a request that another request has stored, unless they are plainly a resend.
 //!
 //! They may be twins that a batch's edge parted, or a log that is read again. The bytes are the same,
-//! so they count once, and the sender is told. Nothing that is stored depends on this.
+//! so they count once, and the sender is told. Nothing that is stored depends on that notice.
 //!
 //! A table remembers its recent lines by hash, and looks for older ones in its files. So the answer
 //! is the same in any order of arrival, and under any owner.
 
+mod clocks;
 mod memory;
 mod search;
 
@@ -16,10 +17,15 @@ use itertools::izip;
 use treering_core::{FileMeta, Key, Labels, Reason, Refusals, Result, Timestamp};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-pub(crate) use self::memory::{SearchMemory, Shares};
+use self::clocks::Clock;
+pub(crate) use self::{
+    clocks::Clocks,
+    memory::{SearchMemory, Shares},
+};
 use crate::{
     edge::Edge,
     entry::{Entry, identity_of, line_of, unobserved},
+    lone_line::shows_fine_clock,
     ordinal::{COUNT_BITS, are_copies, share_key},
     origin::{has_no_twin, reading_of},
     part::{Body, Part, Section},
@@ -53,6 +59,7 @@ struct RecentStream {
     /// No line from this time on has come in two different sections.
     repeats_end: Timestamp,
     is_active: bool,
+    clock: Option<Clock>,
 }
 
 #[derive(Clone, Copy)]
@@ -83,10 +90,13 @@ impl Mark {
         self.section | UNFROZEN == other.section | UNFROZEN
     }
 
+    fn alike_in(self, sorted: &[Self]) -> impl Iterator<Item = &Self> {
+        let later = &sorted[sorted.partition_point(|mark| mark.place() < self.place())..];
+        later.iter().take_while(move |mark| mark.place() == self.place())
+    }
+
     fn copy_in<'a>(&self, sorted: &'a [Self]) -> Option<&'a Self> {
-        let alike = &sorted[sorted.partition_point(|mark| mark.place() < self.place())..];
-        let mut alike = alike.iter().take_while(|mark| mark.place() == self.place());
-        alike.find(|mark| are_copies(mark.ordinal, self.ordinal))
+        self.alike_in(sorted).find(|mark| are_copies(mark.ordinal, self.ordinal))
     }
 }
 
@@ -107,7 +117,7 @@ fn mark(section: &Section<'_>, body: Body<'_>, marks: &mut Vec<Mark>) {
     }
 }
 
-fn stream_hash(key: Key, packed_labels: &str) -> u64 {
+pub(crate) fn stream_hash(key: Key, packed_labels: &str) -> u64 {
     key.0 ^ xxh3_64(packed_labels.as_bytes())
 }
 
@@ -134,6 +144,7 @@ impl RecentLines {
                 floor: self.floor,
                 repeats_end: Timestamp::MIN,
                 is_active: true,
+                clock: None,
             });
             self.unflushed[1] += stream.note(&section, body);
             self.doubt_end = self.doubt_end.max(stream.floor).max(stream.repeats_end);
@@ -218,6 +229,9 @@ impl RecentStream {
     /// Returns how many of the section's lines are new.
     fn note(&mut self, section: &Section<'_>, body: Body<'_>) -> usize {
         self.is_active = true;
+        if shows_fine_clock(section.first, section.last) {
+            self.clock = Some(Clock::Fine);
+        }
         let lines = &mut self.lines;
         let known = lines.len();
         let mut unsorted = lines.len();

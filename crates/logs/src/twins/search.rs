@@ -8,7 +8,7 @@ use std::{collections::BTreeMap, ops::Range, sync::Arc};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use hashbrown::HashMap;
-use treering_core::{FileMeta, Result};
+use treering_core::{FileMeta, Key, Result};
 use treering_files::{Files, Weigh};
 
 use super::{Mark, Shares, Stored, Suspect, memory::TIMES_BYTES, stream_hash};
@@ -29,16 +29,23 @@ use crate::{
 const ROW_BYTES: usize = 24;
 const BLOCKS_AT_ONCE: usize = TIMES_BYTES / 4 / (MAX_ROWS * ROW_BYTES);
 /// One request waits for no more at a time, so that it holds up no other for long.
-const PARTITIONS_AT_ONCE: usize = 32;
+pub(super) const PARTITIONS_AT_ONCE: usize = 32;
 
 /// A partition's index with a hash in place of each stream. Labels are most of an index, so the cache keeps
 /// these for ten times as many streams.
-struct Outline {
-    streams: Vec<u64>,
-    index: Arc<Index>,
+pub(super) struct Outline {
+    pub streams: Vec<u64>,
+    pub index: Arc<Index>,
 }
 
 impl Outline {
+    pub async fn read(files: &Files, file: &FileMeta, partition: Partition) -> Result<Arc<Self>> {
+        // These threads also serve connections, and a cached index is read without any wait.
+        tokio::task::yield_now().await;
+        let decode = |stored: Bytes| decode_index(file, &stored).map(Self::of);
+        files.decoded(file, partition.index, decode).await
+    }
+
     fn of(mut index: Index) -> Self {
         let hash = |stream: &Stream| stream_hash(stream.id.key(), stream.labels.packed());
         let streams = std::mem::take(&mut index.streams).iter().map(hash).collect();
@@ -50,6 +57,27 @@ impl Weigh for Outline {
     fn weight_bytes(&self) -> usize {
         size_of_val(&*self.streams) + self.index.bytes_without_labels()
     }
+}
+
+/// The partitions of a file that may have streams with these keys, each with about what it takes decoded.
+pub(super) fn partitions_with(
+    file: &FileMeta,
+    keys: impl Iterator<Item = Key>,
+) -> Result<Vec<(Partition, usize)>> {
+    let services = Vec::from_iter(keys.map(service_of));
+    if services.is_empty() {
+        return Ok(Vec::new());
+    }
+    let Summary { mut partitions, index_memory_bytes, .. } = Summary::of(file)?;
+    let stored = |partition: &Partition| u64::from(partition.index.length);
+    let all = partitions.iter().map(stored).sum::<u64>().max(1);
+    partitions.retain(|partition| {
+        services
+            .iter()
+            .any(|service| (partition.first_service..=partition.last_service).contains(service))
+    });
+    let decoded = |partition| (index_memory_bytes.max(all) * stored(partition) / all) as usize;
+    Ok(partitions.iter().map(|partition| (*partition, decoded(partition))).collect())
 }
 
 /// A suspect, one of its lines, and how a file's copy of that line came.
@@ -95,24 +123,11 @@ impl Shares {
 }
 
 impl Search<'_> {
-    /// The partitions of a file that may have a suspect's lines, each with about what it takes decoded.
+    /// The partitions of a file that may have a suspect's lines.
     fn partitions(&self, file: &FileMeta) -> Result<Vec<(Partition, usize)>> {
         let suspects = self.suspects.iter().filter(|suspect| suspect.may_be_in_files);
         let suspects = suspects.filter(|suspect| suspect.section.time().overlaps(file.time));
-        let services = Vec::from_iter(suspects.map(|suspect| service_of(suspect.section.key)));
-        if services.is_empty() {
-            return Ok(Vec::new());
-        }
-        let Summary { mut partitions, index_memory_bytes, .. } = Summary::of(file)?;
-        let stored = |partition: &Partition| u64::from(partition.index.length);
-        let all = partitions.iter().map(stored).sum::<u64>().max(1);
-        partitions.retain(|partition| {
-            services
-                .iter()
-                .any(|service| (partition.first_service..=partition.last_service).contains(service))
-        });
-        let decoded = |partition| (index_memory_bytes.max(all) * stored(partition) / all) as usize;
-        Ok(partitions.iter().map(|partition| (*partition, decoded(partition))).collect())
+        partitions_with(file, suspects.map(|suspect| suspect.section.key))
     }
 
     async fn find_in(
@@ -121,10 +136,7 @@ impl Search<'_> {
         (partition, bytes): (Partition, usize),
     ) -> Result<Vec<Found>> {
         let _memory = self.memory.indexes.take(bytes).await;
-        // These threads also serve connections, and a cached index is read without any wait.
-        tokio::task::yield_now().await;
-        let decode = |stored: Bytes| decode_index(file, &stored).map(Outline::of);
-        let outline = self.files.decoded(file, partition.index, decode).await?;
+        let outline = Outline::read(self.files, file, partition).await?;
         let source =
             Source::of_partition(self.files, Arc::new(file.clone()), outline.index.clone());
         let index = &source.index;

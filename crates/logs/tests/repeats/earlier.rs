@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, sync::Arc};
 use bytes::Bytes;
 use treering_columns::cursor::{put_bytes, put_signed, put_varint};
 use treering_core::{Batch, Key, Labels, Signal, Tenant, Timestamp};
-use treering_logs::{FineClocks, Identity, LogBatchBuilder};
+use treering_logs::{Identity, LogBatchBuilder};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::{GAP, Line, START_MS, content, labels};
@@ -30,9 +30,7 @@ fn builder_with(request: &[Line], set_gaps: fn(&mut LogBatchBuilder, u64)) -> Lo
 
 /// What a gateway makes today of lines that are dated before the upgrade.
 pub fn before_switch(request: &[Line]) -> Arc<dyn Batch> {
-    Arc::new(
-        builder(request).finish_request(Identity::Format2 { key: None }, &FineClocks::default()),
-    )
+    Arc::new(builder(request).finish_request(Identity::Format2 { key: None }, Timestamp::MAX))
 }
 
 pub fn format_1(request: &[Line]) -> Arc<dyn Batch> {
@@ -43,7 +41,7 @@ pub fn format_1(request: &[Line]) -> Arc<dyn Batch> {
 pub fn without_gaps(request: &[Line]) -> Arc<dyn Batch> {
     Arc::new(
         builder_with(request, |_, _| {})
-            .finish_request(Identity::Format2 { key: None }, &FineClocks::default()),
+            .finish_request(Identity::Format2 { key: None }, Timestamp::MAX),
     )
 }
 

@@ -1,5 +1,6 @@
 //! Which identical lines are a resend, and which are lines of their own.
 
+mod company;
 mod earlier;
 
 use std::{collections::BTreeSet, sync::Arc};
@@ -8,7 +9,7 @@ use itertools::Itertools;
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use treering_core::{Batch, Labels, Query, SERVICE_NAME, Sink, Tenant, TimeRange, Timestamp};
 use treering_engine::{Phase, local::Local};
-use treering_logs::{FineClocks, Identity, LogBatchBuilder, LogEngine, volumes};
+use treering_logs::{Identity, LogBatchBuilder, LogEngine, volumes};
 
 const START_MS: i64 = 1_799_151_747_000;
 
@@ -34,11 +35,15 @@ fn content(kind: u32) -> (String, Option<(&'static str, String)>) {
     )
 }
 
-fn through(gateway: &FineClocks, request: &[Line]) -> Arc<dyn Batch> {
-    detecting("info", gateway, request)
+fn today(request: &[Line]) -> Arc<dyn Batch> {
+    detecting("info", request)
 }
 
-fn detecting(level: &str, gateway: &FineClocks, request: &[Line]) -> Arc<dyn Batch> {
+fn detecting(level: &str, request: &[Line]) -> Arc<dyn Batch> {
+    upgraded_at(Timestamp::MIN, level, request)
+}
+
+fn upgraded_at(version_6_from: Timestamp, level: &str, request: &[Line]) -> Arc<dyn Batch> {
     let mut builder = LogBatchBuilder::new(&Tenant::default());
     for &(stream, millis, kind) in request {
         let (text, metadata) = content(kind);
@@ -51,17 +56,11 @@ fn detecting(level: &str, gateway: &FineClocks, request: &[Line]) -> Arc<dyn Bat
             dropped: u64::from(kind / GAP) << 12,
         });
     }
-    Arc::new(builder.finish_request(Identity::Current { key: None }, gateway))
-}
-
-/// Through a gateway that has just started.
-fn today(request: &[Line]) -> Arc<dyn Batch> {
-    through(&FineClocks::default(), request)
+    Arc::new(builder.finish_request(Identity::Current { key: None }, version_6_from))
 }
 
 async fn count<'a>(requests: impl IntoIterator<Item = &'a [Line]>) -> u64 {
-    let gateway = FineClocks::default();
-    count_batches(requests.into_iter().map(|request| through(&gateway, request)), 7).await
+    count_batches(requests.into_iter().map(today), 7).await
 }
 
 /// How many lines these requests leave. Every layout must agree.
@@ -133,15 +132,13 @@ async fn whole_seconds_count_exactly_whatever_their_order_senders_and_unchanged_
     for seed in 0..60 {
         let mut rng = StdRng::seed_from_u64(seed);
         let requests = generated_requests(&mut rng);
-        let gateways = [(); 2].map(|()| FineClocks::default());
-        let mut sent: Vec<_> =
-            requests.iter().map(|request| through(&gateways[0], request)).collect();
+        let mut sent: Vec<_> = requests.iter().map(|request| today(request)).collect();
         for request in &requests {
             let mut again = request.clone();
             // Senders list streams in any order.
             again.sort_by_key(|line| !line.0);
             if rng.random_ratio(1, 3) {
-                sent.insert(rng.random_range(0..=sent.len()), through(&gateways[1], &again));
+                sent.insert(rng.random_range(0..=sent.len()), today(&again));
             }
         }
         let counted = count_batches(sent, rng.random_range(5..200)).await;
@@ -179,12 +176,9 @@ async fn an_unchanged_resend_counts_once_across_an_upgrade_in_either_order() {
 async fn a_resend_counts_once_although_another_level_is_detected_in_it() {
     for seed in 0..10 {
         let rng = &mut StdRng::seed_from_u64(seed);
-        let gateway = FineClocks::default();
         let mut requests = generated_requests(rng);
         requests.extend([Vec::from_iter((1..30).map(|n| (7, 1 + n / 5, 0))), vec![(8, 1, 1)]]);
-        let with = |level| {
-            Vec::from_iter(requests.iter().map(|request| detecting(level, &gateway, request)))
-        };
+        let with = |level| Vec::from_iter(requests.iter().map(|request| detecting(level, request)));
         let counted =
             count_batches([with("info"), with("error")].concat(), rng.random_range(2..99));
         assert_eq!(counted.await, requests.concat().len() as u64, "seed {seed}");
@@ -273,7 +267,8 @@ async fn a_file_of_whole_seconds_counts_again_where_it_is_read_again_in_other_ba
 }
 
 #[tokio::test]
-async fn a_lone_line_on_a_whole_second_counts_again_in_other_company_until_its_clock_is_known() {
+async fn a_lone_line_on_a_whole_second_counts_again_in_other_company_unless_its_stream_has_finer_times()
+ {
     let lone = (0, 0, 1);
     let resent: [&[Line]; 2] = [&[lone, (1, 7, 2)], &[lone, (1, 9, 3)]];
     assert_eq!(count(resent).await, 2 + 2);
@@ -464,7 +459,7 @@ async fn lines_with_gaps_count_once_however_they_are_split() {
 }
 
 #[tokio::test]
-async fn a_line_with_gaps_counts_once_across_the_upgrade_whichever_gateway_knows_its_clock() {
+async fn a_line_with_gaps_counts_once_across_the_upgrade_whichever_request_shows_its_clock() {
     let alone = [(0, 1000, GAP)];
     let beside = [(0, 1000, GAP), (0, 1001, 1)];
     let requests = [&alone[..], &beside];
@@ -492,15 +487,12 @@ async fn a_file_of_milliseconds_counts_once_when_it_is_read_again_from_any_offse
 }
 
 #[tokio::test]
-async fn a_lone_line_of_a_known_fine_clock_counts_once_though_one_gateway_is_new() {
-    let first = [(0, 1000, 1), (1, 1, 1)];
-    let again = [(0, 1000, 1), (1, 2, 1)];
-    for new_one in 0..2 {
-        let gateways = [(); 2].map(|()| FineClocks::default());
-        let earlier = through(&gateways[1 - new_one], &[(0, 5, 0)]);
-        let resends = [(0, first), (1, first), (1, again)];
-        let sent = resends.map(|(gateway, request)| through(&gateways[gateway], &request));
-        assert_eq!(count_batches([earlier].into_iter().chain(sent), 2).await, 4);
+async fn a_lone_line_counts_once_whether_its_fine_clock_shows_before_or_between_its_copies() {
+    let finer: &[Line] = &[(0, 5, 0)];
+    let first: &[Line] = &[(0, 1000, 1), (1, 1, 1)];
+    let again: &[Line] = &[(0, 1000, 1), (1, 2, 1)];
+    for requests in [[finer, first, first, again], [first, finer, first, again]] {
+        assert_eq!(count_batches(requests.map(today), 2).await, 4);
     }
 }
 

@@ -199,7 +199,8 @@ fn a_cluster_runs_on_minio_and_survives_losing_every_node() {
         nodes
     };
     let mut nodes = start();
-    let millis = now_millis();
+    // On a whole second, the streams would look like access logs, whose lines count again in a new batch.
+    let millis = now_millis() / 1000 * 1000 - 1;
     for round in 0..10 {
         write_all_signals(&urls[round as usize % 3], round * 20..(round + 1) * 20, millis);
     }

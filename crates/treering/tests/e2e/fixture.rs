@@ -14,8 +14,10 @@ use serde_json::{Value, json};
 use treering_database::manifest::Manifest;
 
 use crate::{
-    harness::{Cluster, HTTP, TREERING, eventually, get_json, now_millis, only_value, treering},
-    senders::{count_all_signals, deliver, loki_push, write_all_signals},
+    harness::{
+        Cluster, HTTP, TREERING, eventually, get_json, now_millis, only_value, promql, treering,
+    },
+    senders::{count_all_signals, deliver, loki_push, remote_write, series, write_all_signals},
 };
 
 pub const FORMAT_1: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/format-1");
@@ -179,6 +181,21 @@ fn a_line_with_an_empty_label_name_that_format_1_stored_counts_once_when_resent(
         "{reply}"
     );
     assert_eq!(["named", "unnamed"].map(count), [1.0; 2]);
+}
+
+/// 0.2.1 knew no `prometheus_replica`, so a resend of its samples must go to the series that it made of them.
+#[test]
+#[should_panic = "the samples are in other series"]
+fn known_issue_samples_from_before_an_upgrade_from_format_1_keep_their_labels() {
+    let dir = tempfile::tempdir().unwrap();
+    copy_objects(Path::new(EMPTY_NAME), &dir.path().join(PREFIX));
+    let cluster = Cluster::start_in(dir, 1, &[]);
+    let millis = 1_799_340_000_000;
+    let pair = ["a", "b"]
+        .map(|name| series(&[("__name__", "up"), ("prometheus_replica", name)], &[(millis, 1.0)]));
+    assert_eq!(deliver(remote_write(cluster.url(0), pair.into())).0, 204);
+    let count = only_value(&promql(cluster.url(0), "count(up)", millis));
+    assert_eq!(count, 2.0, "the samples are in other series than 0.2.1 gave them");
 }
 
 #[test]

@@ -163,11 +163,8 @@ pub fn await_ready(url: &str) {
     eventually(url, || HTTP.get(url).send().ok()?.error_for_status().ok());
 }
 
-/// The time, but never a whole second. A line on a whole second counts again if it is resent in
-/// another batch, as `docs/writing.md` says, so a test that wants such a time must choose it.
 pub fn now_millis() -> i64 {
-    let millis = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as i64;
-    if millis % 1000 == 0 { millis - 1 } else { millis }
+    SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as i64
 }
 
 /// What a command prints, once it has succeeded.

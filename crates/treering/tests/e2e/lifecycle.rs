@@ -42,10 +42,12 @@ fn every_record_reads_back_once_through_a_cutover_and_the_loss_of_every_node() {
         assert_eq!(count_all_signals(cluster.url((round + 1) % 3), now_millis()), expected);
 
         // A retry of part of an earlier round, through another node.
+        // Several lines of a stream on a whole second look like an access log, and need the same request.
         let resent = ids(round / 2);
+        let left_out = if rounds[round / 2] % 1000 == 0 { 0 } else { 5 };
         write_all_signals(
             cluster.url((round + 2) % 3),
-            resent.start + 5..resent.end,
+            resent.start + left_out..resent.end,
             rounds[round / 2],
         );
         assert_eq!(count_all_signals(cluster.url(round % 3), now_millis()), expected);

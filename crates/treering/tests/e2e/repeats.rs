@@ -11,6 +11,26 @@ use crate::{
 };
 
 #[test]
+fn a_fine_clocks_line_on_a_whole_second_counts_once_through_gateways_that_never_saw_its_stream() {
+    let cluster = Cluster::start(3, &[]);
+    let second = now_millis() / 1000 * 1000 - 5000;
+    let stream = |app: &str, millis, text: &str| json!({"stream": {"app": app}, "values": [[nanos(millis), text]]});
+    let finer = stream("fine", second - 1, "before");
+    assert_eq!(deliver(loki_push(cluster.url(0), json!([finer]))).0, 204);
+    for node in [1, 2] {
+        let company = stream("other", second + node as i64, "x");
+        let lines = vec![stream("fine", second, "x"), stream("coarse", second, "x"), company];
+        assert_eq!(deliver(loki_push(cluster.url(node), lines.into())).0, 204);
+    }
+    let count = |app: &str| {
+        let query = format!(r#"sum(count_over_time({{app="{app}"}} |= "x" [5m]))"#);
+        let reply = get_json(cluster.url(0), "/loki/api/v1/query", &[("query", &query)]);
+        only_value(&reply["data"]["result"])
+    };
+    assert_eq!(["fine", "coarse"].map(count), [1.0, 2.0]);
+}
+
+#[test]
 fn a_twin_at_a_batchs_edge_is_named_in_the_reply_or_counts_if_requests_have_keys() {
     let cluster = Cluster::start(2, &[]);
     let start = now_millis() / 1000 * 1000 - 5000;
