@@ -51,6 +51,8 @@ At first they stayed. A table and its followers write a series' labels once, so 
 
 The search is apart from the test for erased records, which `fsck` uses. A bucket whose deletions 0.6.0 has processed would otherwise fail it. Those labels go with the next deletion that reaches their database.
 
+**The guard was weak at first.** With the check of step 4 taken out, all 16 seeds of the simulation passed. Each deletion reached the present, so no ended series that one matched had a sample left. Most now end within the backfill, and the first seed fails without the check. With it, 96 seeds passed.
+
 **Still left:** a seed in an epoch that the deletion's times do not reach, as when a series is deleted in the minutes before a cutover.
 
 ## A filter once stalled all queries of lines

@@ -189,6 +189,50 @@ fn an_idle_writers_log_has_no_deleted_record_once_the_deletion_is_done() {
     });
 }
 
+#[test]
+#[should_panic = "a former owner's log has a deleted record"]
+fn known_issue_nor_has_that_of_a_writer_that_has_handed_the_database_on() {
+    // The database of one of these keys moves, and leaves its records behind those of the earlier epoch.
+    for key in [DELETED.first, Key(u64::MAX)] {
+        simulate(async {
+            let config = Config {
+                flush_interval: DAY,
+                max_future: Some(seconds(6)),
+                quiet_after: DAY,
+                ..Config::new("")
+            };
+            let cluster = Cluster::start(1, 1, config).await;
+            let world = &cluster.world;
+            let node = cluster.node(0);
+            let past = world.now();
+            node.scale(Scaling::Fixed(2)).await.unwrap();
+            sleep(seconds(90)).await;
+            let write = async |number, time| {
+                let records = vec![Record { time, key, number }];
+                node.write(ToyBatch::new(Signal::Traces, records)).await.unwrap();
+                world.store.find("/log/")
+            };
+            let earlier = write(0, past).await;
+            let present = world.now();
+            let mut slots = write(1, present).await;
+            slots.retain(|slot| !earlier.contains(slot));
+            world.add_machines(1);
+            sleep(seconds(300)).await;
+            let delete_present = move |Draft { policy, erases, .. }: Draft<'_>| {
+                delete_within(policy, erases, TimeRange::inclusive(present, present));
+                let deletions = &mut policy.terms_mut(&Tenant::default()).deletions;
+                deletions[0].subjects = vec![Arc::default()];
+                Ok(())
+            };
+            node.change_policy(delete_present).await.unwrap();
+            await_purged(&cluster).await;
+            let left = world.store.find("/log/");
+            let is_left = slots.iter().any(|slot| left.contains(slot));
+            assert!(!is_left, "a former owner's log has a deleted record");
+        });
+    }
+}
+
 /// Waits until the map says that no database has an erased record.
 pub async fn await_purged(cluster: &Cluster) {
     let deadline = cluster.world.elapsed() + seconds(600);

@@ -9,7 +9,7 @@ use treering_core::{
 };
 use treering_node::Draft;
 
-use super::{ledger::Ledger, records::Record};
+use super::{BACKFILL_MS, ledger::Ledger, records::Record};
 
 /// The samples before some time, of the series whose numbers end with a digit.
 #[derive(Clone, Copy)]
@@ -50,7 +50,10 @@ pub async fn keep_deleting(ledger: &Ledger) {
         sleep(world.millis(500..4000)).await;
         let host = world.any_host();
         let Some(node) = host.node() else { continue };
-        let deleted = Deleted { digit: world.pick(0..10) as u32, until: world.now() };
+        // One that ends within the backfill leaves samples to series that have ended.
+        let age_ms = if world.chance(0.3) { 0 } else { world.pick(0..BACKFILL_MS as u64) as i64 };
+        let until = Timestamp::from_millis(world.now().millis() - age_ms);
+        let deleted = Deleted { digit: world.pick(0..10) as u32, until };
         ledger.deleted.lock().push(deleted);
         let edit = move |draft: Draft<'_>| {
             deleted.add_to(draft);
