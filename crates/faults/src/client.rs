@@ -12,7 +12,9 @@ use reqwest::header::{AUTHORIZATION, HeaderMap};
 use reqwest::{Certificate, RequestBuilder};
 use serde_json::json;
 
-use crate::history::{Event, Failure, Record, Recorder, STREAMS, Scope, Signal, Status};
+use crate::history::{
+    Answer, Event, Failure, Record, Recorder, STREAMS, Scope, Selection, Signal, Status,
+};
 use crate::query::{Form, Query};
 use crate::send::{self, Protocol, exchange};
 use crate::workload::Workload;
@@ -119,10 +121,14 @@ impl Client {
             exchange(request.header(TENANT_HEADER, tenant).timeout(Duration::from_secs(10))).await;
     }
 
-    pub async fn read(&self, node: usize, query: Query) -> Result<(), Failure> {
+    /// Returns the query as text, and its answers, which the caller must record.
+    pub async fn ask(
+        &self,
+        node: usize,
+        query: Query,
+    ) -> (String, Result<Vec<(Selection, Answer)>, Failure>) {
         let (path, parameters) = query.request();
         let request = self.get(node, &path).query(&parameters).header(TENANT_HEADER, &self.tenant);
-        let start_us = self.history.now_us();
         let answers = exchange(request).await.and_then(|(status, body)| {
             if status == 200 || status == 404 && query.is_trace_by_id() {
                 query.answers(&body).map_err(|error| Failure::Garbled(format!("{error:#}")))
@@ -132,6 +138,12 @@ impl Client {
         });
         let text =
             parameters.iter().fold(path, |text, (name, value)| format!("{text} {name}={value}"));
+        (text, answers)
+    }
+
+    pub async fn read(&self, node: usize, query: Query) -> Result<(), Failure> {
+        let start_us = self.history.now_us();
+        let (text, answers) = self.ask(node, query).await;
         let record = |selection, reply| {
             self.history.record(
                 start_us,

@@ -10,7 +10,7 @@ use std::time::{Duration, SystemTime};
 use anyhow::{Context, Result, ensure};
 use object_store::{ObjectStore, ObjectStoreExt, aws::AmazonS3Builder, prefix::PrefixStore};
 use parking_lot::Mutex;
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::process::{Pid, Signal, WaitOptions, kill_process, waitpid};
 use serde_json::{Value, json};
 
 use crate::client::{Client, PATIENCE, TOKEN, until};
@@ -54,6 +54,8 @@ pub struct Layout {
     /// Two nodes in three flush eight times more seldom, so that heirs need more of their logs. Only nodes meet the
     /// store's latency, so that damage strikes at one moment and `fsck` is quick.
     pub is_for_damage: bool,
+    /// For cold audits.
+    pub keeps_copies: bool,
     pub series_limit: Option<u32>,
     pub dir: PathBuf,
     pub first_port: u16,
@@ -85,6 +87,12 @@ impl Layout {
     }
 }
 
+/// The store's folder as it was at one moment.
+pub struct BucketCopy {
+    folder: PathBuf,
+    pub copied_us: i64,
+}
+
 pub struct Cluster {
     pub client: Arc<Client>,
     pub network: Arc<Network>,
@@ -92,8 +100,9 @@ pub struct Cluster {
     /// Holding the first port of a block keeps other runs out of the rest.
     _reservation: TcpListener,
     store_port: u16,
-    /// The store, and Alertmanager.
+    /// The store, and then Alertmanager.
     services: Mutex<Vec<Process>>,
+    copies: Mutex<Vec<BucketCopy>>,
     store_rules: tokio::sync::Mutex<Vec<Value>>,
     nodes: Vec<Mutex<Option<Process>>>,
     upgraded: Mutex<Vec<usize>>,
@@ -142,6 +151,7 @@ impl Cluster {
             _reservation: reservation,
             store_port,
             services: Mutex::default(),
+            copies: Mutex::default(),
             store_rules: Default::default(),
             upgraded: Mutex::default(),
             misconfigured: Mutex::default(),
@@ -152,7 +162,7 @@ impl Cluster {
         let dir = &this.layout.dir;
         match &this.layout.minio {
             Some(program) => this.start_minio(program).await?,
-            None => this.start_store().await?,
+            None => this.start_store(&dir.join("store")).await?,
         }
         if let Some((program, url)) = this.layout.alertmanager.as_ref().zip(this.alertmanager()) {
             let settings = "route: {receiver: nobody}\nreceivers: [{name: nobody}]\n";
@@ -176,18 +186,50 @@ impl Cluster {
         Ok(this)
     }
 
-    async fn start_store(&self) -> Result<()> {
-        let Layout { dir, is_for_damage, .. } = &self.layout;
+    async fn start_store(&self, folder: &Path) -> Result<()> {
+        let is_for_damage = &self.layout.is_for_damage;
         let port = self.store_port;
         let mut store = self.command(false, port, "store");
         store.args(["store", "--latency", if *is_for_damage { "0ms" } else { LATENCY }]);
         store.args(["--listen", &format!("127.0.0.1:{port}"), "--dir"]);
-        self.start_service("store", store.arg(dir.join("store")), &url(port)).await?;
+        self.start_service("store", store.arg(folder), &url(port)).await?;
         if *is_for_damage {
             let rule = |node| json!({"fault": {"latency": LATENCY}, "key_id": Self::key_id(node)});
             self.change_store_rules(0, |all| all.extend(self.nodes().map(rule))).await?;
         }
         Ok(())
+    }
+
+    /// If the run keeps copies, makes one of hard links while the store stands still.
+    pub fn copy_bucket(&self) -> Result<()> {
+        if !self.layout.keeps_copies {
+            return Ok(());
+        }
+        tokio::task::block_in_place(|| {
+            let mut copies = self.copies.lock();
+            let folder = self.layout.dir.join(format!("copy-{}", copies.len()));
+            std::fs::create_dir(&folder)?;
+            let copied_us = self.client.history.now_us();
+            let store = Pid::from_child(&self.services.lock()[0].child);
+            kill_process(store, Signal::STOP)?;
+            waitpid(Some(store), WaitOptions::UNTRACED)?;
+            let bucket = self.layout.dir.join("store/treering");
+            let copied = Command::new("cp").arg("-al").arg(bucket).arg(&folder).status();
+            kill_process(store, Signal::CONT)?;
+            ensure!(copied?.success(), "the bucket was not copied");
+            copies.push(BucketCopy { folder, copied_us });
+            Ok(())
+        })
+    }
+
+    pub fn take_copies(&self) -> Vec<BucketCopy> {
+        std::mem::take(&mut self.copies.lock())
+    }
+
+    /// Replaces the store with one that serves a copy.
+    pub async fn serve_copy(&self, copy: &BucketCopy) -> Result<()> {
+        self.services.lock().clear();
+        self.start_store(&copy.folder).await
     }
 
     async fn start_minio(&self, program: &Path) -> Result<()> {

@@ -254,6 +254,12 @@ pub enum Event {
         query: String,
         reply: Result<Answer, Failure>,
     },
+    /// A read by new nodes on a copy of the bucket. The entry starts when that was made.
+    ColdRead {
+        selection: Selection,
+        query: String,
+        reply: Result<Answer, Failure>,
+    },
     /// The lines that one live tail sent, for each of its looks that had any.
     Tail {
         selection: Selection,

@@ -6,6 +6,7 @@ mod alerts;
 mod check;
 mod client;
 mod cluster;
+mod cold;
 mod crowd;
 mod damage;
 mod frozen_clock;
@@ -81,6 +82,9 @@ pub struct Run {
     /// Make even nodes writers and coordinators, and odd ones gateways, queriers and compactors
     #[arg(long)]
     split_roles: bool,
+    /// Copy the bucket after each fault, and in the end start new nodes on each copy and list every record
+    #[arg(long)]
+    cold_audits: bool,
     /// Give the nodes TLS and a credentials file
     #[arg(long)]
     secure: bool,
@@ -162,6 +166,7 @@ impl Run {
         ensure!(!(has_probes && self.scenario == Scenario::Loss), "probes allow for no loss");
         let is_for_damage = matches!(self.scenario, Scenario::Damage | Scenario::Loss);
         ensure!(is_for_damage || self.minio.is_none(), "--minio is for damage and loss");
+        ensure!(!(is_for_damage && self.cold_audits), "a cold audit needs a sound bucket");
         let history = new_history(&self.dir)?;
         let is_hurried = !self.scenario.is_timed();
         // A short max-future brings cutovers sooner. Two minutes accept senders that are 90 s ahead.
@@ -188,6 +193,7 @@ impl Run {
                 .transpose()?,
             flush_interval: self.flush_interval,
             is_for_damage,
+            keeps_copies: self.cold_audits || self.scenario == Scenario::Heirs,
             // A large crowd just fits, so that one series counted too many is refused. An explosion meets the default.
             series_limit: (self.load.explosion == 0)
                 .then(|| self.load.crowd.max(LEAST_SERIES_LIMIT)),
@@ -271,7 +277,8 @@ impl Run {
         cluster.nodes().try_for_each(|node| cluster.start_node(node, 0, false))?;
         workload.audit(&ready_nodes(client, true).await).await;
         cluster.nodes().for_each(|node| cluster.kill(node));
-        cluster.fsck().await.map(|_| ())
+        cluster.fsck().await?;
+        cold::audit_copies(cluster, &workload).await
     }
 }
 

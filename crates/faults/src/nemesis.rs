@@ -308,7 +308,7 @@ impl Nemesis {
                 cluster.network.heal(&cuts);
             }
         }
-        Ok(())
+        cluster.copy_bucket()
     }
 
     fn cuts(&mut self, fault: Fault, victim: usize) -> Vec<Cut> {

@@ -15,7 +15,7 @@ use crate::cluster::Cluster;
 use crate::history::{Event, Signal, Trial};
 use crate::nemesis::{Fault, Moment, Nemesis, Strike};
 use crate::network::{Callee, Cut, Direction};
-use crate::{Run, alerts, damage, trials};
+use crate::{Run, alerts, cold, damage, trials};
 
 #[derive(Clone, Copy, Debug, PartialEq, ValueEnum)]
 pub enum Scenario {
@@ -47,6 +47,8 @@ pub enum Scenario {
     Promotions,
     /// An owner is replaced where neither the map, its log nor other nodes can tell it so, and is then queried
     UnawareOwners,
+    /// Owners die with slots in flight across a freeze, or beside a standby whose reads hang. It has cold audits
+    Heirs,
     /// One node has a short retention and a long max-future, and all the others are paused, killed or cut off
     Minority,
     /// As mixed, while an operator shortens the retention three times, which deletes whole epochs and parts of others
@@ -117,6 +119,7 @@ async fn faults(run: &Run, mut nemesis: Nemesis, end: Instant) -> Result<()> {
         Scenario::Frozen => frozen(nemesis, end).await,
         Scenario::Promotions => promotions(run, nemesis, end).await,
         Scenario::UnawareOwners => unaware_owners(nemesis, end).await,
+        Scenario::Heirs => cold::play_heirs(nemesis, end).await,
         Scenario::Minority => minority(nemesis, end).await,
         Scenario::Recovery => {
             let restarts = run.restarts.map(|count| vec![Trial::RollingRestart; count]);

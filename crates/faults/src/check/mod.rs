@@ -31,6 +31,8 @@ pub enum Violation {
     Lost,
     /// An acknowledged record is missing from a listing, and a later one has it.
     Stale,
+    /// New nodes on a copy of the bucket lack a record that was visible before it was made, or cannot answer.
+    NotInBucket,
     /// A record that was never acknowledged was listed, and then was not.
     Flickered,
     Doubled,

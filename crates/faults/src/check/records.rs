@@ -197,6 +197,7 @@ pub fn check(history: &[Entry], settings: &Settings, damages: &Damages, report: 
         ledger.check_totals(entry, selection, query, answer)
     });
     doubts.iter().for_each(|doubt| ledger.resolve(doubt));
+    ledger.check_copies(history);
     for signal in Signal::ALL {
         let fates = || {
             ledger.fates.iter().filter(|(identity, _)| identity.0 == signal).map(|(_, fate)| fate)
@@ -446,6 +447,36 @@ impl Ledger<'_> {
         fate.visible_by_us() < read.start_us
             && identity.2 >= self.retention.kept_from_ms(read)
             && !fate.may_be_gone(identity, read, self.damages)
+    }
+
+    /// A copy may have more than any node had shown by then, so what it lists says nothing of them.
+    fn check_copies(&mut self, history: &[Entry]) {
+        let mut copied_us = BTreeSet::new();
+        for entry in history {
+            let Event::ColdRead { selection, query, reply } = &entry.event else { continue };
+            copied_us.insert(entry.start_us);
+            let problem = match reply {
+                Ok(Answer::Listing(records)) => {
+                    let listed = records.iter().map(|record| identity(selection.signal, record));
+                    let listed = BTreeSet::from_iter(listed);
+                    let mut covered =
+                        selection.scope.streams().flat_map(|it| self.covered(selection, it));
+                    let missing = covered.find(|(identity, fate)| {
+                        self.is_owed(entry, identity, fate) && !listed.contains(identity)
+                    });
+                    missing.map(|(identity, _)| format!("{identity:?} is missing"))
+                }
+                other => Some(format!("{other:?}")),
+            };
+            if let Some(problem) = problem {
+                self.report.flag(
+                    Violation::NotInBucket,
+                    entry,
+                    format_args!("{problem} in {query}"),
+                );
+            }
+        }
+        self.report.figures.push(format!("{} copies of the bucket audited", copied_us.len()));
     }
 
     /// `name` gives what the look-up would list for a record of that stream and time.

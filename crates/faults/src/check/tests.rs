@@ -95,6 +95,12 @@ impl Story {
         self.answers(Answer::Listing(records.to_vec()))
     }
 
+    fn copy_gives(self, reply: Result<&[Record], Failure>) -> Self {
+        let selection = self.selection();
+        let reply = reply.map(|records| Answer::Listing(records.to_vec()));
+        self.then(Event::ColdRead { selection, query: String::new(), reply })
+    }
+
     fn counts(self, counts: &[(u32, u64)]) -> Self {
         self.answers(Answer::Counts(counts.to_vec()))
     }
@@ -651,4 +657,14 @@ fn a_run_without_answers_proves_nothing() {
     let mut story = Story::new(Signal::Logs);
     story.entries.truncate(2);
     story.breaks(&[Vacuous]);
+}
+
+#[test]
+fn a_copy_of_the_bucket_must_have_what_was_visible_when_it_was_made() {
+    let story = || Story::new(Signal::Metrics).acked(&[A]).unanswered(&[B]);
+    story().copy_gives(Ok(&[A])).lists(&[A, B]).breaks(&[]);
+    story().copy_gives(Ok(&[A, B])).lists(&[A]).breaks(&[]);
+    story().copy_gives(Ok(&[])).lists(&[A]).breaks(&[NotInBucket]);
+    story().lists(&[A, B]).copy_gives(Ok(&[A])).breaks(&[NotInBucket]);
+    story().copy_gives(Err(Failure::Status(500, "damaged".into()))).breaks(&[NotInBucket]);
 }
