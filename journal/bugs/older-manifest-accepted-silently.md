@@ -77,7 +77,7 @@ The model `lost_claims` breaks without `ListLease`.
 
 **Cost.** About 15 bytes in the map for each such lease. A new node's takeover after a lease that was never used takes the four more round trips too.
 
-**Limits.** A coordinator of 0.3.0 drops the list. Past 16 holders of one database that all ended unreported, only the first and last eight are listed.
+**Limits.** A coordinator of 0.3.0 drops the list. [Past 16 holders](many-unreported-holders-hide-a-claim.md), one mark stands for all.
 
 **The fix caused a loss,** which an outside test of it showed on real nodes. The collector asked for that report in a map that it read *after* the manifests. If a database that a rolled-back map
 called dormant woke in between, its log was deleted while its manifest listed it. It asks the earlier map again: `nor_is_its_log_deleted_if_it_wakes_while_the_other_manifests_are_read` found 0 of 10 records before.

@@ -30,6 +30,11 @@ const VERSION_BITS: u32 = 24;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct MemberId(pub u64);
 
+impl MemberId {
+    /// In [`Map::ended`], it stands for holders that were too many to list, with the last of their tokens.
+    pub const UNLISTED: Self = Self(u64::MAX);
+}
+
 impl fmt::Display for MemberId {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{:016x}", self.0)

@@ -2,7 +2,7 @@
 //!
 //! The map accepts a manifest from before their claims, so it lists them for the next owners.
 
-use treering_map::{Holding, Lease, Map};
+use treering_map::{Holding, Lease, Map, MemberId};
 
 use super::Roster;
 
@@ -28,16 +28,23 @@ pub(super) fn list_ended_leases(map: &mut Map, base: &Map, roster: &Roster) {
         // A standby that its owner has fenced out never served, so no promotion need look for its log.
         if let Some(owner) = map.holding(id).and_then(Holding::lease) {
             let fenced = roster.report(id, owner).and_then(|report| report.fenced);
-            leases.retain(|&Lease { token, .. }| token < owner.token || Some(token) > fenced);
+            leases.retain(|&Lease { member, token }| {
+                token < owner.token || Some(token) > fenced || member == MemberId::UNLISTED
+            });
         }
-        // The first may be what keeps the others from opening it, and the last may have done so.
-        while leases.len() > MOST_ENDED {
-            leases.remove(MOST_ENDED / 2);
-        }
+        shorten(leases);
         !leases.is_empty()
     });
     map.ended = ended;
     let mut open = std::mem::take(&mut map.open_at_upgrade);
     open.retain(|&id, open| map.holding(id).is_some() && map.is_unreported(id, open.upgrade));
     map.open_at_upgrade = open;
+}
+
+/// Puts one mark in place of a list that is too long, for which the next owner looks into every log.
+fn shorten(leases: &mut Vec<Lease>) {
+    if leases.len() > MOST_ENDED {
+        let token = leases.iter().map(|lease| lease.token).max().expect("there are some");
+        *leases = vec![Lease { member: MemberId::UNLISTED, token }];
+    }
 }

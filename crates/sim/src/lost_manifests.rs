@@ -381,6 +381,45 @@ fn so_does_one_that_starts_after_the_failover() {
     }
 }
 
+/// The holder whose claim is lost is in the middle of more than the map lists.
+#[test]
+fn so_does_one_that_follows_dozens_of_holders_that_never_reported() {
+    for seed in 0..4 {
+        simulate(async {
+            let world = World::new(seed, Config::new(""), 5..20);
+            let roles = Roles { writer: false, gateway: false, ..Roles::ALL };
+            world.boot_with(0, Config { roles, ..Config::new("") });
+            let cluster = Cluster { clients: Clients::new(&world), world };
+            let world = &cluster.world;
+            cluster.clients.avoided.lock().insert(0);
+            let roles = Roles { coordinator: false, ..Roles::ALL };
+            let start_writer = || world.boot_with(1, Config { roles, ..Config::new("") });
+            let come_and_go = async || {
+                for _ in 0..12 {
+                    start_writer();
+                    sleep(seconds(5)).await;
+                    cluster.kill(1).await;
+                    sleep(seconds(10)).await;
+                }
+            };
+            world.store.faults.lock().unwritable = Some("manifest");
+            come_and_go().await;
+            world.store.faults.lock().unwritable = None;
+            let writer = start_writer();
+            cluster.send_now(Signal::Metrics, 1).await;
+            writer.kill();
+            cluster.take_away("db/");
+            world.store.faults.lock().unreadable = Some("/log/".into());
+            sleep(seconds(10)).await;
+            come_and_go().await;
+            world.store.faults.lock().unreadable = None;
+            assert!(world.store.map().unwrap().ended.values().all(|leases| leases.len() <= 16));
+            start_writer();
+            cluster.assert_has_all_or_names_the_manifest(5).await;
+        });
+    }
+}
+
 #[test]
 fn a_log_whose_claim_is_lost_is_kept_until_a_new_owner_comes() {
     for seed in 0..SEEDS {

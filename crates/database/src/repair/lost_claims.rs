@@ -21,20 +21,34 @@ use crate::manifest::{Manifest, Stored};
 
 const AT_ONCE: usize = 32;
 
+/// The members whose logs may show a claim that a manifest has lost.
+#[derive(Default)]
+struct Suspects(Vec<MemberId>);
+
+impl Suspects {
+    fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    fn include(&self, member: MemberId) -> bool {
+        self.0.contains(&member) || self.0.contains(&MemberId::UNLISTED)
+    }
+}
+
 /// The holders of leases before `below` that `manifest` does not show to have been used.
-fn suspects(cx: &Context, id: DatabaseId, manifest: &Manifest, below: Token) -> Vec<MemberId> {
+fn suspects(cx: &Context, id: DatabaseId, manifest: &Manifest, below: Token) -> Suspects {
     // The look would mend much of what a stale owner overwrites.
     if !safeguard::holds(Safeguard::ManifestToken) {
-        return Vec::new();
+        return Suspects::default();
     }
     let map = cx.view.map();
     let seen = cx.unreported.lock();
     let seen = seen.range((id, Token(0))..(id, below));
     let seen = seen.map(|(&(_, token), &member)| Lease { member, token });
     let leases = map.ended.get(&id).into_iter().flatten().copied().chain(seen);
-    let unclaimed =
-        leases.filter(|lease| lease.token < below && !manifest.follows_claim_of(lease.token));
-    unclaimed.map(|lease| lease.member).collect()
+    let earlier = leases.filter(|lease| lease.token < below || lease.member == MemberId::UNLISTED);
+    let unclaimed = earlier.filter(|lease| !manifest.follows_claim_of(lease.token));
+    Suspects(unclaimed.map(|lease| lease.member).collect())
 }
 
 pub async fn keep_noting_leases(cx: Arc<Context>) {
@@ -66,7 +80,7 @@ pub async fn lacks_a_claim(cx: &Context, id: DatabaseId, manifest: &Manifest) ->
     if suspects.is_empty() {
         return Ok(false);
     }
-    let logged = logged_owners(cx, |member| suspects.contains(&member)).await?;
+    let logged = logged_owners(cx, |member| suspects.include(member)).await?;
     Ok(logged
         .iter()
         .any(|(owner, _)| owner.database == id && !manifest.follows_claim_of(owner.token)))
@@ -86,7 +100,7 @@ pub(crate) async fn restore_claims_before(
     }
     let mut unclaimed = [(claimant.database, (Token(claimant.token.0 - 1), stored))].into();
     let map = cx.view.map();
-    let restored = claim_again(cx, &map, &mut unclaimed, |member| suspects.contains(&member)).await;
+    let restored = claim_again(cx, &map, &mut unclaimed, |member| suspects.include(member)).await;
     if let Err(Error::Stale(_)) = restored {
         // The successor may be the claimant, whose earlier attempt got past this and lost its reply.
         let least_version = map.least_version(claimant.database);
