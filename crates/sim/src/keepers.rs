@@ -3,7 +3,7 @@
 use tokio::time::sleep;
 use treering_context::Config;
 use treering_core::{DatabaseId, KeySet, Signal, TimeRange, Timestamp};
-use treering_map::{Dormant, Lease, Scaling, message::Request, timers::KNOWN_AFTER};
+use treering_map::{Dormant, Lease, Scaling, layout, message::Request, timers::KNOWN_AFTER};
 
 use super::{
     chaos::hurried,
@@ -145,4 +145,36 @@ fn a_keeper_that_dies_or_is_paused_is_replaced_with_no_opening() {
             );
         });
     }
+}
+
+#[test]
+fn a_keeper_that_is_paused_through_a_repair_deletes_none_of_the_files_that_it_keeps() {
+    simulate(async {
+        let (cluster, _) = Cluster::compacting_asleep(2).await;
+        let world = &cluster.world;
+        let older = world.store.find("db/0-0/manifest");
+        let first_version = cluster.ended().manifest_version;
+        let map = world.store.map().unwrap();
+        let keeper = world.host_at(map.address(cluster.keeper().member).unwrap());
+        // The map names the merged file, and the keeper waits before it deletes the inputs.
+        while world.store.map().unwrap().least_version(ENDED) < first_version + 1
+            || cluster.objects_with("db/0-0/segments") < 3
+        {
+            sleep(seconds(1) / 10).await;
+        }
+        // It is paused with its request to delete them on the way.
+        world.store.faults.lock().held_deletions = Some("db/0-0/segments");
+        sleep(seconds(8)).await;
+        keeper.pause();
+        sleep(seconds(10)).await;
+
+        cluster.put_back(older);
+        let other = (keeper.machine + 1) % 3;
+        let losses = cluster.node(other).accept_loss(layout::manifest(ENDED).as_ref()).await;
+        assert!(matches!(&losses.unwrap()[..], [only] if only.contains("had not been flushed")));
+        world.store.faults.lock().held_deletions = None;
+        keeper.resume();
+        sleep(seconds(10)).await;
+        assert_eq!(cluster.audit(other).await, RECORDS);
+    });
 }

@@ -52,6 +52,8 @@ pub struct Faults {
     pub hung_logs: BTreeSet<usize>,
     /// The milliseconds that each PUT of a slot takes beyond the usual.
     pub slot_millis: Option<Range<u64>>,
+    /// Deletions of paths that hold the text wait until this is taken away.
+    pub held_deletions: Option<&'static str>,
     /// A request waits for as long as one of these holds it up.
     pub stalls: Vec<Stall>,
     /// Reads of paths that hold the text fail.
@@ -520,6 +522,10 @@ impl ObjectStore for Client {
         }
         let delete = async move {
             let paths: Vec<Path> = paths.try_collect().await?;
+            let is_held = |text| paths.iter().any(|path| path.as_ref().contains(text));
+            while client.world.store.faults.lock().held_deletions.is_some_and(is_held) {
+                sleep(Duration::from_millis(50)).await;
+            }
             let last = paths.last().cloned();
             let remove = move |world: &World| {
                 let mut objects = world.store.objects.lock();

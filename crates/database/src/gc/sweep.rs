@@ -99,7 +99,7 @@ impl Database {
     /// Deletes the files that have been dead for long enough, unless the backup still lists them.
     ///
     /// Deleting is safe even in a node that was fenced out long ago. Later manifests list only files
-    /// of the one in hand, of its backup, of stems in use, or of higher tokens.
+    /// of the one in hand, of its backup, of stems in use, or of higher tokens. So does a repair: see `kept_files`.
     async fn delete_dead(&self) {
         let due_from = self.cx.now().saturating_sub(self.cx.config.delete_after);
         let mut due: BTreeSet<String> = self.state.read(|state| {

@@ -11,6 +11,7 @@ use treering_map::{Map, Token, layout};
 
 use super::{
     given_up::note_loss,
+    kept_files,
     losses::{describe_loss, describe_table, is_sound},
 };
 use crate::manifest::{FileSet, Manifest, Position, Stored, is_backup_whole};
@@ -62,6 +63,7 @@ pub async fn replace_manifest(cx: &Context, id: DatabaseId, lost: &Path) -> Resu
             }
             None => format!("every record of database {id}"),
         });
+        kept_files::rename(cx, (id, &map), &mut next).await?;
         losses.extend(describe_replaced_files(cx, id, &next).await?);
     }
     if losses.is_empty() {

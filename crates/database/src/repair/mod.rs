@@ -7,6 +7,7 @@ mod closed;
 mod fsck;
 mod gaps;
 mod given_up;
+mod kept_files;
 mod losses;
 mod lost_claims;
 mod manifests;
