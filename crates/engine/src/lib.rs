@@ -16,5 +16,5 @@ pub mod tiers;
 pub use shard::{Backend, Databases, Scope, Shard, Snapshot, Worker};
 pub use table::{
     Bounds, Engine, ErasedOf, Fate, Job, Log, Outcome, Phase, Replay, Rivalry, Seeds, Table,
-    Together, View, with_flushed,
+    Together, Unreadable, View, with_flushed,
 };

@@ -203,6 +203,18 @@ pub trait Engine: Send + Sync + 'static {
         None
     }
 
+    /// Writes what `list` lacks for readers to find every record from `floor` on in a sound `file` of it.
+    /// That is nothing, unless an earlier release stored some where they do not look.
+    async fn mend(
+        &self,
+        _files: &Files,
+        (_file, _list): (&FileMeta, &[FileMeta]),
+        (_bounds, _floor): (Bounds, Timestamp),
+        _out: &FileWriter,
+    ) -> Result<Vec<FileMeta>> {
+        Ok(Vec::new())
+    }
+
     /// The tombstone that a sound `file` of `list` needs, if an earlier release gave up another without one.
     async fn missing_tombstone(
         &self,
@@ -282,6 +294,12 @@ pub trait Table: Send + Sync + 'static {
     /// Says, before any write, that records of these times are lost for now. A row that one of them
     /// could contradict must be deferred with `cause`, since the lost one would hide it once restored.
     fn note_gap(&self, _time: TimeRange, _cause: Error) {}
+
+    /// For a gap's table that has all its records: those that its flush will leave out, since they name
+    /// something that is stored nowhere.
+    async fn unreadable(&self) -> Result<Option<Unreadable>> {
+        Ok(None)
+    }
 
     /// Sets aside everything applied so far, for the next flush. It stays visible. Not called
     /// again until that flush is committed.
@@ -363,6 +381,13 @@ pub trait Table: Send + Sync + 'static {
     fn seeds(&self, since: u32) -> (Seeds, u32) {
         (Box::pin(futures::stream::empty()), since)
     }
+}
+
+/// See [`Table::unreadable`].
+pub struct Unreadable {
+    pub time: TimeRange,
+    /// Says which they are, for an operator.
+    pub description: String,
 }
 
 pub type Seeds = BoxStream<'static, Result<Box<dyn Batch>>>;

@@ -21,6 +21,7 @@ use crate::{
     retire,
     segment::{last_times::is_spare, notes},
     stored::{FetchBudget, holds_samples},
+    stranded,
     table::{GapTable, SampleTable, SeriesLimit},
     terms,
     verify::verify,
@@ -239,6 +240,16 @@ impl Engine for MetricsEngine {
 
     fn is_dictionary(&self, file: &FileMeta) -> bool {
         Labels::holds(file) || Mark::holds(file)
+    }
+
+    async fn mend(
+        &self,
+        files: &Files,
+        in_list: (&FileMeta, &[FileMeta]),
+        within: (Bounds, Timestamp),
+        out: &FileWriter,
+    ) -> Result<Vec<FileMeta>> {
+        stranded::mend(files, in_list, within, out).await
     }
 
     async fn verify(&self, files: &Files, list: &[FileMeta], bounds: Bounds) -> Result<u64> {

@@ -16,6 +16,7 @@ mod read;
 mod retire;
 mod row;
 mod stored;
+mod stranded;
 mod symbols;
 mod table;
 mod terms;

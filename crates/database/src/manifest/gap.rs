@@ -15,6 +15,8 @@ const AND_THE_REST: u64 = 1 << 63;
 /// A table skips an id for each byte, and has only so many. No log defines this many series, but the
 /// sizes that are assumed for a run of lost slots come to far more.
 const MOST_BYTES: u64 = 1 << 26;
+/// Begins the cause of a gap whose slots are all sound, so that there is nothing to restore.
+const SOUND_SLOTS: &str = "the log from object";
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Gap {
@@ -65,7 +67,15 @@ impl Gap {
         Self { object: object.into(), cause: cause.to_string(), ..self.clone() }
     }
 
-    /// What it waits for once no slot is known to be lost: an operator's word that a log is whole.
+    /// The gap once all its slots have been read, and only some `records` of them cannot be.
+    pub fn waiting_to_give_up(&self, records: &str) -> Self {
+        Self { cause: format!("{SOUND_SLOTS} {} on has {records}", self.object), ..self.clone() }
+    }
+
+    pub fn has_sound_slots(&self) -> bool {
+        self.cause.starts_with(SOUND_SLOTS)
+    }
+
     /// The gap as an operator must accept it. `None` if the ends of all its logs are known, since it then
     /// closes by itself.
     pub fn awaiting_command(&self) -> Option<Self> {
@@ -91,6 +101,10 @@ impl Gap {
         match self.open_ends().any(|log| log.folder().as_ref() == self.object) {
             true => Error::Corrupt(format!(
                 "{}; once all of the log is restored, run `treering accept-loss {}`",
+                self.cause, self.object
+            )),
+            false if self.has_sound_slots() => Error::Corrupt(format!(
+                "{}; run `treering accept-loss {}`, which gives up only those",
                 self.cause, self.object
             )),
             false => advise(&self.cause, &self.object),

@@ -7,7 +7,7 @@ use std::{sync::Arc, time::Duration};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use treering_core::{Error, FileMeta, Result, Signal, TimeRange, Timestamp};
-use treering_engine::Table;
+use treering_engine::{Table, Unreadable};
 use treering_wal::{Record, Slot};
 
 use crate::{
@@ -32,8 +32,10 @@ type Written = (String, Vec<FileMeta>);
 pub(crate) struct Salvage {
     /// Absent if there is none.
     table: Option<Arc<dyn Table>>,
-    /// The first that cannot.
+    /// The first slot that cannot.
     pub lost: Option<Lost>,
+    /// The records of the other slots that cannot.
+    pub unreadable: Option<Unreadable>,
 }
 
 impl Database {
@@ -102,6 +104,9 @@ impl Database {
                 Ok(Err(gap.waiting_for(&slot, &cause)))
             }
             (_, Some(open)) => Ok(Err(open)),
+            (Salvage { unreadable: Some(records), .. }, None) => {
+                Ok(Err(gap.waiting_to_give_up(&records.description)))
+            }
             (whole, None) => Ok(Ok(self.write_salvage(whole).await?)),
         }
     }
@@ -129,12 +134,12 @@ impl Database {
             match records.and_then(|records| records.iter().try_for_each(&mut apply)) {
                 Err(cause @ (Error::Stale(_) | Error::Corrupt(_))) => {
                     salvage.lost.get_or_insert((slot.path().to_string(), cause));
-                    if is_sequential(signal) {
-                        break;
-                    }
                 }
                 applied => applied?,
             }
+        }
+        if let Some(table) = &salvage.table {
+            salvage.unreadable = table.unreadable().await?;
         }
         Ok(salvage)
     }

@@ -26,15 +26,37 @@ pub(super) fn is_sound(object: &Path) -> Error {
     Error::Invalid(format!("object {object} is sound"))
 }
 
+/// Records that an operator gives up.
+#[derive(Clone)]
+struct Loss {
+    time: TimeRange,
+    /// Which of the records of that time, if that is known.
+    which: Option<String>,
+}
+
+impl Loss {
+    fn within(time: TimeRange) -> Self {
+        Self { time, which: None }
+    }
+
+    fn describe(&self, signal: Signal, id: DatabaseId) -> String {
+        let table = describe_table(signal, id);
+        match &self.which {
+            Some(which) => between(&format!("{table} (only {which})"), self.time),
+            None => between(&table, self.time),
+        }
+    }
+}
+
 /// What became of an object that one signal needed.
 enum Verdict {
     Sound {
         was_missed: bool,
     },
-    GivenUp(TimeRange),
+    GivenUp(Loss),
     /// The object is given up, and had no record.
     Spare,
-    /// The object is sound, but needed another that was given up earlier.
+    /// The object is sound, but readers needed more to find its records.
     Mended,
     /// The object is a log that had lost its end, and is now taken to be whole.
     Ended(Path),
@@ -69,9 +91,9 @@ impl Database {
                 }
                 let name = signal.as_str();
                 losses.extend(verdicts.into_iter().filter_map(|verdict| match verdict {
-                    Verdict::GivenUp(time) => {
+                    Verdict::GivenUp(loss) => {
                         tracing::warn!(%database, %object, signal = name, "a loss has been accepted");
-                        Some(describe_loss(signal, database, time))
+                        Some(loss.describe(signal, database))
                     }
                     Verdict::Spare => {
                         Some(format!("nothing: it had none of the {name} of database {database}"))
@@ -104,16 +126,11 @@ impl Database {
     }
 
     /// Comes before the commit that gives records up.
-    async fn prepare_losses(
-        &self,
-        signal: Signal,
-        object: &Path,
-        times: &[TimeRange],
-    ) -> Result<()> {
-        let losses = times.iter().map(|&time| describe_loss(signal, self.target.database, time));
-        let losses = Vec::from_iter(losses.unique());
-        try_join_all(losses.iter().map(|loss| note_loss(&self.cx.data, object, loss))).await?;
-        for &time in times {
+    async fn prepare_losses(&self, signal: Signal, object: &Path, losses: &[Loss]) -> Result<()> {
+        let notes = losses.iter().map(|loss| loss.describe(signal, self.target.database));
+        let notes = Vec::from_iter(notes.unique());
+        try_join_all(notes.iter().map(|note| note_loss(&self.cx.data, object, note))).await?;
+        for &Loss { time, .. } in losses {
             self.or_fail(self.announce_loss(signal, time).await)?;
         }
         Ok(())
@@ -143,19 +160,24 @@ impl Database {
         let mut verdicts = Vec::new();
         let mut closed = Vec::new();
         for some in gaps.chunks(GAPS_AT_ONCE) {
-            let mut lost_times = Vec::new();
+            let mut losses = Vec::new();
             for (salvage, gap) in try_join_all(some.iter().cloned().map(salvage)).await? {
-                verdicts.push(match (&salvage.lost, ended(&gap)) {
-                    (None, Some(log)) => Verdict::Ended(log),
+                let unreadable = salvage.unreadable.as_ref().map(|records| {
+                    Verdict::GivenUp(Loss {
+                        time: records.time,
+                        which: Some(records.description.clone()),
+                    })
+                });
+                let verdict = match (&salvage.lost, ended(&gap)) {
+                    (None, Some(log)) => unreadable.unwrap_or(Verdict::Ended(log)),
                     // More of its log may be on the way, and the command names only a slot that is back.
                     (None, None) if gap.open_ends().next().is_some() => {
                         verdicts.push(Verdict::Sound { was_missed: false });
                         continue;
                     }
-                    (None, None) => Verdict::Sound { was_missed: true },
+                    (None, None) => unreadable.unwrap_or(Verdict::Sound { was_missed: true }),
                     (Some((lost, _)), _) if is_named(lost) => {
-                        lost_times.push(gap.time);
-                        Verdict::GivenUp(gap.time)
+                        Verdict::GivenUp(Loss::within(gap.time))
                     }
                     (Some((lost, cause)), _) => {
                         let waiting = gap.waiting_for(lost, cause);
@@ -167,10 +189,14 @@ impl Database {
                             format!("database {database} is not waiting for object {object}");
                         return Err(Error::Invalid(format!("{waits}, but {cause}")));
                     }
-                });
+                };
+                if let Verdict::GivenUp(loss) = &verdict {
+                    losses.push(loss.clone());
+                }
+                verdicts.push(verdict);
                 closed.push((gap, self.write_salvage(salvage).await?));
             }
-            self.prepare_losses(signal, object, &lost_times).await?;
+            self.prepare_losses(signal, object, &losses).await?;
         }
         self.or_fail(self.close_gaps(signal, closed).await)?;
         Ok(verdicts)
@@ -188,7 +214,7 @@ impl Database {
             return Ok(None);
         };
         match files.verify(file).await {
-            Ok(()) => return self.add_missing_tombstone(signal, file).await.map(Some),
+            Ok(()) => return self.mend(signal, file).await.map(Some),
             Err(Error::Stale(_) | Error::Corrupt(_)) => {}
             Err(error) => return Err(error),
         }
@@ -219,24 +245,36 @@ impl Database {
                 self.announce_loss(signal, TimeRange::new(Timestamp::MIN, time.end)).await,
             )?;
         }
-        self.prepare_losses(signal, object, &[time]).await?;
+        self.prepare_losses(signal, object, &[Loss::within(time)]).await?;
         self.or_fail(self.commit_repair(signal, Timestamp::MAX, let_go).await)?;
-        Ok(Some(Verdict::GivenUp(time)))
+        Ok(Some(Verdict::GivenUp(Loss::within(time))))
     }
 
-    async fn add_missing_tombstone(&self, signal: Signal, sound: &FileMeta) -> Result<Verdict> {
+    /// Lists whatever an earlier release has left out, and readers need to find the records of a `sound` file.
+    async fn mend(&self, signal: Signal, sound: &FileMeta) -> Result<Verdict> {
+        let database = self.target.database;
+        let engine = self.cx.engine(signal);
         let manifest = self.manifest();
-        let files = self.cx.files(self.target.database);
         let list = manifest.table(signal).files.list();
-        let Some(missing) = self.cx.engine(signal).missing_tombstone(&files, list, sound).await?
-        else {
+        let map = self.cx.view.map();
+        let bounds = map.database(database).ok_or_else(|| self.target.moved())?.bounds;
+        let files = self.cx.files(database);
+        let mut missing = Vec::from_iter(engine.missing_tombstone(&files, list, sound).await?);
+        let stem = scopeguard::guard(self.take_stem(), |stem| self.release_stem(&stem, false));
+        let out = files.writer(stem.clone());
+        missing
+            .extend(engine.mend(&files.passing(), (sound, list), (bounds, map.floor), &out).await?);
+        if missing.is_empty() {
             return Ok(Verdict::Sound { was_missed: false });
-        };
+        }
         let add = |next: &mut Manifest| {
             let set = &mut next.tables[signal as usize].files;
-            set.set(set.list().iter().cloned().chain([missing]).collect());
+            set.set(set.list().iter().cloned().chain(missing).collect());
         };
+        // A commit that fails may yet land.
+        let stem = scopeguard::ScopeGuard::into_inner(stem);
         self.or_fail(self.commit_repair(signal, Timestamp::MAX, add).await)?;
+        self.release_stem(&stem, true);
         Ok(Verdict::Mended)
     }
 
@@ -283,8 +321,12 @@ pub fn gather_losses(answers: Vec<Result<Vec<String>>>) -> Result<Vec<String>> {
 }
 
 pub(super) fn describe_loss(signal: Signal, id: DatabaseId, time: TimeRange) -> String {
+    Loss::within(time).describe(signal, id)
+}
+
+fn between(records: &str, time: TimeRange) -> String {
     let [from, to] = [time.start, time.end].map(Timestamp::millis);
-    format!("{}, between {from} and {to} ms", describe_table(signal, id))
+    format!("{records}, between {from} and {to} ms")
 }
 
 pub(super) fn describe_table(signal: Signal, id: DatabaseId) -> String {

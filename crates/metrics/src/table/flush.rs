@@ -8,6 +8,7 @@ use super::{
     chunks::decode,
     ending::Marked,
     generation::Generation,
+    loss::is_placeholder,
     postings::{Postings, Speller},
     unapplied::Cut,
 };
@@ -24,6 +25,7 @@ const SORT_AT_ONCE: usize = 64 << 10;
 /// About a millisecond of work, in bytes of codes or of labels.
 const TURN_BYTES: usize = 128 << 10;
 
+/// Leaves out the orphans that are not `adopted`.
 pub async fn write(
     (Generation { chunks, postings, .. }, cut): (&Generation, &Cut),
     marks: &[Marked],
@@ -60,6 +62,7 @@ pub async fn write(
     if !adopted.is_empty() {
         series.iter_mut().for_each(|(id, _)| *id = *adopted.get(id).unwrap_or(id));
     }
+    series.retain(|&(id, _)| !is_placeholder(id));
     sort(&mut series).await;
     let mut codes = Vec::new();
     let mut floats = Run::default();

@@ -4,6 +4,8 @@
 //! So this table knows nothing of which series live, and says nothing of it. It writes the samples,
 //! and their series' labels again as if those had begun and ended with the gap.
 //!
+//! A sample whose series no file or record defines is left out, and all others are kept.
+//!
 //! Its samples contradict none that came before them, and must win over any that came since. So
 //! their files get the lowest sequence.
 
@@ -11,10 +13,11 @@ use std::{collections::BTreeMap, slice};
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use parking_lot::Mutex;
+use tokio::sync::OnceCell;
 use treering_core::{Error, FileList, FileMeta, Labels, Query, Result, Selection};
-use treering_engine::{Bounds, Log, Outcome, Table};
+use treering_engine::{Bounds, Log, Outcome, Table, Unreadable};
 use treering_files::{FileWriter, Files};
 
 use super::{
@@ -26,7 +29,7 @@ use super::{
     unapplied::Cut,
 };
 use crate::{
-    codec::{Effort, Value, damaged},
+    codec::{Effort, Value},
     engine::LIVE_INLINE_INDEX_BYTES,
     id::Id,
     life::{Marks, Tick, holds_ended},
@@ -39,15 +42,23 @@ pub struct GapTable {
     files: Files,
     list: FileList,
     replayed: Mutex<Replayed>,
+    resolved: OnceCell<Resolved>,
 }
 
 /// Each name that the records use has a slot, and a placeholder for an id until it is flushed.
 struct Replayed {
     series: SeriesSet,
     samples: GenerationWriter,
-    /// Each with its slot, and the time of its samples.
-    names: HashMap<Name, (u32, Millis)>,
+    names: HashMap<Name, Named>,
     defined: BTreeMap<Id, Labels>,
+}
+
+/// The samples that have one name.
+#[derive(Clone, Copy)]
+struct Named {
+    slot: u32,
+    time: Millis,
+    count: u64,
 }
 
 /// The ids that names stand for, as far as they are known.
@@ -60,6 +71,8 @@ struct Resolved {
     sources: Vec<FileMeta>,
     /// Names a file of labels that could not be read.
     lost: Option<Error>,
+    /// The loss of some file has been accepted, and with it that of the samples which it names.
+    has_given_up_labels: bool,
 }
 
 impl GapTable {
@@ -68,14 +81,27 @@ impl GapTable {
         let samples = GenerationWriter::new(0);
         let replayed =
             Replayed { series, samples, names: HashMap::default(), defined: BTreeMap::new() };
-        Self { files: files.passing(), list, replayed: Mutex::new(replayed) }
+        Self {
+            files: files.passing(),
+            list,
+            replayed: Mutex::new(replayed),
+            resolved: OnceCell::new(),
+        }
     }
 
     /// Fails if a file that may have a name's labels is lost, and that has not been accepted.
-    async fn resolve(&self, names: impl Iterator<Item = Name>, defined: &[Id]) -> Result<Resolved> {
-        let mut out =
-            Resolved { ids: names.map(|name| (name, None)).collect(), ..Resolved::default() };
-        defined.iter().for_each(|&id| _ = out.note(id, i64::MAX));
+    async fn resolved(&self) -> Result<&Resolved> {
+        self.resolved.get_or_try_init(|| self.resolve()).await
+    }
+
+    async fn resolve(&self) -> Result<Resolved> {
+        let has_given_up_labels = self.list.iter().any(|file| file.size == 0);
+        let mut out = Resolved { has_given_up_labels, ..Resolved::default() };
+        {
+            let replayed = self.replayed.lock();
+            out.ids = replayed.names.keys().map(|&name| (name, None)).collect();
+            replayed.defined.keys().for_each(|&id| _ = out.note(id, i64::MAX));
+        }
         let marks = unless_lost(Marks::read(&self.files, &self.list).await)?.unwrap_or_default();
         let mut labels = Vec::from_iter(self.list.iter().filter(|file| Labels::holds(file)));
         labels.sort_by_key(|file| (holds_ended(file), std::cmp::Reverse(file.time.end)));
@@ -99,10 +125,8 @@ impl GapTable {
             }
         }
         match &out.lost {
-            _ if out.is_whole() => Ok(out),
-            Some(error) => Err(Error::Corrupt(error.to_string())),
-            None if self.list.iter().any(|file| file.size == 0) => Ok(out),
-            None => Err(damaged("an unknown series")),
+            Some(error) if !out.is_whole() => Err(Error::Corrupt(error.to_string())),
+            _ => Ok(out),
         }
     }
 }
@@ -124,10 +148,13 @@ impl Resolved {
         self.ids.values().all(Option::is_some)
     }
 
-    fn id(&self, name: Name) -> Id {
+    /// The id to store a name's samples under, unless they are left out.
+    fn id(&self, name: Name) -> Option<Id> {
         match (self.ids[&name], name) {
-            (Some((_, id)), _) | (None, Name::Whole(id)) => id,
-            (None, Name::Ordinal(ordinal)) => Id { ordinal, ..Id::MIN },
+            (Some((_, id)), _) => Some(id),
+            (None, _) if !self.has_given_up_labels => None,
+            (None, Name::Whole(id)) => Some(id),
+            (None, Name::Ordinal(ordinal)) => Some(Id { ordinal, ..Id::MIN }),
         }
     }
 }
@@ -149,13 +176,37 @@ impl Table for GapTable {
         }
         samples.cover(record.rows.iter().fold(Millis::EMPTY, |all, row| all.include(row.1)));
         for (name, time_ms, sample) in &record.rows {
-            let new = || (series.push_orphan(placeholder(series.count())), Millis::EMPTY);
-            let (slot, time) = names.entry(*name).or_insert_with(new);
-            *time = time.include(*time_ms);
-            let tail = samples.append(series, *slot, *time_ms, sample);
+            let named = names.entry(*name).or_insert_with(|| Named {
+                slot: series.push_orphan(placeholder(series.count())),
+                time: Millis::EMPTY,
+                count: 0,
+            });
+            named.time = named.time.include(*time_ms);
+            named.count += 1;
+            let tail = samples.append(series, named.slot, *time_ms, sample);
             samples.chunks.chunks.publish(tail);
         }
         Ok(())
+    }
+
+    async fn unreadable(&self) -> Result<Option<Unreadable>> {
+        let resolved = self.resolved().await?;
+        let mut ordinals = HashSet::default();
+        let mut samples = 0;
+        let mut all = Millis::EMPTY;
+        for (&name, &Named { time, count, .. }) in &self.replayed.lock().names {
+            if resolved.id(name).is_none() {
+                let (Name::Ordinal(ordinal) | Name::Whole(Id { ordinal, .. })) = name;
+                ordinals.insert(ordinal);
+                samples += count;
+                all = all.include(time.first).include(time.last);
+            }
+        }
+        let series = ordinals.len();
+        let noun = if samples == 1 { "sample" } else { "samples" };
+        let description =
+            format!("{samples} {noun} of {series} series whose labels are stored nowhere");
+        Ok((samples > 0).then(|| Unreadable { time: all.range(), description }))
     }
 
     fn freeze(&self) {}
@@ -165,13 +216,13 @@ impl Table for GapTable {
             let replayed = self.replayed.lock();
             (replayed.samples.shared(), replayed.names.clone(), replayed.defined.clone())
         };
-        let resolved =
-            self.resolve(names.keys().copied(), &Vec::from_iter(defined.keys().copied())).await?;
+        let resolved = self.resolved().await?;
         let mut adopted = HashMap::default();
         let mut lives = HashMap::<Id, Millis>::default();
-        for (name, (slot, time)) in names {
-            adopted.insert(placeholder(slot as usize), resolved.id(name));
-            let life = lives.entry(resolved.id(name)).or_insert(time);
+        for (name, Named { slot, time, .. }) in names {
+            let Some(id) = resolved.id(name) else { continue };
+            adopted.insert(placeholder(slot as usize), id);
+            let life = lives.entry(id).or_insert(time);
             *life = life.include(time.first).include(time.last);
         }
 

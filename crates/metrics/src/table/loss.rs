@@ -57,6 +57,11 @@ impl Losses {
         self.files.len() + self.orphans.len() + self.frozen.0.len() + self.frozen.1.len() == 0
     }
 
+    /// Whether some series' labels may have been stored again, under the same ids.
+    pub fn may_have_relabelled(&self) -> bool {
+        !self.files.is_empty() || self.cut_off.is_some()
+    }
+
     /// Whether a file is known to be lost, now or earlier.
     pub fn has(&self, file: &FileMeta) -> bool {
         is_cut_off(file)
@@ -107,9 +112,13 @@ pub async fn at_opening(files: &Files, list: &[FileMeta], reading: bool) -> Resu
     Ok(lost)
 }
 
+pub fn highest_ordinal(list: &[FileMeta]) -> Option<u32> {
+    list.iter().filter_map(|file| notes(file).highest_ordinal).max()
+}
+
 /// Above every ordinal in a list of files, given one above those of its marks and living series.
 pub fn free_ordinal(list: &[FileMeta], losses: &Losses, known: u32) -> u32 {
-    let highest = list.iter().filter_map(|file| notes(file).highest_ordinal).max();
+    let highest = highest_ordinal(list);
     // Format 1 does not say, but left no gaps.
     let unknown =
         list.iter().filter(|file| Labels::holds(file) && notes(file).highest_ordinal.is_none());
@@ -124,6 +133,10 @@ pub fn free_ordinal(list: &[FileMeta], losses: &Losses, known: u32) -> u32 {
 pub fn placeholder(number: usize) -> Id {
     // No series has this ordinal, so no record's name leads to the slot.
     Id { family: u32::MAX, group: number as u32, ordinal: u32::MAX }
+}
+
+pub fn is_placeholder(id: Id) -> bool {
+    id == placeholder(id.group as usize)
 }
 
 impl State {

@@ -104,6 +104,8 @@ struct State {
     tenants: Tenants,
     /// Above that of every series that the database has had.
     next_ordinal: u32,
+    /// The highest that the files had when the table was opened.
+    highest_flushed_ordinal: Option<u32>,
     /// Only until replay is over.
     names: Option<Names>,
     active: GenerationWriter,

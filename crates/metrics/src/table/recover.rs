@@ -71,6 +71,7 @@ async fn state_without(
         series: SeriesSet::with_room(0),
         tenants: Tenants::new(limit),
         next_ordinal: 0,
+        highest_flushed_ordinal: loss::highest_ordinal(list),
         names: None,
         active: GenerationWriter::new(0),
         cut: Arc::default(),
@@ -223,6 +224,11 @@ impl State {
                 let found = self.series.find(hash);
                 // Its labels were stored again after a loss, or flushed ahead of their record, as 0.6.0 did.
                 if found.is_some_and(|slot| self.series.id(slot) == id) {
+                    continue;
+                }
+                // Such a flush may have ended it too, and queries would not find what it got afterwards.
+                let is_flushed = Some(id.ordinal) <= self.highest_flushed_ordinal;
+                if is_flushed && !self.losses.may_have_relabelled() {
                     continue;
                 }
                 if names.slot(&self.series, Name::Whole(id)).is_some() {

@@ -13,7 +13,7 @@ use crate::{
     labels, local,
     losses::{compacted, count, list, send_of},
     millis, read, read_all,
-    seeds::{START_MS, seed},
+    seeds::{START_MS, seed, send},
     write,
 };
 
@@ -117,6 +117,25 @@ async fn a_seed_that_ends_before_its_slot_is_stored_takes_no_later_samples_with_
     let list = compacted(&files, list(&heir), Phase::Closed, None).await;
     assert_eq!(engine.verify(&files, &list, Bounds::ALL).await, Ok(2));
     assert_eq!(count(&Stepped::open(files, list.into()).await, now_ms).await.unwrap(), (1, 1));
+}
+
+/// Releases up to 0.6.0 could flush a seed's end ahead of its record.
+#[tokio::test]
+async fn a_replay_does_not_revive_an_id_that_the_files_have_ended() {
+    let owner = Stepped::new().await;
+    let record = send(&owner, seed(0..1).await).await.1.unwrap();
+    for flush in 1..=3 {
+        send_of(&owner, 1..2, START_MS + flush * HOUR_MS).await;
+        crate::churn::flush(&owner, flush).await;
+    }
+    let heir = Stepped::open(owner.files.clone(), list(&owner).into()).await;
+    heir.table.apply(record).unwrap();
+    let now_ms = START_MS + 4 * HOUR_MS;
+    send_of(&heir, 0..1, now_ms).await;
+    crate::churn::flush(&heir, 4).await;
+    let list = compacted(&heir.files, list(&heir), Phase::Closed, None).await;
+    let reopened = Stepped::open(heir.files.clone(), list.into()).await;
+    assert_eq!(count(&reopened, now_ms).await.unwrap(), (1, 1));
 }
 
 /// A database as its owner's queries read it, which keep the series of busy selectors decoded.

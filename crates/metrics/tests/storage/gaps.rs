@@ -297,3 +297,25 @@ async fn so_it_is_if_the_labels_were_given_up_after_their_series_ended() {
     assert_eq!(conflicts(&last, &scrape(0..1, 3 * HOUR_MS, 0.5)).await, Some(1));
     assert_eq!(engine.verify(&last.files, &files, Bounds::ALL).await, Ok(16));
 }
+
+#[tokio::test]
+async fn a_gap_without_one_record_lacks_only_that_and_the_series_that_it_defined() {
+    let bucket = Bucket(Arc::new(InMemory::new()));
+    let first = bucket.open(&[]).await;
+    send_of(&first, 0..2, 1000).await;
+    flush(&first, 1).await;
+    let then = list(&first);
+    send_of(&first, 0..4, 2000).await;
+    let rest = [send_of(&first, 0..5, 3000).await, send_of(&first, 1..5, 4000).await];
+
+    let engine = MetricsEngine::default();
+    let table = engine.open_gap(first.files.clone(), then[..].into()).await.unwrap();
+    rest.into_iter().for_each(|record| table.apply(record).unwrap());
+    let left_out = table.unreadable().await.unwrap().unwrap();
+    assert!(left_out.description.starts_with("4 samples of 2 series"));
+    assert_eq!(left_out.time, millis(3000, 4000));
+    let restored = table.flush(1000, &first.files.writer("gap".into())).await.unwrap();
+    let files = with_flushed(&then, restored, "gap");
+    assert_eq!(count(&bucket.open(&files).await, 3000).await.unwrap(), (3, 5));
+    assert_eq!(engine.verify(&first.files, &files, Bounds::ALL).await, Ok(7));
+}

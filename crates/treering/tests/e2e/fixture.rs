@@ -2,6 +2,7 @@
 //!
 //! Never remake a fixture, or edit its answers, to make this pass. A new format gets a new one.
 
+mod damaged;
 mod exchanges;
 mod format_3;
 mod make;

@@ -82,6 +82,8 @@ impl Logs<'_> {
         let lost = Vec::from_iter(report.note(looks)?.into_iter().flatten().flatten());
         if let Some(open) = gap.awaiting_command().filter(|_| lost.is_empty()) {
             report.problems.push(open.error().to_string());
+        } else if lost.is_empty() && gap.has_sound_slots() {
+            report.problems.push(gap.error().to_string());
         } else if lost.is_empty() {
             let signal = signal.as_str();
             let id = self.id;
