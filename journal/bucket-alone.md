@@ -64,7 +64,10 @@ This was read, and the simulation runs all but the last.
 | `ended-seeds` | 3 of 16, with no error | `fsck` names a command, which brings back all 16 |
 | `late-samples` | 17 of 30, with no error | The same, with all 30 |
 
-A gap's table never needed the records before its own, but only some definition of each name. So it now goes on past a lost slot or an unknown series, and leaves out just the samples that nothing names. That helps true losses too.
+A gap's table never needed the records before its own, but only some definition of each name. So it now goes on past an unknown series, and from a lost slot to the next owner's log, and leaves out the samples that nothing names.
+
+My first version also went on within the log that had lost a slot, and kept 20 samples of 30 in place of 10. But it kept deltas whose claims had gone with the slot, and two tests of imports then failed.
+So the rest of that one log is still given up.
 
 What was not done:
 

@@ -124,7 +124,12 @@ impl Database {
         let fetch = async |slot| self.fetch(signal, &slot).await.map(|found| (slot, found));
         let mut sections = stream::iter(slots).map(fetch).buffered(SLOTS_AT_ONCE);
         let mut salvage = Salvage::default();
+        // The rest of a log that has lost samples is left out, or a delta would outlast the claim that came just before it.
+        let mut broken_log = None;
         while let Some((slot, records)) = sections.try_next().await? {
+            if broken_log == Some(slot.owner) {
+                continue;
+            }
             let mut apply = |record: &Record| {
                 let applied = record.packed.open().and_then(|record| table.apply(record));
                 applied.map_err(|error| error.in_object(slot.path()))?;
@@ -134,6 +139,7 @@ impl Database {
             match records.and_then(|records| records.iter().try_for_each(&mut apply)) {
                 Err(cause @ (Error::Stale(_) | Error::Corrupt(_))) => {
                     salvage.lost.get_or_insert((slot.path().to_string(), cause));
+                    broken_log = is_sequential(signal).then_some(slot.owner);
                 }
                 applied => applied?,
             }

@@ -8,15 +8,17 @@ use tokio::{
 };
 use treering_map::{Lease, Scaling};
 
+use super::ledger::Ledger;
 use crate::{chaos, store::Stall, world::World};
 
 /// Causes one fault, and undoes it.
-pub async fn strike(world: &Arc<World>) {
+pub async fn strike(ledger: &Ledger) {
+    let world = &ledger.world;
     let kind = world.pick(0..10);
     tracing::info!(kind, "a fault of heirs");
     match kind {
         0..=3 => crash_in_a_row(world).await,
-        4..=6 => promote_a_laggard(world).await,
+        4..=6 => promote_a_laggard(ledger).await,
         7 => hand_over(world).await,
         8 => cut_over(world).await,
         _ => chaos::strike(world.clone()).await,
@@ -67,8 +69,14 @@ async fn crash_in_a_row(world: &Arc<World>) {
 }
 
 /// Stalls a follower's reads until what it asks for has been deleted, and lets them go as its owner dies.
-async fn promote_a_laggard(world: &Arc<World>) {
+async fn promote_a_laggard(ledger: &Ledger) {
+    let world = &ledger.world;
     let Some((owner, standby)) = any_pair(world) else { return };
+    // A flush of samples has the laggard open that table anew, and one of lines does not.
+    if world.chance(0.5) {
+        *ledger.holds_back_samples.lock() = true;
+        sleep(world.config.flush_interval * 2).await;
+    }
     let texts = [&["/log/"][..], &["/log/", "db/"], &["segments"]][world.pick(0..3) as usize];
     texts.iter().for_each(|text| stall(world, standby, false, text));
     // Only a follower that is loading reads files.
@@ -76,7 +84,9 @@ async fn promote_a_laggard(world: &Arc<World>) {
         world.boot(standby);
     }
     sleep(world.millis(6000..16_000)).await;
-    if world.chance(0.4) {
+    *ledger.holds_back_samples.lock() = false;
+    sleep(world.millis(500..1000)).await;
+    if world.chance(0.3) {
         unstall(world, standby);
         sleep(world.millis(0..2000)).await;
     }

@@ -35,6 +35,8 @@ pub struct Ledger {
     sent: Mutex<[BTreeMap<Record, Option<Duration>>; 3]>,
     /// When the bucket was last copied for each signal. A slot's acknowledgments need one copy.
     copied_at: Mutex<BTreeSet<(Duration, Signal)>>,
+    /// Senders have only lines and spans for now.
+    pub holds_back_samples: Mutex<bool>,
     pub checks: Mutex<Checks>,
     /// Each may or may not have come into force.
     pub deleted: Mutex<Vec<Deleted>>,
@@ -69,8 +71,15 @@ fn no_answer() -> Error {
 
 impl Ledger {
     pub fn new(world: &Arc<World>) -> Arc<Self> {
-        let (sent, copied_at, checks, deleted) = Default::default();
-        Arc::new(Self { world: world.clone(), sent, copied_at, checks, deleted })
+        let (sent, copied_at, holds_back_samples, checks, deleted) = Default::default();
+        Arc::new(Self {
+            world: world.clone(),
+            sent,
+            copied_at,
+            holds_back_samples,
+            checks,
+            deleted,
+        })
     }
 
     /// Sends records through any node until they are answered. Returns whether all were stored.

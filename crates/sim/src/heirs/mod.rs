@@ -126,10 +126,14 @@ async fn keep_sending(ledger: &Arc<Ledger>, seed: u64, requests: &mut JoinSet<()
         if requests.len() >= MOST_REQUESTS {
             continue;
         }
-        let signal = Signal::ALL[[0, 0, 0, 0, 1, 2][world.pick(0..6) as usize]];
+        let has_samples = !*ledger.holds_back_samples.lock();
+        let signal = match has_samples && world.chance(0.67) {
+            true => Signal::Metrics,
+            false => Signal::ALL[world.pick(1..3) as usize],
+        };
         requests.spawn(ledger.clone().send_and_check(signal, senders.records()));
         is_crowding ^= world.chance(0.05);
-        if is_crowding && world.chance(0.3) {
+        if has_samples && is_crowding && world.chance(0.3) {
             let ledger = ledger.clone();
             let crowded = crowded.clone();
             let crowd = senders.crowd();
@@ -147,7 +151,7 @@ async fn run(seed: u64) -> (Vec<String>, Checks) {
     let faults = async {
         while world.elapsed() < FAULTS_FOR && world.violations().is_empty() {
             sleep(world.millis(500..4000)).await;
-            faults::strike(&world).await;
+            faults::strike(&ledger).await;
         }
     };
     tokio::select! {
