@@ -13,12 +13,26 @@ It then asks an owner or a follower the same. A seed has about 300 of each, and 
 
 The cold opening uses the real manifest, scanner and tables, but not a whole node, which would first wait some seconds for leases. Each seed ends with one real cold node and `fsck`.
 
-GUARD_FIGURES
+| Code | Seeds | Failed |
+| --- | --- | --- |
+| 0.6.0 | 200 | 21: 8 with an unknown series, and 13 with a follower's missed file |
+| With only the first cause | 48 | 6, all with an unknown series |
+| With only the second | 48 | 8: 6 by a missed file, and 2 by a false gap |
+| With both fixes | 2,360 | None, but for the harness's own below |
+
+Three things were wrong with the guard at first:
+
+- It met no false gap in 200 seeds. Samples never stopped, so their flush always made a laggard open that table anew. Senders now sometimes have only lines and spans while a follower is stalled.
+  The two rows with one cause, and the last 200 seeds, are with that change.
+- Its last audit started over only once if a file was replaced under it, although files are deleted after 2 s there. That failed 3 seeds with both fixes, and one of 0.6.0. It now starts over as a querier does.
+- It took the note that a line is a repeat for a refusal.
+
+A seed stops at its first failure, and none was seen to stop at a swallowed seed. The test of the table and the model show that.
 
 `treering-faults --cold-audits` does the same to real processes. A node on a copy has the live cluster's secret and addresses, and would ask those nodes to release their databases. An outside script kept it apart
 in a network namespace, which needs privileges. So the copies are made after each fault, and opened once the live nodes are gone.
 
-FAULTS_FIGURES
+In one run of the scenario `heirs` for 50 s, with three faults, the live nodes of 0.6.0 kept every promise, and one of its three copies had an unknown series. With the fixes, all three were whole.
 
 ## Cutting a freeze at the log
 

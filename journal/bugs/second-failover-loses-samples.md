@@ -12,4 +12,4 @@ Release builds assert that no flushed label or mark has an ordinal beyond the ap
 
 **Test.** `an_heir_logs_the_labels_of_a_series_whose_slot_was_never_stored`, the simulation's `heirs`, and the model `inherited_series`.
 
-**Cost.** A freeze indexes the series that are in flight a second time. Announcements of freezes are smaller.
+**Cost.** A freeze indexes the series that are in flight a second time, which was not timed. Announcements of freezes are smaller.
