@@ -62,6 +62,13 @@ pub(super) fn starts_rules(policy: &Policy) -> bool {
     provisional.any(|provisional| provisional.version == policy.version)
 }
 
+/// Look-ups then miss times that had samples, whose resends would escape under other labels.
+fn hides_samples_by_label(terms: &Terms) -> bool {
+    let mut expiries = terms.expiries.iter().filter(|expiry| expiry.signal == Signal::Metrics);
+    terms.deletions.iter().any(|deletion| deletion.signal == Some(Signal::Metrics))
+        || expiries.any(|expiry| expiry.subject.all_matchers().next().is_some())
+}
+
 /// Where the stored samples and exemplars begin.
 struct Oldest {
     of_all: Timestamp,
@@ -142,6 +149,7 @@ impl Node {
             self.change_policy(move |Draft { policy, until, .. }| {
                 let named = policy.tenants.iter_mut().map(|(tenant, terms)| (Some(tenant), terms));
                 for (tenant, terms) in named.chain([(None, &mut policy.defaults)]) {
+                    let tenant = tenant.filter(|_| !hides_samples_by_label(terms));
                     terms.relabel.settle(drained, ends, &oldest.unused_by(tenant), until);
                 }
                 Ok(())

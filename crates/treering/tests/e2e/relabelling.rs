@@ -96,6 +96,19 @@ fn rules_reach_the_times_before_a_tenants_oldest_sample() {
 }
 
 #[test]
+fn a_deleted_sample_stays_refused_once_its_label_is_dropped() {
+    let cluster = Cluster::start(1, &[]);
+    let shop = shop(&cluster);
+    let deleted: (_, &[_]) = ("ann", &[(600_000, 10.0)]);
+    assert_eq!(send(&shop, &[deleted, ("bob", &[(0, 1.0)])]).0, 204);
+    let of_ann = [("match[]", r#"{user="ann"}"#)];
+    assert_eq!(shop.post("/api/v1/admin/tsdb/delete_series", &of_ann).0, 204);
+    assert_eq!(load_limits(&shop, "overrides: {shop: {drop_labels: [user]}}").0, 204);
+    assert_eq!(send(&shop, &[deleted]).0, 400);
+    assert_eq!(sums(&shop), json!({"bob": "1"}));
+}
+
+#[test]
 fn rules_are_read_as_prometheus_reads_them_and_none_is_loaded_that_refuses_everything() {
     let cluster = Cluster::start(1, &[]);
     let shop = shop(&cluster);
