@@ -15,6 +15,8 @@ pub const MAX_HOLE_MS: i64 = 60_000;
 pub const LOOKAHEAD_MS: i64 = 300_000;
 /// A replica's interval in a window is the median of this many of its steps.
 const STEPS_MEASURED: usize = 9;
+/// So many long steps in a row are a longer interval, and not failed scrapes.
+const STEPS_OF_A_PACE: usize = 5;
 
 /// The longest step of a replica that has missed no scrape.
 pub fn with_jitter(interval_ms: i64) -> i64 {
@@ -108,6 +110,17 @@ impl<'a> Timeline<'a> {
         first.into_iter().chain(gaps.flatten()).chain(last).tuples()
     }
 
+    /// The longest interval that it keeps up, within a window, around its first value after `time`.
+    fn pace_ms(&self, time: i64, (start, end): (i64, i64)) -> Option<i64> {
+        let values = &self.values[between(&self.values, start, end)];
+        let next = values.partition_point(|&value| value <= time);
+        let shortest_from = |first: usize| {
+            let steps = values.get(first..=first + STEPS_OF_A_PACE)?.array_windows();
+            steps.map(|[before, now]| now - before).min()
+        };
+        (next.saturating_sub(STEPS_OF_A_PACE)..=next).filter_map(shortest_from).max()
+    }
+
     /// The replica's runs between two samples that are read, or the window's edges, if a hole lies there.
     fn fill(
         &self,
@@ -117,6 +130,10 @@ impl<'a> Timeline<'a> {
     ) -> impl Iterator<Item = (i64, i64)> {
         let from = before.unwrap_or(start);
         let to = after.unwrap_or(end);
+        // The interval can change within a window, and slower scrapes leave no holes.
+        let pace_ms = before.or(after).and_then(|_| self.pace_ms(from, (start, end)));
+        let interval_ms =
+            pace_ms.filter(|&pace_ms| pace_ms > with_jitter(interval_ms)).unwrap_or(interval_ms);
         let longest_ms = with_jitter(interval_ms);
         let near_ms = same_scrape_ms(interval_ms);
         let is_hole = match (before, after) {
@@ -134,7 +151,16 @@ impl<'a> Timeline<'a> {
             !only_ends && !only_begins
         };
         let free_start = before.map_or(start, |read_ms| read_ms + near_ms);
-        let free_end = after.map_or(end, |read_ms| read_ms - near_ms - 1);
+        let mut free_end = after.map_or(end, |read_ms| read_ms - near_ms - 1);
+        // A hole takes no more samples than the scrapes that it lacks, unless over a minute of it would stay.
+        if is_hole && before.and(after).is_some() {
+            let lacking = ((to - from + interval_ms / 2) / interval_ms - 1) as usize;
+            let fillers = &self.values[between(&self.values, free_start, free_end)];
+            let last_ms = fillers.iter().take(lacking).next_back().copied().unwrap_or(from);
+            if fillers.len() > lacking && to - last_ms <= MAX_HOLE_MS {
+                free_end = last_ms;
+            }
+        }
         self.runs(within, longest_ms).filter(adds).filter_map(move |(first_ms, last_ms)| {
             let kept = between(&self.values, free_start.max(first_ms - 1), free_end.min(last_ms));
             Some((*self.values[kept.clone()].first()?, self.values[kept.end - 1]))

@@ -325,3 +325,47 @@ async fn a_restart_that_shows_only_in_the_buckets_counts_at_a_switch() {
     assert!(whole > 300.0, "{whole}");
     assert_eq!(number(&pair, "histogram_count(increase(h$))", &window).await, whole);
 }
+
+#[tokio::test]
+async fn a_window_over_a_change_of_the_interval_has_each_scrape_once() {
+    let intervals = [5000, 15_000, 30_000, MINUTE, 2 * MINUTE];
+    for (first_ms, second_ms) in intervals.into_iter().cartesian_product(intervals) {
+        let replica = |name, thirds: i64| {
+            let scrapes = |from: i64, interval_ms: i64| {
+                let first_ms = from + 1 + interval_ms * thirds / 3;
+                (first_ms..from + 60 * MINUTE).step_by(interval_ms as usize)
+            };
+            let dates = scrapes(0, first_ms).chain(scrapes(60 * MINUTE, second_ms));
+            let labels = Labels::from_pairs([("__name__", "up"), ("__replica__", name)]);
+            (labels, dates.map(|date| (date, Sample::Float(1.0))).collect())
+        };
+        for thirds in [[0, 1], [2, 0]] {
+            let data = vec![replica("a", thirds[0]), replica("b", thirds[1])];
+            let pair = store(&data, Layout::Head).await;
+            for window in [0..120 * MINUTE, 45 * MINUTE..120 * MINUTE, 0..75 * MINUTE] {
+                let own = number(&pair, "count_over_time(up{__replica__='a'}$)", &window).await;
+                let both = number(&pair, "count_over_time(up$)", &window).await;
+                // One replica can miss a turn at the change itself.
+                assert!((both - own).abs() <= 1.0, "{both} for {own}: {first_ms}, {second_ms}");
+            }
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_missed_scrape_is_filled_once_at_any_phase() {
+    for interval_ms in [5000, 15_000, 30_000] {
+        for twentieths in 0..20 {
+            let replica = |name, phase_ms: i64, missed: [i64; 2]| {
+                let made = (0..60).filter(|scrape| !missed.contains(scrape));
+                let samples = made.map(|n| (1 + phase_ms + n * interval_ms, Sample::Float(1.0)));
+                (Labels::from_pairs([("__name__", "up"), ("__replica__", name)]), samples.collect())
+            };
+            let phase_ms = interval_ms * twentieths / 20;
+            let data = vec![replica("a", 0, [10, 30]), replica("b", phase_ms, [20, 40])];
+            let pair = store(&data, Layout::Head).await;
+            let count = number(&pair, "count_over_time(up$)", &(0..60 * interval_ms)).await;
+            assert_eq!(count, 60.0, "every {interval_ms} ms, and {phase_ms} apart");
+        }
+    }
+}

@@ -139,6 +139,11 @@ async fn the_copy_is_the_same_in_whatever_pieces_it_is_read_and_has_no_false_res
         // A scrape that is slower than the lookback is measured over the whole piece.
         let is_same = format!("{:?}", copies[0]) == format!("{:?}", copies[1]);
         assert!(is_same || world.interval_ms > 5 * MINUTE, "{world:?}");
+        if world.has_right_clocks() {
+            let [_, copy] = with_copy(&world, "hits_total").await;
+            let resets = number(&copy, "resets(hits_total$)", &(0..world.end_ms)).await;
+            assert_eq!(resets, 0.0, "{world:?}");
+        }
         let world = world.with_overlaps();
         let hints = Hints { function: "resets".into(), range_ms: world.end_ms };
         let pair = store(&world.data(), Layout::Head).await;
