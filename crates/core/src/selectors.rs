@@ -288,6 +288,7 @@ mod tests {
             let query = query.confined_by(&mut moved);
             let rest = query.confinement().visible(&tenant);
             assert!(!is_purged && both.lies_within(&first) && both.lies_within(&second));
+            assert!(first.lies_within(&first) && both.lies_within(&Selectors::everything()));
             assert_eq!(first.intersect(&first), first);
             let outline = both.outline();
             assert!(outline.compiled().compiled_bytes() == 0, "{outline}");

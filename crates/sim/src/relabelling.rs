@@ -68,13 +68,17 @@ pub fn looking_through(node: &Node) -> MayHaveSamples {
     })
 }
 
-/// A change to `zone` also names the tenant, so that it is its own oldest sample that counts from then on.
 async fn drop_label(node: Node, label: &'static str) -> Result<()> {
+    drop_label_naming(node, label, false).await
+}
+
+/// Once the tenant is named, it is its own oldest sample that counts.
+async fn drop_label_naming(node: Node, label: &'static str, names_tenant: bool) -> Result<()> {
     let edit = move |draft: Draft<'_>| {
         let provisional = draft.provisional();
         let rules = [Relabel::dropping_label(label)?];
         let policy = draft.policy;
-        if label == "zone" {
+        if names_tenant {
             policy.terms_mut(&Tenant::default());
         }
         for terms in policy.tenants.values_mut().chain([&mut policy.defaults]) {
@@ -192,7 +196,8 @@ fn a_backfill_that_goes_ever_further_back_counts_once_through_changes_of_rules()
                 sleep(Duration::from_millis(200)).await;
                 if number % 50 == 10 {
                     let label = LABELS[(number / 50 % 3) as usize];
-                    let change = drop_label(cluster.node(world.pick(0..3) as usize), label);
+                    let node = cluster.node(world.pick(0..3) as usize);
+                    let change = drop_label_naming(node, label, label == "zone");
                     tasks.spawn(async { change.await.unwrap() });
                 }
                 let time = began.plus_nanos(-nanos(seconds(5 * number)));
