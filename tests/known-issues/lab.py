@@ -16,15 +16,22 @@ from pathlib import Path
 from typing import Any
 
 STORE_URL = "s3://treering/c"
+PROTOBUF = {"Content-Type": "application/x-protobuf"}
 
 
 def call(port: int, path: str, body: object = None, **params: object) -> tuple[int, str]:
-    """POSTs `body` as JSON, or else GETs. The status is 0 if no reply came."""
+    """POSTs `body`, or else GETs. The status is 0 if no reply came.
+
+    Bytes are protobuf, which is in a block of Snappy unless it is OTLP. Any other body is JSON.
+    """
     target = f"{path}?{urllib.parse.urlencode(params)}"
     with contextlib.closing(http.client.HTTPConnection("127.0.0.1", port, timeout=20)) as link:
         try:
             if body is None:
                 link.request("GET", target)
+            elif isinstance(body, bytes):
+                encoding = {} if path.startswith("/v1/") else {"Content-Encoding": "snappy"}
+                link.request("POST", target, body, PROTOBUF | encoding)
             else:
                 link.request("POST", target, json.dumps(body), {"Content-Type": "application/json"})
             reply = link.getresponse()
@@ -75,6 +82,10 @@ def wait_for(what: str, look: Callable[[], Any]) -> Any:
             raise TimeoutError(f"gave up waiting for {what}")
         time.sleep(0.5)
     return found
+
+
+def port_of(address: str) -> int:
+    return int(address.rpartition(":")[2])
 
 
 def attributes(labels: dict[str, str]) -> list[object]:
@@ -189,6 +200,15 @@ class Lab:
         """The status of each database, by its id."""
         epochs = self.status(node)["epochs"]
         return {database["id"]: database for epoch in epochs for database in epoch["databases"]}
+
+    def has_warm_standbys(self, node: int) -> bool:
+        databases = self.status(node)["epochs"][-1]["databases"]
+        return all(
+            database["state"] == "serving"
+            and database["standby"]
+            and not database["is_standby_cold"]
+            for database in databases
+        )
 
     def explain(self, node: int, query: str, *flags: str) -> Any:
         return json.loads(self.command(node, "explain", "--json", query, *flags))

@@ -40,6 +40,7 @@ mod log;
 mod lost_manifests;
 mod lost_seals;
 mod memory;
+mod minorities;
 mod mistakes;
 mod old_backups;
 mod older_manifests;

@@ -64,6 +64,8 @@ pub struct World {
     pub cuts: Mutex<BTreeSet<(usize, usize)>>,
     /// Machines to which requests vanish, although their own are answered.
     pub firewalled: Mutex<BTreeSet<usize>>,
+    /// Machines to which requests vanish, unless they come from one of these.
+    pub subnet: Mutex<BTreeSet<usize>>,
     /// Machines that are cut off from all others, but for the requests that they send to themselves.
     pub fenced: Mutex<BTreeSet<usize>>,
     /// Machines whose requests vanish, although they answer others'.
@@ -242,6 +244,7 @@ impl World {
             hosts,
             cuts,
             firewalled,
+            subnet: Mutex::default(),
             fenced: Mutex::default(),
             mute,
             loses_next: Mutex::default(),
@@ -435,7 +438,10 @@ impl Link {
         let exchange = async move {
             world.travel(from, world.host_at(&address).machine).await;
             let host = world.host_at(&address);
+            let [is_to_subnet, is_from_subnet] =
+                [host.machine, from].map(|machine| world.subnet.lock().contains(&machine));
             if world.firewalled.lock().contains(&host.machine)
+                || is_to_subnet && !is_from_subnet
                 || world.mute.lock().contains(&from)
                 || from != host.machine && world.fenced.lock().contains(&host.machine)
             {
