@@ -20,6 +20,7 @@ Each entry records one design decision: the problem, the options with their meas
 - [settings](settings.md): Settings followed a vote of the nodes' flags. **Replaced by [settings-by-command](settings-by-command.md).**
 - [settings-by-command](settings-by-command.md): Flags found a cluster, and only commands change it.
 - [one-upgrade-path](one-upgrade-path.md): Every earlier release upgrades at one point, and no two releases serve together.
+- [version-6](version-6.md): Cluster version 6 is entered in the same way, and what shuts out 0.6.0.
 
 ## The log and acknowledgments
 
@@ -44,6 +45,9 @@ Each entry records one design decision: the problem, the options with their meas
 - [takeover-speed](takeover-speed.md): A new owner gets a head start on opening a database. **Partly replaced by [followers](followers.md).**
 - [failover](failover.md): A short lease brought failover to 3 s. It remains the fallback. **Partly replaced by [followers](followers.md).**
 - [followers](followers.md): A standby follows each owner's log, and promotes itself by the usual takeover.
+- [bucket-alone](bucket-alone.md): A freeze is cut at the log, and only a claim records a loss. The guard runs the real tables.
+- [last-writer-to-stop](last-writer-to-stop.md): The last writer to stop flushes every database.
+- [recovery-at-the-peak](recovery-at-the-peak.md): How far 0.6.0 missed the promise of recovery.
 - [spill-and-gateway-logs](spill-and-gateway-logs.md): Standbys beat their two rivals, which acknowledge records that nobody has checked.
 - [following-a-log](following-a-log.md): A follower is a replay that does not end.
 - [self-promotion](self-promotion.md): Witnesses confirm an owner's silence, and each read gets the standby's word.
@@ -95,8 +99,9 @@ Each entry records one design decision: the problem, the options with their meas
 - [offering-tasks](offering-tasks.md): A busy node declines a task, and a follower takes it. **Replaced by [admission](admission.md).**
 - [shared-confirmations](shared-confirmations.md): One node in 64 confirms the map for the others.
 - [query-caches](query-caches.md): Caches are keyed so that none can hide a late record. **Partly replaced by [results-by-steps](results-by-steps.md).**
-- [results-by-steps](results-by-steps.md): Results are cached by step, and invalidated by the times that writes touch.
-- [results-by-time](results-by-time.md): LogQL counts are kept by the second, and searches keep their matches.
+- [results-by-steps](results-by-steps.md): Results are cached by step, and invalidated by the times that writes touch. **Partly replaced by [stamps](stamps.md).**
+- [results-by-time](results-by-time.md): LogQL counts are kept by the second, and searches keep their matches. **Partly replaced by [stamps](stamps.md).**
+- [stamps](stamps.md): Every kept piece carries one survey's stamp, and its reader checks that against its own survey.
 - [queries-across-a-cutover](queries-across-a-cutover.md): Cold reads are made cheap, in place of keeping caches warm. **Partly replaced by [kept-boundaries](kept-boundaries.md).**
 - [dashboards-in-the-incident](dashboards-in-the-incident.md): Why dashboards were slow beside idle cores, and what each fix gained.
 - [query-overload](query-overload.md): Which queries move to a follower and which are dropped, and a policy that collapsed. **Partly replaced by [admission](admission.md).**
@@ -133,8 +138,9 @@ Each entry records one design decision: the problem, the options with their meas
 - [promql-parser](promql-parser.md): PromQL has a parser of our own.
 - [promql-evaluation](promql-evaluation.md): PromQL is evaluated a column at a time, beside the data.
 - [ha-pairs](ha-pairs.md): Replicas were merged sample by sample. **Replaced by [ha-by-window](ha-by-window.md) and [ha-order](ha-order.md).**
-- [ha-by-window](ha-by-window.md): Each window reads one replica, and fills its holes only if it must.
-- [ha-crash-loops](ha-crash-loops.md): In a crash loop under wrong clocks, a restart counts twice only where the readings fit right clocks too.
+- [ha-by-window](ha-by-window.md): Each window reads one replica, and fills its holes only if it must. **Partly replaced by [ha-right-clocks](ha-right-clocks.md).**
+- [ha-crash-loops](ha-crash-loops.md): In a crash loop under wrong clocks, a restart counts twice only where the readings fit right clocks too. **Partly replaced by [ha-right-clocks](ha-right-clocks.md).**
+- [ha-right-clocks](ha-right-clocks.md): A pair is read by its dates unless its readings prove a skew: three designs, and what was lost.
 
 ## OTLP
 
@@ -182,6 +188,7 @@ Each entry records one design decision: the problem, the options with their meas
 - [rules](rules.md): Queriers share rules by hashing, with no lease, and keep their state in log lines. **Partly replaced by [alerts](alerts.md).**
 - [alerts](alerts.md): An alert belongs to its name, and ends only behind one watermark.
 - [revisions](revisions.md): Recorded samples are revised when records come late.
+- [alerts-and-revisions](alerts-and-revisions.md): An alert's own node works out stale samples, and senders that get 503 are late.
 - [recorded-succession](recorded-succession.md): A changed rule takes over from its predecessor, and stale evaluators are fenced.
 - [unstored-samples](unstored-samples.md): Running totals, and alerts while writes fail, read samples that are not stored yet.
 - [alerts-from-spans](alerts-from-spans.md): Rules read span metrics that are never stored.
@@ -195,13 +202,16 @@ Each entry records one design decision: the problem, the options with their meas
 - [fail-by-name](fail-by-name.md): A damaged bucket names the object, and never guesses.
 - [backup](backup.md): A backup is a cluster at rest, with no format of its own.
 - [following-copy](following-copy.md): A copy in another region follows its cluster.
+- [rounds-of-a-copy](rounds-of-a-copy.md): A round of a copy counts whole, or not at all.
 - [access-by-team](access-by-team.md): What a team may not read is treated as deleted.
+- [a-teams-world](a-teams-world.md): How rules of different teams are kept apart, and how selectors are counted.
 - [production-chart](production-chart.md): How a pod learns its zone, and trusts its peers.
 - [export-and-import](export-and-import.md): Imports and exports share one reader of the public APIs. **Partly replaced by [scans-as-parquet](scans-as-parquet.md).**
 - [scans-as-parquet](scans-as-parquet.md): A scan is many small queries, joined as one Parquet file.
 - [web-page](web-page.md): The page ships its sources, and asks one node.
 - [relabelling-by-time](relabelling-by-time.md): Rules that change labels go by the sample's time.
 - [fenced-imports](fenced-imports.md): An import closes its times to senders, and copies the difference.
+- [imports-after-a-move](imports-after-a-move.md): An import translates nothing twice.
 
 ## The bill and the main job
 
@@ -240,6 +250,8 @@ Each entry records one design decision: the problem, the options with their meas
 - [against-the-specs](against-the-specs.md): The code, read beside the specifications and run with real clients.
 - [admitted-faults](admitted-faults.md): What became of the faults that 0.3.0 admitted.
 - [weakened-tests](weakened-tests.md): Tests that had been dropped or loosened were put back.
+- [tests-changed-in-0.7.0](tests-changed-in-0.7.0.md): A second reading of each older test that changed after 0.6.0.
+- [made-up-queries](made-up-queries.md): Indexes are tested with made-up names, patterns and escapes.
 - [outside-check-version-5](outside-check-version-5.md): An outside check of takeovers, the upgrade and relabelling at cluster version 5.
 - [outside-check-imports-and-rules](outside-check-imports-and-rules.md): An outside check of fenced imports, rules, rights and HA pairs.
 - [outside-check-redesign](outside-check-redesign.md): An outside check of kept results, departures, keepers, admission and the allocator.
