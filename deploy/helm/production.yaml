@@ -1,5 +1,5 @@
 # An example for three zones: helm install treering deploy/helm/treering -f deploy/helm/production.yaml
-image: registry.example.com/treering:0.6.0
+image: registry.example.com/treering:0.7.0
 store: s3://BUCKET/PREFIX
 replicas: 6
 priorityClassName: telemetry

@@ -38,7 +38,7 @@ spec:
             matchLabels: {app.kubernetes.io/name: treering}
       containers:
         - name: treering
-          image: treering:0.6.0
+          image: treering:0.7.0
           args: [serve]
           envFrom:
             - secretRef: {name: treering-store}

@@ -1,5 +1,5 @@
 apiVersion: v2
 name: treering
 description: A metrics, logs and traces store whose only durable home is object storage
-version: 0.6.0
-appVersion: 0.6.0
+version: 0.7.0
+appVersion: 0.7.0

@@ -1,5 +1,5 @@
 # Build it from deploy/Dockerfile, and push it to your registry.
-image: treering:0.6.0
+image: treering:0.7.0
 imagePullSecrets: []
 
 # Required, such as s3://BUCKET/PREFIX.
