@@ -111,14 +111,17 @@ impl Counter {
             let first = readings.partition_point(|it| it.time - ahead_ms <= from_ms);
             let last = readings.partition_point(|it| it.time - ahead_ms < to_ms);
             let around = readings.get(first.checked_sub(1)?..=last)?;
-            Some((growth(around), has_fall(around)))
+            // A counter can restart unseen between readings that are far apart.
+            let longest_ms = around.array_windows().map(|[a, b]| b.time - a.time).max();
+            let has_watched = longest_ms.is_none_or(|step_ms| step_ms <= FAR_EVIDENCE_MS);
+            Some((growth(around), has_watched && !has_fall(around)))
         };
         let step = [self.from(before)[0], self.from(now)[0]];
         let mut witnesses = self.readings.iter().enumerate().filter_map(around);
         let near = (sight.0.max(before.1 - MAX_SKEW_MS), sight.1.min(now.1 + MAX_SKEW_MS));
         // Sums of fractions are rounded.
         witnesses.clone().all(|(grown, _)| growth(&step) > grown * (1.0 + 1e-9))
-            && witnesses.any(|(_, fell)| !fell)
+            && witnesses.any(|(_, saw_no_restart)| saw_no_restart)
             && (has_fall(&step) || self.readings.iter().any(|all| has_fall(between(all, near))))
     }
 

@@ -369,3 +369,21 @@ async fn a_missed_scrape_is_filled_once_at_any_phase() {
         }
     }
 }
+
+#[tokio::test]
+async fn readings_that_are_hours_apart_deny_no_restart() {
+    const HOUR: i64 = 60 * MINUTE;
+    for gap_ms in [15_000, 20 * MINUTE] {
+        let replica = |name, spells: &[Range<i64>]| {
+            let dates = spells.iter().flat_map(|spell| spell.clone().step_by(15_000));
+            let samples =
+                dates.map(|date| (date, Sample::Float((date % (16 * HOUR)) as f64 + 1e6)));
+            let labels = [("__name__", "hits_total"), ("__replica__", name)];
+            (Labels::from_pairs(labels), samples.collect())
+        };
+        let second = [8000..MINUTE, 16 * HOUR + gap_ms + 2 * MINUTE..24 * HOUR];
+        let data = vec![replica("a", &[1000..16 * HOUR; 1]), replica("b", &second)];
+        let pair = store(&data, Layout::Head).await;
+        assert_eq!(number(&pair, "resets(hits_total$)", &(0..24 * HOUR)).await, 1.0, "{gap_ms}");
+    }
+}
