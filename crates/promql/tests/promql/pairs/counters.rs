@@ -63,8 +63,18 @@ async fn with_right_clocks_a_restart_anywhere_in_a_handover_reads_as_in_one_prom
 
 #[tokio::test]
 async fn a_steady_rate_stays_steady_through_a_handover_between_clocks() {
-    for skew_ms in [-180_000, -90_000, -30_000, 30_000, 90_000, 180_000] {
-        let world = handover(-2 * MINUTE - i64::max(skew_ms, 0), skew_ms, Vec::new());
+    check_steady_handovers(30_000, 2 * MINUTE).await;
+}
+
+#[tokio::test]
+#[should_panic]
+async fn known_issue_under_any_skew_a_steady_rate_stays_steady_through_a_short_handover() {
+    check_steady_handovers(20_000, MINUTE).await;
+}
+
+async fn check_steady_handovers(least_skew_ms: i64, overlap_ms: i64) {
+    for skew_ms in [-180_000, -90_000, -least_skew_ms, least_skew_ms, 90_000, 180_000] {
+        let world = handover(-overlap_ms - i64::max(skew_ms, 0), skew_ms, Vec::new());
         let local = store(&world.data(), Layout::Head).await;
         let rates =
             ask(&local, "rate(hits[5m])", Timing::range(6 * MINUTE, 30 * MINUTE, 5000)).await;
@@ -105,8 +115,18 @@ pub(super) fn in_a_crash_loop(seed: u64, world: World) -> World {
 
 #[tokio::test]
 async fn a_crash_loop_counts_no_growth_twice_and_loses_little() {
+    check_growth_of_crash_loops(worlds_with_right_clocks(800)).await;
+}
+
+#[tokio::test]
+#[should_panic]
+async fn known_issue_under_any_skew_a_crash_loop_counts_no_growth_twice() {
+    check_growth_of_crash_loops(worlds(800)).await;
+}
+
+async fn check_growth_of_crash_loops(worlds: impl Iterator<Item = (u64, World)>) {
     let mut shares = Vec::new();
-    for (seed, world) in worlds_with_right_clocks(800) {
+    for (seed, world) in worlds {
         shares.push(check_that_no_growth_counts_twice(&in_a_crash_loop(seed, world)).await);
     }
     shares.retain(|share| share.is_finite());
@@ -137,10 +157,20 @@ async fn known_issue_a_subquery_of_a_crash_loop_counts_each_restart_once_under_w
 
 #[tokio::test]
 async fn a_range_function_under_a_subquery_counts_each_restart_of_a_crash_loop_once() {
+    check_range_functions_of_crash_loops(worlds_with_right_clocks(1000)).await;
+}
+
+#[tokio::test]
+#[should_panic]
+async fn known_issue_under_any_skew_a_range_function_counts_each_restart_once() {
+    check_range_functions_of_crash_loops(worlds(1000)).await;
+}
+
+async fn check_range_functions_of_crash_loops(worlds: impl Iterator<Item = (u64, World)>) {
     let mut wrong = Vec::new();
     let mut shown = 0.0;
     let mut seen = 0.0;
-    for (seed, world) in worlds_with_right_clocks(1000) {
+    for (seed, world) in worlds {
         let world = in_a_crash_loop(seed, world);
         let window = -4 * MINUTE..world.end_ms + 4 * MINUTE;
         let width_ms = window.end - window.start;
@@ -190,7 +220,17 @@ async fn a_subquery_counts_each_restart_once_where_three_replicas_miss_some() {
 
 #[tokio::test]
 async fn no_growth_counts_twice_however_the_clocks_differ() {
-    for (_, world) in overlapping_worlds(400) {
+    check_growth(overlapping_worlds(400)).await;
+}
+
+#[tokio::test]
+#[should_panic]
+async fn known_issue_under_any_skew_no_growth_counts_twice() {
+    check_growth(worlds(400)).await;
+}
+
+async fn check_growth(worlds: impl Iterator<Item = (u64, World)>) {
+    for (_, world) in worlds {
         check_that_no_growth_counts_twice(&world).await;
     }
 }

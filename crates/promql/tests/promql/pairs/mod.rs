@@ -339,9 +339,19 @@ async fn no_hole_passes_a_minute_and_no_scrape_counts_twice() {
 
 #[tokio::test]
 async fn a_switch_is_never_taken_for_a_reset() {
+    check_switches_in_ranges(overlapping_worlds(400)).await;
+}
+
+#[tokio::test]
+#[should_panic]
+async fn known_issue_under_any_skew_no_switch_is_a_reset() {
+    check_switches_in_ranges(worlds(400)).await;
+}
+
+async fn check_switches_in_ranges(worlds: impl Iterator<Item = (u64, World)>) {
     let mut spliced = 0;
     let mut stepped_back = 0;
-    for (seed, world) in overlapping_worlds(400) {
+    for (seed, world) in worlds {
         let local = store(&world.data(), Layout::Head).await;
         let skews =
             world.replicas.iter().map(|replica| replica.skew_ms).minmax().into_option().unwrap();
@@ -443,8 +453,18 @@ async fn nor_is_it_beside_a_restart_or_where_the_target_answers_for_less_than_th
 
 #[tokio::test]
 async fn nor_is_it_in_a_subquery_of_a_selector() {
+    check_switches_in_subqueries(overlapping_worlds(200)).await;
+}
+
+#[tokio::test]
+#[should_panic]
+async fn known_issue_under_any_skew_no_switch_is_a_reset_in_a_subquery() {
+    check_switches_in_subqueries(worlds(200)).await;
+}
+
+async fn check_switches_in_subqueries(worlds: impl Iterator<Item = (u64, World)>) {
     let mut stepped_back = 0;
-    for (_, world) in overlapping_worlds(200) {
+    for (_, world) in worlds {
         let world = World { restarts: Vec::new(), ..world };
         let local = store(&world.data(), Layout::Head).await;
         let end = world.end_ms;
@@ -651,8 +671,18 @@ fn skewed(first_outages: Vec<Range<i64>>, deploys: Vec<i64>) -> World {
 
 #[tokio::test]
 async fn a_switch_is_no_reset_in_a_subquery_of_any_expression() {
+    check_switches_in_expressions(overlapping_worlds(120)).await;
+}
+
+#[tokio::test]
+#[should_panic]
+async fn known_issue_under_any_skew_no_switch_is_a_reset_in_any_expression() {
+    check_switches_in_expressions(worlds(120)).await;
+}
+
+async fn check_switches_in_expressions(worlds: impl Iterator<Item = (u64, World)>) {
     let given = (0, skewed(Vec::from([5 * MINUTE..10 * MINUTE; 1]), Vec::new()));
-    for (_, world) in [given].into_iter().chain(overlapping_worlds(120)) {
+    for (_, world) in [given].into_iter().chain(worlds) {
         let world = World { restarts: Vec::new(), ..world };
         let local = store(&world.data(), Layout::Head).await;
         let step = world.interval_ms;

@@ -235,8 +235,18 @@ async fn a_label_that_changes_and_changes_back_shows_one_series_at_every_moment(
 
 #[tokio::test]
 async fn a_read_for_a_counters_function_has_each_restart_of_a_crash_loop_once() {
+    check_reads_of_crash_loops(worlds_with_right_clocks(400)).await;
+}
+
+#[tokio::test]
+#[should_panic]
+async fn known_issue_under_any_skew_a_remote_read_has_each_restart_once() {
+    check_reads_of_crash_loops(worlds(400)).await;
+}
+
+async fn check_reads_of_crash_loops(worlds: impl Iterator<Item = (u64, World)>) {
     let mut wrong = Vec::new();
-    for (seed, world) in worlds_with_right_clocks(400) {
+    for (seed, world) in worlds {
         let world = counters::in_a_crash_loop(seed, world);
         let window = -4 * MINUTE..world.end_ms + 4 * MINUTE;
         let hints = Hints { function: "resets".into(), range_ms: window.end - window.start };
