@@ -259,6 +259,7 @@ Each entry records one design decision: the problem, the options with their meas
 - [outside-check-scans-and-regions](outside-check-scans-and-regions.md): An outside check of scans, cardinality, a following backup, the chart and key rotation.
 - [outside-check-final](outside-check-final.md): The promises of 0.6.0 under faults, and whether its shortcuts were reached.
 - [outside-scripts-final](outside-scripts-final.md): All 257 outside scripts on 0.6.0, and why each of 19 does not pass.
+- [outside-check-after-0.6.0](outside-check-after-0.6.0.md): Six outside tests of 0.6.0 and its fixes, and the leads that are left.
 - [promql-leads-checked](promql-leads-checked.md): Two leads on PromQL were no bugs.
 - [rules-leads-checked](rules-leads-checked.md): Leads on rules, and what each came to.
 - [span-checks-reviewed](span-checks-reviewed.md): Two doubtful checks of spans, reviewed.

@@ -49,3 +49,9 @@ Each pair of histories in `pairs::undecidable`, and the older one of a crash loo
 | Two `known_issue_` tests of deleted series | Stricter: they must now pass |
 | Versions in database's and sim's `upgrade`, map's `version` and rules' `a_newer_format…` | As strict, for version 6 |
 | rules' `model` and `erasures`, metrics' `followers` and `collisions`, core's `relabel`, transfer's `deltas` | As strict: moved, renamed, or given new arguments or stages |
+
+## What was done about it
+
+- The plain read with right clocks, `check_succession`, the workload of the changes of rules, and core's two checks are back, and pass.
+- The skewed cases fail on the new design. Each is back with its former worlds, as a test that begins `known_issue_under_any_skew_`, beside the narrower one that passes. They are regressions from 0.6.0, and are listed so in the known issues.
+- `is_own` stays in the narrower test. The former worlds fail before they reach that bound.
