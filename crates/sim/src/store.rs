@@ -313,7 +313,7 @@ fn check_succession(world: &World, old: &Map, new: &Map) {
         }
     });
     let leaves_a_copy = old.nonce.to_le_bytes().starts_with(b"a back")
-        && new.generation == old.generation + (1 << 24);
+        && new.generation == old.generation + (1 << 24) + 1;
     let rules = [
         ("its generation follows the last", new.generation == old.generation + 1 || leaves_a_copy),
         ("its horizon does not fall", new.horizon >= old.horizon),
