@@ -365,7 +365,7 @@ fn every_way_of_reading_files_is_confined() {
 #[test]
 fn each_route_that_admits_a_confined_reader_is_probed() {
     let cluster = start(1, &[]);
-    let tried_elsewhere = ["/api/v1/read", "/tail", "/rules", "/alerts"];
+    let tried_elsewhere = ["/api/v1/read", "/tail", "/rules", "/rule-outputs", "/alerts"];
     let without_records = ["/format_query", "/buildinfo", "/drilldown-limits", "/api/echo"];
     let mut unprobed = Vec::new();
     for path in served_paths(&cluster) {
@@ -677,7 +677,13 @@ fn a_teams_rules_read_and_give_only_its_records_and_each_change_is_logged() {
     });
     assert!(listed.contains("\"1 in all\""), "{listed}");
     assert!(!get("all", "/api/v1/label/__name__/values").contains("forged"));
-    for path in ["/api/v1/rules", "/api/v1/alerts", "/config/v1/rules", "/config/v1/rules/common"] {
+    for path in [
+        "/api/v1/rules",
+        "/api/v1/alerts",
+        "/api/v1/status/rule-outputs",
+        "/config/v1/rules",
+        "/config/v1/rules/common",
+    ] {
         for token in ["cart", "either", "no-bank"] {
             let shown = get(token, path);
             assert!(shown.contains("Busy") && !shown.contains("Secret"), "{token} {path}: {shown}");
