@@ -48,6 +48,16 @@ impl Ruler {
 impl Api {
     /// The tenant's groups in the languages that are asked for.
     async fn groups(&self, query: &Query, params: &Params) -> Result<Vec<Arc<Stored>>, Failure> {
+        let mut groups = self.groups_with_deleted(query, params).await?;
+        groups.retain(|stored| !stored.is_deleted);
+        Ok(groups)
+    }
+
+    async fn groups_with_deleted(
+        &self,
+        query: &Query,
+        params: &Params,
+    ) -> Result<Vec<Arc<Stored>>, Failure> {
         let languages =
             [("promql", Some(Language::Promql)), ("logql", Some(Language::Logql)), ("all", None)];
         let language =
@@ -56,7 +66,7 @@ impl Api {
             })?;
         let language = language.unwrap_or(Some(self.1));
         self.0.catalog.check().await?;
-        Ok(self.0.catalog.groups(|Stored { key, group, .. }| {
+        Ok(self.0.catalog.with_deleted(|Stored { key, group, .. }| {
             key.tenant == *query.tenant()
                 && language.is_none_or(|wanted| wanted == key.language)
                 && group.is_shown_to(query.confinement(), &key.tenant)
@@ -126,19 +136,29 @@ impl Alerting {
 }
 
 /// Says from which time on the tenant's rules have given which samples, so that an import leaves those out.
+/// Rules that were moved, renamed or deleted count for as long as the catalog has them.
 async fn outputs(
     State(api): State<Api>,
     Extension(query): Extension<Query>,
     params: Params,
 ) -> Result<Response, Failure> {
     let mut list = List::new("outputs");
-    for stored in api.groups(&query, &params).await? {
-        let created_ms = stored.created_ms - stored.group.query_offset_ms();
-        for rule in &stored.group.rules {
-            let recorders = recorder::recorders(&stored, rule).filter(|_| rule.alert.is_empty());
-            let first_ms = recorders.map(|recorder| recorder.first_ms).min().max(Some(created_ms));
-            let output = json!({"record": rule.record, "alert": rule.alert, "first_ms": first_ms});
-            list.push(&query, &output).await?;
+    for stored in api.groups_with_deleted(&query, &params).await? {
+        let former = stored.former.iter().map(|former| (&former.group, &former.spans));
+        for (group, spans) in former.chain([(&stored.group, &stored.spans)]) {
+            if !group.is_shown_to(query.confinement(), &stored.key.tenant) {
+                continue;
+            }
+            let created_ms = stored.created_ms - group.query_offset_ms();
+            for rule in &group.rules {
+                let first_ms = match rule.alert.is_empty() {
+                    true => spans.recorder(stored.key.id(), group, rule).first_ms.max(created_ms),
+                    false => created_ms,
+                };
+                let output =
+                    json!({"record": rule.record, "alert": rule.alert, "first_ms": first_ms});
+                list.push(&query, &output).await?;
+            }
         }
     }
     Ok(list.finish(""))

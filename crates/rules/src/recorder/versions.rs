@@ -78,6 +78,12 @@ impl Spans {
         self.starts_ms.is_empty()
     }
 
+    /// The recorder of one of the rules of `group`, whose spans these are.
+    pub fn recorder(&self, group_id: u64, group: &Group, rule: &Definition) -> Recorder {
+        let recipe = group.recipe(rule);
+        recorder(group_id, group, recipe, self.start_ms(recipe))
+    }
+
     pub(super) fn start_ms(&self, recipe: u64) -> i64 {
         self.starts_ms.get(&recipe).copied().unwrap_or(BEFORE_UPGRADE)
     }
@@ -103,10 +109,9 @@ pub fn recorders<'a>(stored: &'a Stored, rule: &'a Definition) -> impl Iterator<
             move |other: &&Definition| other.record == rule.record && other.labels == rule.labels;
         group.rules.iter().filter(is_alike).map(move |other| (group, spans, other))
     });
-    former.chain([(&stored.group, &stored.spans, rule)]).map(|(group, spans, rule)| {
-        let recipe = group.recipe(rule);
-        recorder(stored.key.id(), group, recipe, spans.start_ms(recipe))
-    })
+    former
+        .chain([(&stored.group, &stored.spans, rule)])
+        .map(|(group, spans, rule)| spans.recorder(stored.key.id(), group, rule))
 }
 
 /// How the present version of a recording rule began. Its times are the group's.

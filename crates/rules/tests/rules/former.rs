@@ -185,3 +185,23 @@ async fn after_random_edits_a_late_record_gives_the_same_samples_as_a_punctual_o
         assert!(wrong.is_empty(), "seed {seed}: {wrong:#?}");
     }
 }
+
+/// An import asks this, so as not to copy another cluster's samples over those of these rules.
+#[tokio::test(start_paused = true)]
+async fn no_change_hides_since_when_a_metric_has_been_recorded() {
+    for change in [Change::Expression, Change::Order, Change::Move, Change::Deletion] {
+        let cluster = Cluster::start(1).await;
+        let first_ms = async || {
+            let (_, reply) = cluster.call("GET", "/api/v1/status/rule-outputs", "").await;
+            let reply: Value = serde_json::from_str(&reply).unwrap();
+            let outputs = reply["data"]["outputs"].as_array().unwrap().iter();
+            let of_metric = outputs.filter(|output| output["record"] == "by_pod");
+            of_metric.map(|output| output["first_ms"].as_i64().unwrap()).min()
+        };
+        store(&cluster, "g", first_rules()).await;
+        let before = first_ms().await.unwrap();
+        cluster.wait_until(600).await;
+        make(&cluster, change).await;
+        assert_eq!(first_ms().await, Some(before), "{change:?}");
+    }
+}

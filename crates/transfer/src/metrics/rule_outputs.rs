@@ -1,4 +1,4 @@
-//! Leaves out what another Treering's rules gave, for the times at which the target ran those rules.
+//! Leaves out what another Treering's rules gave, from the time at which the target got those rules.
 //!
 //! A copy would be a sender's sample, which hides the rule's own and is never revised. And a source that
 //! has lost its senders goes on running its rules over nothing.
@@ -125,8 +125,9 @@ impl<'a> RuleOutputs<'a> {
 
     pub fn omissions(&self) -> Vec<String> {
         let count = self.left_out.get();
-        let total =
-            format!("left out {count} samples of rules that --url ran itself at their times");
+        let total = format!(
+            "left out {count} samples of rules that --url ran itself, or had removed, at their times"
+        );
         (count > 0).then_some(total).into_iter().chain(self.differences.take()).collect()
     }
 }
