@@ -15,6 +15,8 @@ The guard sends the same records to a cluster that never fails, and compares who
 Most rules give the same on a second run. Those samples still go as a sender's, and need no fence. Skipping the tenant's rules needs the fence's rights, or any writer could store a label that was to be dropped.
 The target's own message for deltas would not do: it stores a series as unchanged by any rule, which collides with the live sender that the rules put there.
 
+A filter that only the target has may test a label that the source has dropped. Skipping it would store series that the target means to keep out, and running it [left out series that it keeps](bugs/import-drops-what-a-widened-filter-keeps.md). So a drop counts only if it rests on no such label, and otherwise the import fails.
+
 ## What rules gave
 
 | Option | Verdict |

@@ -6,6 +6,7 @@
 
 mod chunks;
 mod deltas;
+mod drops;
 mod relabelling;
 mod rule_outputs;
 mod status;
@@ -274,13 +275,13 @@ impl<'a> Prometheus<'a> {
         if let Some(outputs) = self.rule_outputs.as_ref().filter(|_| !all.is_empty()) {
             all = outputs.leave_out(&name, all, window).await?;
         }
-        if let Some(relabeller) = &self.relabeller {
-            all = relabeller.leave_out_dropped(&name, all)?;
-        }
         let note = |copied: Copied| {
             self.failed_reads.update(|count| count + u64::from(!copied.is_whole));
             copied.others
         };
+        if let Some(relabeller) = &self.relabeller {
+            all = note(relabeller.leave_out_dropped(&name, all, window)?);
+        }
         if let Some(deltas) = self.deltas.as_ref().filter(|_| !all.is_empty()) {
             all = note(deltas.copy(&name, all, window, take).await?);
         }

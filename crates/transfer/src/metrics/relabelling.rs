@@ -14,7 +14,7 @@ use futures::stream;
 use prost::Message;
 use treering_core::{Labels, Timestamp, relabel::Relabelling};
 
-use super::{Copied, Series, stored::labels_of};
+use super::{Copied, Series, drops::is_certain_drop, stored::labels_of};
 use crate::{Batch, Window, destination::Destination, show_millis, source::in_batches};
 
 #[derive(Clone, Copy)]
@@ -82,20 +82,35 @@ impl<'a> Relabeller<'a> {
         Ok(pieces)
     }
 
-    /// Counts what the target's rules drop of a metric, and returns the rest.
-    pub fn leave_out_dropped(&self, name: &str, all: Vec<Bytes>) -> Result<Vec<Bytes>> {
+    /// Counts what the target's rules drop of a metric, names what they only seem to, and returns the rest.
+    pub(super) fn leave_out_dropped(
+        &self,
+        name: &str,
+        all: Vec<Bytes>,
+        window: Window,
+    ) -> Result<Copied> {
         let mut kept = Vec::new();
+        let mut undecided = BTreeSet::new();
         for encoded in all {
             for Piece { labels, time, series } in self.pieces(encoded)? {
                 if self.both().home(&labels, time).is_some() {
                     kept.push(series.encode_to_vec().into());
-                } else {
+                } else if is_certain_drop(self.both(), &labels, time) {
                     *self.dropped.borrow_mut().entry(name.into()).or_default() +=
                         series.millis().count();
+                } else {
+                    undecided.insert(labels);
                 }
             }
         }
-        Ok(kept)
+        for series in &undecided {
+            eprintln!(
+                "left out {series}, from {}: a keep or drop of --url tests a label that the source has \
+                 dropped or rewritten. Give it the source's keep and drop rules while you import",
+                show_millis(window.first_ms)
+            );
+        }
+        Ok(Copied { others: kept, is_whole: undecided.is_empty() })
     }
 
     pub fn omissions(&self) -> Vec<String> {
