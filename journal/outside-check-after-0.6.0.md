@@ -9,7 +9,7 @@ Each was made by a model that had the code, the promises and the known bugs, and
 | 0.6.0 | Repair, backups and MinIO | 9 | 5,977 records through 150 events; 48 lost files |
 | The fixes | Kept results, pairs and indexes | 5, four of them regressions in pairs | 17,000 cached answers equal to uncached ones; 367,000 points of pairs |
 | The fixes | Teams, rules, relabelling and access | 6, one a regression | 75,409 samples through 110 deletions; 678 resends through 16 loads of limits |
-T6
+| The fixes | Takeovers, stops, copies, imports and the upgrade | 4, all in 0.6.0 too | 42 cold audits; 608 deletions through kills and three upgrades; 24 starts in the middle of a round |
 
 ## What it teaches
 
@@ -26,4 +26,5 @@ T6
 - `/api/v1/labels` lists `prometheus_replica`, which queries hide.
 - An opening that is short of memory ignores reserve writers, a read waits to its deadline on a starved follower, and a replay admits a quarter of what histograms decode to.
 - `RUST_LOG=warn` silences the audit log. An empty credentials file is refused, so the last token stays valid.
+- An import leaves out a sender's `ALERTS` that share a name with a rule of the target's. A gateway at a dead writer's address might be left the last flush.
 - Exports and streamed remote reads may not warn of holes. Selectors were not tried on gRPC or remote write 2.0.

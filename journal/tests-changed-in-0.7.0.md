@@ -54,4 +54,5 @@ Each pair of histories in `pairs::undecidable`, and the older one of a crash loo
 
 - The plain read with right clocks, `check_succession`, the workload of the changes of rules, and core's two checks are back, and pass. The jump is 2^24 and one.
 - The skewed cases fail on the new design. Each is back with its former worlds, as a test that begins `known_issue_under_any_skew_`, beside the narrower one that passes. They are regressions from 0.6.0, and are listed so in the known issues.
+- Two more changed later, and had no second reader. The stand-in of `proxied_commands` now answers the import's first read of its target, and `teams` probes the new list of rules' outputs. Their assertions are the same.
 - `is_own` stays in the narrower test. The former worlds fail before they reach that bound.

@@ -20,7 +20,7 @@ fn commands(first: fn(&str) -> Response) -> [Output; 2] {
         "/source/api/v1/status/buildinfo" => StatusCode::NOT_FOUND.into_response(),
         "/source/api/v1/label/__name__/values" => r#"{"data":["m"]}"#.into_response(),
         "/source/api/v1/read" => snappy(&[10, 2, 10, 0]).into_response(),
-        "/api/v1/status/rule-outputs" => r#"{"data":{"outputs":[]}}"#.into_response(),
+        "/api/v1/status/claims" => r#"{"comparable_from_ms":0}"#.into_response(),
         "/login" => "Sign in".into_response(),
         "/moved/api/v1/write" if method == Method::POST => StatusCode::NO_CONTENT.into_response(),
         path if path.starts_with("/moved/") => StatusCode::ACCEPTED.into_response(),
