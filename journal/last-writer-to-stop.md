@@ -18,7 +18,7 @@ It asks the nodes and not the map, which lags by a second, lists the dead for up
 One that cannot call the others would take itself for the last. So it also believes a coordinator that writes three maps without it, and with a writer that stays.
 
 **Why it asks for leases.** A token must come from the map. The coordinator cannot tell a database that its owner closed from one whose owner crashed, so the leaver names those that it wants. After its first close it opens no others,
-or a late promotion would claim a manifest as the process ends. A writer without the role of coordinator stands for election at this point, since otherwise the order of the signals would matter.
+or a late promotion would claim a manifest as the process ends. A writer without the role of coordinator stands for election from its signal on, since otherwise [the order of the signals would matter](bugs/writers-wait-for-a-stopped-coordinator.md).
 
 **Cost.** The last writer makes two GETs for each database that is awake. If many writers had crashed, it opens their databases alone.
 

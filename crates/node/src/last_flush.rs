@@ -13,7 +13,6 @@ use std::{
 use futures::{StreamExt, future::ready, stream};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
-use treering_context::Lane;
 use treering_core::{DatabaseId, Error, Result};
 use treering_database::manifest::Stored;
 use treering_map::{
@@ -62,7 +61,7 @@ pub(crate) async fn run(node: &Parts, signalled_at: Instant) -> Result<()> {
 
 impl LastFlush<'_> {
     async fn close_own_and_left_over(&self) -> Result<()> {
-        let Parts { cx, writer, membership, coordinator, .. } = self.node;
+        let Parts { cx, writer, membership, .. } = self.node;
         self.close_own().await;
         membership.note_closed();
         if self.has_writer_before(Departure::Closed).await {
@@ -73,10 +72,6 @@ impl LastFlush<'_> {
         let map = cx.view.refreshed().await;
         *self.unflushed.lock() = awake(&map);
         let mut unflushed = self.look_at_manifests().await;
-        if !unflushed.is_empty() && !cx.config.roles.coordinator {
-            // Only a coordinator grants leases, and all may have stopped.
-            cx.spawn(Lane::Control, coordinator.clone().keep_standing());
-        }
         let mut has_heir = false;
         while !unflushed.is_empty() && !has_heir {
             writer.offer_to_flush(&unflushed);

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use tokio::time::{Instant, timeout, timeout_at};
+use treering_context::Lane;
 use treering_coordinator::Candidate;
 use treering_core::{Error, Result};
 use treering_map::{
@@ -82,7 +83,16 @@ impl Node {
     ///
     /// The node can still route writes and reads afterwards, so that its last requests finish.
     pub async fn shutdown(&self) -> Result<()> {
-        let Parts { cx, writer, membership, .. } = &*self.0;
+        let Parts { cx, writer, membership, coordinator, .. } = &*self.0;
+        if cx.config.roles.writer && !cx.config.roles.coordinator {
+            // Every step below waits for the map, and all the coordinators may have stopped.
+            let (candidate, coordinator) = (cx.clone(), coordinator.clone());
+            cx.spawn(Lane::Control, async move {
+                // A cluster takes its first settings from the real coordinators' flags.
+                candidate.view.until(Map::is_founded).await;
+                coordinator.keep_standing().await;
+            });
+        }
         // This node's cores are free from now on, while those that stay have ever more to do.
         let mut large = writer.open_databases();
         large.retain(|(_, database)| database.usage().unflushed_bytes >= SLOW_TO_REPLAY_BYTES);

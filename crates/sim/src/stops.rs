@@ -230,3 +230,32 @@ fn a_node_that_is_cut_off_leaves_its_databases_to_those_that_stay() {
         });
     }
 }
+
+#[test]
+fn writers_do_not_wait_for_a_coordinator_that_has_stopped_or_crashed() {
+    for seed in 0..12 {
+        simulate(async {
+            let config = Config { ranges_per_writer: Some(6), ..Config::new("") };
+            let world = World::new(seed, config.clone(), 20..200);
+            let boot =
+                |machine, roles| world.boot_with(machine, Config { roles, ..config.clone() });
+            let writer = Roles { coordinator: false, ..Roles::ALL };
+            let first = boot(0, writer);
+            boot(1, writer);
+            let coordinator = boot(2, Roles { writer: false, ..Roles::ALL });
+            sleep(seconds(15)).await;
+            let cluster = Cluster { clients: Clients::new(&world), world: world.clone() };
+            cluster.send_now(Signal::Logs, 20).await;
+            // Databases move to a writer that has been restarted.
+            let second = boot(1, writer);
+            sleep(world.millis(0..4000)).await;
+            if seed % 2 == 0 {
+                stop(&coordinator).await.unwrap();
+            }
+            coordinator.kill();
+            let stops = timeout(seconds(16), join(stop(&first), stop(&second))).await;
+            assert_eq!(stops, Ok((Ok(()), Ok(()))), "seed {seed}");
+            assert_eq!(check_backup(&cluster).await, Ok(100));
+        });
+    }
+}

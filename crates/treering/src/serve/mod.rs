@@ -40,9 +40,10 @@ mod zones;
 
 use std::{net::SocketAddr, sync::Arc, time::Duration};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use axum::{Extension, Router};
 use object_store::ObjectStore;
+use tokio_util::sync::CancellationToken;
 use treering_context::{Engines, Env};
 use treering_core::Overrides;
 use treering_engine::Backend;
@@ -70,6 +71,12 @@ use self::{
     threads::Threads,
 };
 use crate::{bucket::Traffic, signals};
+
+/// From the signal on. With the 100 s for which a flush is tried, this fits the 115 s that operators allow.
+const FINISH_START_WITHIN: Duration = Duration::from_secs(10);
+const NEVER_STARTED: &str = "the node has stopped without flushing, since the object store kept it \
+    from starting. A backup may lack the newest records until a node has been started here and \
+    stopped again";
 
 pub fn run(mut args: Args) -> Result<()> {
     ensure!(
@@ -107,8 +114,12 @@ struct Port {
 
 /// Starts the node, and returns once it has been told to stop and has handed over.
 async fn run_node(args: &Args, shares: &Shares, threads: &Threads, port: Port) -> Result<()> {
-    let stop = crate::stop_requested()?;
-    tokio::pin!(stop);
+    let stop = CancellationToken::new();
+    let (signal, signalled) = (crate::stop_requested()?, stop.clone());
+    tokio::spawn(async move {
+        signal.await;
+        signalled.cancel();
+    });
     let telemetry = Telemetry::install()?;
     let access = Access::load(args.credentials.as_deref(), threads.budget.clone())?;
     let overrides = Overrides::default();
@@ -131,7 +142,18 @@ async fn run_node(args: &Args, shares: &Shares, threads: &Threads, port: Port) -
         // A new seed, so that a second attempt does not meet the first one's probe.
         Node::start(config.clone(), Env { seed: rand::random(), ..env.clone() })
     });
-    let node = tokio::select! { node = join => node?, () = &mut stop => return Ok(()) };
+    tokio::pin!(join);
+    let node = tokio::select! {
+        node = &mut join => node?,
+        () = stop.cancelled() => {
+            if !args.roles().writer {
+                return Ok(());
+            }
+            // It may be the last writer, which flushes what a crash has left in the logs.
+            tracing::info!("finishing the start, in order to flush and stop");
+            tokio::time::timeout(FINISH_START_WITHIN, join).await.ok().context(NEVER_STARTED)??
+        }
+    };
     args.check_replica_labels(node.map().key_scheme)?;
     peers.join(&node.secret(), &args.store.to_string());
     threads.control.spawn(unused_cores::keep_measuring(threads.budget.clone(), config.cores));
@@ -153,7 +175,7 @@ async fn run_node(args: &Args, shares: &Shares, threads: &Threads, port: Port) -
         .inspect_err(|error| tracing::error!(%error, "cannot read the limits"))
         .is_err()
     {
-        tokio::select! { () = tokio::time::sleep(Duration::from_secs(1)) => {}, () = &mut stop => return Ok(node.shutdown().await?) }
+        tokio::select! { () = tokio::time::sleep(Duration::from_secs(1)) => {}, () = stop.cancelled() => return Ok(node.shutdown().await?) }
     }
     threads.control.spawn(limits::keep_following(node.clone(), overrides.clone(), samples.clone()));
     caches.files.attach_authors(authors::Members::new(&node.context(), peers.clone()));
@@ -255,7 +277,7 @@ async fn run_node(args: &Args, shares: &Shares, threads: &Threads, port: Port) -
     let routes = unknown_paths::noting(routes);
     let served = node.clone();
     port.routes.open(routes, move || served.is_relieved());
-    stop.await;
+    stop.cancelled().await;
     tracing::info!("handing over and stopping");
     let ((), flushed) = tokio::join!(tails.close(), node.shutdown());
     Ok(flushed?)
