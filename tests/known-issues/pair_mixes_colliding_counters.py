@@ -26,8 +26,9 @@ def trial(lab: Lab) -> tuple[bool, str]:
             if scrape not in OUTAGES[replica]
         )
         write(node, scraped)
-    grown = value(node, "max_over_time(increase(orders_total[5m])[5m:15s])", now_ms())
-    return grown <= 45, f"counters that grow by 20 in five minutes give {grown:.0f}"
+    spread = "max_over_time(orders_total[10m:15s]) - min_over_time(orders_total[10m:15s])"
+    grown = value(node, spread, now_ms())
+    return grown <= SCRAPES, f"the graph of counters that grow by {SCRAPES} spans {grown:.0f}"
 
 
 expect_failure(trial)
