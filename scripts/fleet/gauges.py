@@ -19,10 +19,13 @@ def call(url: str, method: str = "GET", body: str | None = None) -> str:
 
 
 def machine() -> dict[str, float]:
-    """Seconds in each state of the CPUs, and bytes over the busiest network link."""
-    ticks = (PROC / "stat").read_text().split("\n")[0].split()[1:]
+    """Seconds in each state of this process's cores, and bytes over the busiest network link."""
+    own = {f"cpu{core}" for core in os.sched_getaffinity(0)}
+    lines = map(str.split, (PROC / "stat").read_text().splitlines())
+    by_state = zip(*(ticks for name, *ticks in lines if name in own))
     totals = {
-        f"cpu:{state}": int(count) / TICKS_PER_SECOND for state, count in zip(CPU_STATES, ticks)
+        f"cpu:{state}": sum(map(int, ticks)) / TICKS_PER_SECOND
+        for state, ticks in zip(CPU_STATES, by_state)
     }
     links = [line.split(":")[1].split() for line in (PROC / "net/dev").read_text().splitlines()[2:]]
     busiest = max(links, key=lambda link: int(link[0]) + int(link[8]))

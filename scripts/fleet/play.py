@@ -12,6 +12,7 @@ import gzip
 import json
 import os
 import pathlib
+import random
 import shlex
 import signal
 import subprocess
@@ -20,15 +21,20 @@ import threading
 import time
 
 import gauges
-from plan import SCHEDULES, Cast, Incident
+from plan import SCHEDULES, Cast, Incident, Scene
 
-STORES_START_AT = -16
-FOUNDERS_START_AT = -13
-GENERATORS_START_AT = -7
+STORES_START_AT = -10
+FOUNDERS_START_AT = -9
+GENERATORS_START_AT = -5
 METRICS_EVERY_S = 5
 STATUS_EVERY_S = 15
 READ_BACKS_A_SECOND = 60
 SLOW_STORE = "300ms"
+# A host takes a guest's cores in slices, which are so long on average.
+STOLEN_SLICE_S = 0.04
+RESTART_AFTER_S = 5
+# So long that a scene's writes hardly grow while its queries surge.
+SCENE_RAMP = "10m"
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -52,13 +58,14 @@ def parse_arguments() -> argparse.Namespace:
         "--start",
         type=int,
         required=True,
-        help="when the load begins: Unix seconds, 20 s and --backfill ahead",
+        help="when the load begins: Unix seconds, over 10 s and --backfill ahead",
     )
     parser.add_argument(
         "--schedule",
         choices=SCHEDULES,
         default="full",
-        help="zone-loss has no incident: all writers found the cluster, and one of --zones is killed",
+        help="zone-loss has no incident: all writers found the cluster, and one of --zones is killed."
+        " Those of scene.py are short",
     )
     parser.add_argument("--scale", default="1")
     parser.add_argument(
@@ -113,7 +120,7 @@ class Machine:
     def start(
         self, command: list[str], variables: dict[str, str] | None = None
     ) -> "subprocess.Popen[bytes]":
-        with (self.arguments.folder / "process.log").open("w") as log:
+        with (self.arguments.folder / "process.log").open("a") as log:
             self.child = subprocess.Popen(
                 command, stdout=log, stderr=log, env=os.environ | (variables or {})
             )
@@ -121,6 +128,7 @@ class Machine:
 
     def observe(self, is_writer: bool) -> None:
         """Keeps the machine's totals every second, and a writer's /metrics less often."""
+        metrics_every_s = 2 if isinstance(self.schedule, Scene) else METRICS_EVERY_S
         with gzip.open(self.arguments.folder / "totals.jsonl.gz", "wt") as file:
             for second in range(self.schedule.end_at + 1):
                 self.wait_until(second)
@@ -129,7 +137,7 @@ class Machine:
                     "second": second,
                     "totals": {name: round(value, 3) for name, value in totals.items()},
                 }
-                if is_writer and second % METRICS_EVERY_S == 0:
+                if is_writer and second % metrics_every_s == 0:
                     reading["metrics"] = gauges.node(self.arguments.me)
                 print(json.dumps(reading), file=file, flush=True)
 
@@ -159,6 +167,8 @@ class Machine:
         index = arguments.writers.index(arguments.me)
         if isinstance(schedule, Incident):
             node = self.ride_incident(index, schedule)
+        elif isinstance(schedule, Scene):
+            node = self.ride_scene(index, schedule)
         else:
             self.wait_until(FOUNDERS_START_AT - arguments.backfill)
             node = self.start_writer(index)
@@ -221,15 +231,54 @@ class Machine:
             self.say("is killed")
         if index == cast.paused:
             self.wait_until(schedule.pause_at)
-            node.send_signal(signal.SIGSTOP)
-            self.say("is paused")
-            self.wait_until(schedule.pause_until)
-            node.send_signal(signal.SIGCONT)
-            self.say("wakes")
+            self.be_paused(node, schedule.pause_until)
         if index in cast.leavers:
             self.wait_until(schedule.leave_at)
             node.terminate()
         return node
+
+    def ride_scene(self, index: int, scene: Scene) -> "subprocess.Popen[bytes]":
+        arguments = self.arguments
+        writers = len(arguments.writers)
+        cast = Cast.draw(writers, arguments.seed)
+        join = scene.times_of("join")
+        is_added = join and index >= writers // 2
+        self.wait_until(join.start if join and is_added else FOUNDERS_START_AT - arguments.backfill)
+        node = self.start_writer(index)
+        for spell in scene.spells(writers, arguments.seed):
+            if spell.writer == index:
+                self.wait_until(spell.start)
+                self.be_robbed(node, spell.stolen, spell.end)
+        if (slow := scene.times_of("slow")) and index == cast.slow:
+            self.wait_until(slow.start)
+            self.be_slow(node, f"node-{index}", slow.stop - RESTART_AFTER_S)
+        if (pause := scene.times_of("pause")) and index == cast.paused:
+            self.wait_until(pause.start)
+            self.be_paused(node, pause.start + RESTART_AFTER_S)
+        if (kill := scene.times_of("kill")) and index == cast.killed:
+            self.wait_until(kill.start)
+            node.kill()
+            self.say("is killed")
+            self.wait_until(kill.start + RESTART_AFTER_S)
+            node = self.start_writer(index)
+        return node
+
+    def be_paused(self, node: "subprocess.Popen[bytes]", until: int) -> None:
+        node.send_signal(signal.SIGSTOP)
+        self.say("is paused")
+        self.wait_until(until)
+        node.send_signal(signal.SIGCONT)
+        self.say("wakes")
+
+    def be_robbed(self, node: "subprocess.Popen[bytes]", stolen: float, until: float) -> None:
+        """Stops the node for that share of its time. The kernel shows that as idle, not as stolen."""
+        self.say(f"loses {stolen:.0%} of its time until {until:.1f} s")
+        draws = random.Random(until)
+        while self.now() < until:
+            node.send_signal(signal.SIGSTOP)
+            time.sleep(draws.expovariate(1 / STOLEN_SLICE_S))
+            node.send_signal(signal.SIGCONT)
+            time.sleep(draws.expovariate(stolen / (1 - stolen) / STOLEN_SLICE_S))
 
     def be_slow(self, node: "subprocess.Popen[bytes]", key_id: str, until: int) -> None:
         """Like a guest whose host is crowded, the node gets a third of its time, and a slow store."""
@@ -273,6 +322,8 @@ class Machine:
             }
             if not arguments.gentle:
                 flags["--bursts"] = "10"
+        if isinstance(schedule, Scene) and (surge := schedule.times_of("surge")):
+            flags |= {"--incident": f"{history + surge.start}s", "--ramp": SCENE_RAMP}
         if arguments.zones > 1:
             flags["--zones"] = str(arguments.zones)
         if not arguments.gentle:

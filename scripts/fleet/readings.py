@@ -3,6 +3,7 @@
 import contextlib
 import dataclasses
 import gzip
+import itertools
 import json
 import pathlib
 
@@ -34,16 +35,26 @@ class Machine:
     def name(self) -> str:
         return self.part["me"]
 
+    def of_one_process(self, seconds: range) -> range:
+        """The part of `seconds` since the process last started, since it then counts from nothing."""
+        used = [
+            (at, totals["process:page_faults"])
+            for at, totals in self.totals.items()
+            if totals.get("process:resident") and seconds.start <= at <= seconds.stop
+        ]
+        starts = [at for (_, before), (at, now) in itertools.pairwise(used) if now < before]
+        return range(max(starts, default=seconds.start), seconds.stop)
+
     def use(self, seconds: range) -> Totals:
         """What it used a second, while its process ran."""
         running = {
             at: totals for at, totals in self.totals.items() if totals.get("process:resident")
         }
-        return rates(running, seconds)
+        return rates(running, self.of_one_process(seconds))
 
     def counts(self, seconds: range) -> Totals:
         """How fast its /metrics rose."""
-        return rates(self.metrics, seconds)
+        return rates(self.metrics, self.of_one_process(seconds))
 
 
 def rates(readings: dict[int, Totals], seconds: range) -> Totals:

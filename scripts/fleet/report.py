@@ -4,6 +4,7 @@
 import argparse
 import json
 import pathlib
+import re
 import statistics
 import subprocess
 
@@ -70,9 +71,13 @@ def print_requests(figures: dict, phases: Phases) -> None:
             for kind in ("generator", "store")
             if figures.get(prefix + kind, {}).get("is_a_limit")
         ]
+        missed = figures.get(f"{prefix}latency limits", {}).get("missed") or ""
+        late_queries = re.search(r"([\d.]+)% of dashboards", missed)
         rows[name] = {
             "Acknowledgments": times(figures.get(f"{prefix}all writes", {}).get("ack_ms")),
+            "Late writes, %": f"{figures.get(f'{prefix}late writes', {}).get('percent') or 0:.2f}",
             "Queries": times(queries.get("ms")),
+            "Late queries, %": late_queries[1] if late_queries else "up to 1",
             **{
                 verdict: f"{queries.get(verdict) or 0:,}"
                 for verdict in ("right", "unchecked", "failed", "wrong")
