@@ -371,3 +371,10 @@ All calls between nodes, writes' included, rose from 47,000 a second to 60,000 a
 4. **Acknowledgments have no slack.** Even the steady p99 was 492 ms with 2% stolen, and 0.7 to 1.7 s with 9 to 12%. [A patch](stolen-time.md) halves the late writes of some such cases on one machine.
 5. **The cold start** has a p99 of 4 to 10 s, and 6 s even on pages that the host had already backed.
 6. **The CPU is over five times the limit.** The profiles of [writes](fresh-pages.md) and [reads](cost-of-reads.md) are flat, and the last changes to them saved no CPU that a whole run can show.
+
+## After 0.6.0: the tail
+
+### The founders alone: 5a869546
+
+**The question for separate machines.** In the surge, a fifth to a third of the founders' time is idle while queries wait. On one machine, [a scene](../docs/benchmark.md#short-scenes) leaves only a tenth idle. Is that the tunnel, the steal, or nodes of four cores, and what do their threads wait for?
+The smallest cluster that answers it plays the first 170 s: 12 writers of 4 cores, 6 stores of 3 and 5 generators of 6.

@@ -122,6 +122,8 @@ SCENES = {
 
 SCHEDULES: dict[str, Incident | ZoneLoss | Scene] = {
     **SCENES,
+    # The incident's start, for its 12 founders alone.
+    "founders": Scene({"steady": 118, "surge": 22}, cold_until=30),
     "zone-loss": ZoneLoss(cold_until=90, kill_at=210, recovered_at=230, end_at=270),
     "full": Incident(
         cold_until=30,

@@ -80,8 +80,9 @@ def main() -> None:
             part.terminate()
         for part in parts:
             part.wait()
-    command = [sys.executable, "-B", HERE / "report.py", bench, arguments.folder]
-    report = subprocess.check_output(command, text=True)
+    report = subprocess.check_output(
+        [sys.executable, "-B", HERE / "report.py", bench, arguments.folder], text=True
+    )
     (arguments.folder / "report.md").write_text(report)
     print("###".join(report.split("###")[:3]).strip())
 
