@@ -293,6 +293,20 @@ pub struct WriterTimes {
     pub apply: Duration,
 }
 
+impl WriterTimes {
+    pub fn total(self) -> Duration {
+        self.table + self.tick + self.store + self.apply
+    }
+}
+
+/// Of the messages of writes that an owner has answered in the last second.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Lateness {
+    pub answered: u32,
+    /// Those that would have been late through a gateway with no delay of its own.
+    pub late: u32,
+}
+
 /// What a gateway needs to time its messages by a writer's ticks.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Receipt {

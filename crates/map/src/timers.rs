@@ -48,6 +48,8 @@ pub const LONGEST_LEASE: Duration = millis(5000);
 /// A node that has not read the map for this long has lost the bucket.
 pub const STORE_LEASE: Duration = millis(5000);
 
+/// A write that takes longer is late. The target is that under 1% are.
+pub const WRITE_TARGET: Duration = millis(500);
 /// Inside the 5 s after which the first senders give up.
 pub const WRITE_DEADLINE: Duration = millis(4500);
 /// A slow store stretches that up to so many times, which is inside the 30 s of Prometheus.

@@ -249,6 +249,10 @@ impl Node {
         self.0.gateway.ack_times.lock().clone()
     }
 
+    pub fn lateness(&self) -> treering_map::message::Lateness {
+        self.0.writer.lateness()
+    }
+
     pub fn counters(&self) -> Counters {
         self.0.report().counters
     }

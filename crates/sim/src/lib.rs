@@ -6,6 +6,7 @@
 
 #![cfg(test)]
 
+mod ack_times;
 mod archive;
 mod audits;
 mod backup_runs;

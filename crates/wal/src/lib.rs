@@ -120,9 +120,10 @@ impl Wal {
         stream
     }
 
-    /// When the last stored slot left, and when it and all before it were stored.
-    pub fn last_flight(&self) -> Range<Duration> {
-        let of = |log: &Arc<Log>| log.queue.read(|queue| queue.last_flight.clone());
+    /// When the slot left that took what was queued at `queued_at`, and when it and all before it were
+    /// stored. If that is not stored yet, it is the last one that is.
+    pub fn flight_of(&self, queued_at: Duration) -> Range<Duration> {
+        let of = |log: &Arc<Log>| log.queue.read(|queue| queue.flight_from(queued_at));
         self.logs.lock().0.last().map(of).unwrap_or_default()
     }
 

@@ -12,7 +12,7 @@ use tokio::sync::{mpsc::UnboundedSender, oneshot};
 use treering_core::{Error, Result, Signal, TimeRange};
 use treering_map::{Token, message::Target, timers::MOST_STRETCH};
 
-use super::{Packed, Record, recent::Recent};
+use super::{MAX_SLOTS_IN_FLIGHT, Packed, Record, recent::Recent};
 
 /// A slot this large leaves before its tick, because a PUT's time grows with its size. It also
 /// takes no more, so that the backlog of an outage does not become one huge object.
@@ -20,6 +20,9 @@ pub(super) const FULL_SLOT_BYTES: usize = 8 << 20;
 
 /// The usual deadlines leave time for a store whose PUTs take this long.
 const TOLERATED_PUT: Duration = Duration::from_millis(750);
+
+/// More than can land at once, behind one that was slow.
+const REMEMBERED_FLIGHTS: usize = 2 * MAX_SLOTS_IN_FLIGHT;
 
 /// A record on its way to the bucket.
 pub struct Queued {
@@ -98,8 +101,8 @@ pub(super) struct Queue {
     databases: BTreeMap<Target, Attached>,
     /// When each slot that is not yet stored left, and its size, oldest first.
     pub in_flight: VecDeque<(Duration, usize)>,
-    /// When the last stored slot left, and when it was handed to its databases.
-    pub last_flight: Range<Duration>,
+    /// When each of the last stored slots left, and when it was handed to its databases. Oldest first.
+    flights: VecDeque<Range<Duration>>,
     /// How long the last few notes of the log's end took to store. They are so small that a full link
     /// hardly delays them, so they tell a slow store from too many bytes.
     pub note_times: [Duration; 3],
@@ -142,6 +145,12 @@ impl Queue {
     pub fn stretch(&self) -> f32 {
         let slowest = self.note_times.into_iter().max().unwrap_or_default();
         slowest.div_duration_f32(TOLERATED_PUT).clamp(1.0, MOST_STRETCH)
+    }
+
+    /// Of the first stored slot that left after `moment`, or else of the last.
+    pub fn flight_from(&self, moment: Duration) -> Range<Duration> {
+        let first = self.flights.iter().find(|flight| flight.start > moment);
+        first.or(self.flights.back()).cloned().unwrap_or_default()
     }
 
     pub fn has_open_database(&self) -> bool {
@@ -313,7 +322,11 @@ impl Queue {
         now: Duration,
     ) {
         self.last_footer = footer;
-        self.last_flight = self.in_flight.pop_front().map_or(now, |(left_at, _)| left_at)..now;
+        if self.flights.len() == REMEMBERED_FLIGHTS {
+            self.flights.pop_front();
+        }
+        let left_at = self.in_flight.pop_front().map_or(now, |(left_at, _)| left_at);
+        self.flights.push_back(left_at..now);
         self.stored_below += 1;
         self.trim_below = needed_from;
         for (target, landing) in landings {

@@ -5,10 +5,8 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use treering_core::{Batch, DecodingTimes};
-use treering_map::message::WriterTimes;
+use treering_map::{message::WriterTimes, timers::WRITE_TARGET};
 
-/// The target for the 99th percentile.
-const LATE_AFTER: Duration = Duration::from_millis(500);
 /// A writer that has left keeps its series for long enough to be scraped.
 const FORGET_AFTER: Duration = Duration::from_secs(900);
 
@@ -40,14 +38,43 @@ pub(super) struct RoundTrip {
     pub at_writer: WriterTimes,
 }
 
+/// Where a part's time went, over all of its trips that a writer answered.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Journey {
+    hold: Duration,
+    network: Duration,
+    pub at_writer: WriterTimes,
+    answered_at: Option<Duration>,
+}
+
+impl Journey {
+    pub fn of(posted_at: Duration, trip: RoundTrip) -> Self {
+        let away = trip.answered_at.saturating_sub(trip.sent_at);
+        Self {
+            hold: trip.sent_at.saturating_sub(posted_at),
+            network: away.saturating_sub(trip.at_writer.total()),
+            at_writer: trip.at_writer,
+            answered_at: Some(trip.answered_at),
+        }
+    }
+
+    pub fn extend(&mut self, later: Self) {
+        self.hold += later.hold;
+        self.network += later.network;
+        self.at_writer.table += later.at_writer.table;
+        self.at_writer.tick += later.at_writer.tick;
+        self.at_writer.store += later.at_writer.store;
+        self.at_writer.apply += later.at_writer.apply;
+        self.answered_at = later.answered_at;
+    }
+}
+
 /// The moments of one request, on the gateway's clock.
 pub(super) struct Timeline {
     pub began_at: Duration,
     pub posted_at: Duration,
-    /// The trip of the part that ended last, if it was also the last to be answered for the first time.
-    pub trip: Option<RoundTrip>,
-    /// That trip was its second, with labels. All before it counts as `retry`.
-    pub was_sent_back: bool,
+    /// Of the part that ended last.
+    pub journey: Journey,
     pub ended_at: Duration,
 }
 
@@ -57,23 +84,12 @@ impl AckTimes {
         ["queue", "decode", "route", "hold", "network", "table", "tick", "store", "apply", "retry"];
 
     pub(super) fn add(&mut self, batch: &dyn Batch, timeline: &Timeline, writer: &str) {
-        let Timeline { began_at, posted_at, trip, was_sent_back, ended_at } = *timeline;
-        let RoundTrip { sent_at, answered_at, at_writer } = trip.unwrap_or(RoundTrip {
-            sent_at: posted_at,
-            answered_at: posted_at,
-            at_writer: WriterTimes::default(),
-        });
+        let Timeline { began_at, posted_at, journey, ended_at } = *timeline;
+        let Journey { hold, network, at_writer, answered_at } = journey;
         let WriterTimes { table, tick, store, apply } = at_writer;
-        let [route, mut hold, away, mut retry] = [
-            posted_at.saturating_sub(began_at),
-            sent_at.saturating_sub(posted_at),
-            answered_at.saturating_sub(sent_at),
-            ended_at.saturating_sub(answered_at),
-        ];
-        if was_sent_back {
-            retry += std::mem::take(&mut hold);
-        }
-        let network = away.saturating_sub(table + tick + store + apply);
+        let route = posted_at.saturating_sub(began_at);
+        let network = network + ended_at.saturating_sub(answered_at.unwrap_or(ended_at));
+        let retry = ended_at.saturating_sub(posted_at + hold + network + at_writer.total());
         let DecodingTimes { queue, decode } = batch.decoding_times();
         let times = [queue, decode, route, hold, network, table, tick, store, apply, retry];
         self.stages.iter_mut().zip(times).for_each(|(total, time)| *total += time);
@@ -81,7 +97,7 @@ impl AckTimes {
         let tenant = batch.tenant().as_str();
         let signal = batch.signal().as_str();
         let stages = || Vec::from_iter(Self::STAGES.iter().zip(times));
-        if time > LATE_AFTER {
+        if time > WRITE_TARGET {
             self.late_stages.iter_mut().zip(times).for_each(|(total, time)| *total += time);
             tracing::debug!(tenant, signal, writer, stages = ?stages(), "acknowledged late");
         } else {
@@ -94,7 +110,7 @@ impl AckTimes {
         }
         let awaited = self.writers.get_mut(writer).expect("it has just been added");
         awaited.requests += 1;
-        awaited.late_requests += u64::from(time > LATE_AFTER);
+        awaited.late_requests += u64::from(time > WRITE_TARGET);
         awaited.time += time;
         awaited.last_at = ended_at;
     }

@@ -13,7 +13,11 @@ use treering_engine::{Outcome, mixed};
 use treering_map::message::{PartHead, Piece, Share, Staged, Target, Waybill, load_of};
 use treering_wal::Packed;
 
-use super::{Part, ack_times::RoundTrip, tally::Tally};
+use super::{
+    Part,
+    ack_times::{Journey, RoundTrip},
+    tally::Tally,
+};
 
 /// A larger part gains little from company. A share with this much load takes its own tenant's turns.
 pub(super) const LOOSE_BYTES: usize = 16 << 10;
@@ -67,11 +71,13 @@ pub(super) struct Parcel {
 pub(super) struct Waiter {
     pub tally: Arc<Tally>,
     pub part: usize,
+    pub posted_at: Duration,
 }
 
 impl Waiter {
     pub fn settle(&self, outcome: Result<Outcome>, trip: Option<RoundTrip>) {
-        self.tally.settle(self.part, outcome, trip);
+        let journey = trip.map(|trip| Journey::of(self.posted_at, trip));
+        self.tally.settle(self.part, outcome, journey.unwrap_or_default());
     }
 }
 

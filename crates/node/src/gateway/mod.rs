@@ -18,7 +18,7 @@ mod timetable;
 use std::{sync::Arc, time::Duration};
 
 pub use ack_times::{AckTimes, Awaited};
-use ack_times::{RoundTrip, Timeline};
+use ack_times::{Journey, Timeline};
 use bundle::{Parcel, Sender, Waiter};
 use credit::{Credits, PART_COST};
 use damage::Sightings;
@@ -28,7 +28,7 @@ use part::Part;
 use receipts::{Receipt, Receipts};
 use sampler::Sampler;
 pub(crate) use staging::fetch as fetch_staged;
-use tally::Tally;
+use tally::{Tally, Unusual};
 use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 use treering_context::{Context, view::Seen, within};
 use treering_core::{
@@ -104,23 +104,19 @@ impl Gateway {
         }
         self.note_load(batch, &parts);
         let posted_at = self.cx.now();
-        let note_times = |last: Option<&Part>, trip| {
+        let note_times = |last: Option<&Part>, journey| {
             let Some(last) = last else { return };
             let owner =
                 map.holding(last.database).and_then(|holding| map.address(holding.owner()?));
-            let timeline = Timeline {
-                began_at: began,
-                posted_at,
-                trip,
-                was_sent_back: !last.complete.is_empty(),
-                ended_at: self.cx.now(),
-            };
+            let timeline =
+                Timeline { began_at: began, posted_at, journey, ended_at: self.cx.now() };
             self.ack_times.lock().add(batch, &timeline, owner.unwrap_or("none"));
         };
         let is_dormant = |part: &Part| part.is_dormant(&map);
         if parts.len() > 1 && parts.iter().any(is_dormant) {
-            refusals.merge(self.write_waking(batch, &parts, deadline).await?);
-            note_times(parts.iter().find(|part| is_dormant(part)), None);
+            let (refused, journey) = self.write_waking(batch, &parts, deadline).await?;
+            note_times(parts.iter().find(|part| is_dormant(part)), journey);
+            refusals.merge(refused);
             return refusals.unless_deferred();
         }
 
@@ -144,20 +140,20 @@ impl Gateway {
         let tally = Arc::new(Tally::new(sender, parts.len(), claim));
         let written = self.write_parts(&map, batch, &mut parts, &tally).await;
         tally.end(written.as_ref().err());
-        let (refused, last, trip) = written?;
-        note_times(parts.get(last), trip);
+        let (refused, last, journey) = written?;
+        note_times(parts.get(last), journey);
         refusals.merge(refused);
         refusals.unless_deferred()
     }
 
-    /// Gives what was refused, and the part that ended last, with its last trip unless it was rerouted.
+    /// Gives what was refused, and the part that ended last, with all its trips.
     async fn write_parts(
         &self,
         map: &Arc<Map>,
         batch: &dyn Batch,
         parts: &mut [Part<'_>],
         tally: &Arc<Tally>,
-    ) -> Result<(Refusals, usize, Option<RoundTrip>)> {
+    ) -> Result<(Refusals, usize, Journey)> {
         // Nearly every part is stored at its first attempt or with its labels at its second, and needs
         // no future of its own.
         let mut refusals = Refusals::default();
@@ -176,13 +172,13 @@ impl Gateway {
                     for (at, outcome) in self.post_completed(batch, parts, &targets, tally, unusual)? {
                         let first = targets[at].map(|target| (target, outcome));
                         let delivery = self.deliver(batch, parts[at].clone(), first, deadline);
-                        further.push(delivery.map_ok(move |refused| (at, refused)));
+                        further.push(delivery.map_ok(move |delivered| (at, delivered)));
                     }
                 }
                 Some(delivered) = further.next() => {
-                    let (at, refused) = delivered?;
+                    let (at, (refused, journey)) = delivered?;
                     refusals.merge(refused);
-                    last_retried = (!is_counting).then_some(at);
+                    last_retried = (!is_counting).then_some((at, journey));
                 }
                 () = &mut replacements, if is_counting => {}
                 () = &mut late => {
@@ -198,9 +194,13 @@ impl Gateway {
                 }
             }
         }
-        let (last, trip) = tally.last();
-        let at = last_retried.unwrap_or(last);
-        Ok((refusals, at, trip.filter(|_| at == last)))
+        let (last, journey) = last_retried.unwrap_or_else(|| {
+            let (last, trip) = tally.last();
+            let mut journey = parts.get(last).map(|part| part.journey).unwrap_or_default();
+            journey.extend(trip);
+            (last, journey)
+        });
+        Ok((refusals, last, journey))
     }
 
     /// Sends again, together, the parts that only lack something, and returns the other outcomes.
@@ -210,15 +210,17 @@ impl Gateway {
         parts: &mut [Part<'_>],
         targets: &[Option<Target>],
         tally: &Arc<Tally>,
-        outcomes: Vec<(usize, Result<Outcome>)>,
+        outcomes: Vec<Unusual>,
     ) -> Result<Vec<(usize, Result<Outcome>)>> {
         if outcomes.is_empty() {
-            return Ok(outcomes);
+            return Ok(Vec::new());
         }
         let map = self.cx.view.map();
         let mut others = Vec::new();
         let mut parcels = Vec::with_capacity(outcomes.len());
-        for (at, outcome) in outcomes {
+        let posted_at = self.cx.now();
+        for Unusual { part: at, outcome, trip } in outcomes {
+            parts[at].journey.extend(trip);
             let owner = self.cx.view.owner(parts[at].database);
             match (targets[at].zip(owner), outcome) {
                 (Some((target, owner)), Ok(Outcome { incomplete, .. }))
@@ -228,7 +230,7 @@ impl Gateway {
                 {
                     parts[at].add_complete(batch, &incomplete)?;
                     tally.await_again(at);
-                    let waiter = Waiter { tally: tally.clone(), part: at };
+                    let waiter = Waiter { tally: tally.clone(), part: at, posted_at };
                     parcels.push((owner.member, Parcel::new(target, &parts[at], map.time, waiter)));
                 }
                 (_, outcome) => others.push((at, outcome)),
@@ -244,7 +246,7 @@ impl Gateway {
         let settle = |seen: &Seen| {
             for (at, target) in targets.iter().enumerate() {
                 if let Some(replaced) = target.filter(|&target| seen.is_replaced(target)) {
-                    tally.settle(at, Err(replaced.moved()), None);
+                    tally.settle(at, Err(replaced.moved()), Journey::default());
                 }
             }
             None
@@ -252,13 +254,13 @@ impl Gateway {
         self.cx.view.find_by_owners(settle).await
     }
 
-    /// Delivers the parts that no earlier attempt at the request has stored.
+    /// Delivers the parts that no earlier attempt at the request has stored, and gives the last one's trips.
     async fn write_waking(
         &self,
         batch: &dyn Batch,
         parts: &[Part<'_>],
         deadline: Instant,
-    ) -> Result<Refusals> {
+    ) -> Result<(Refusals, Journey)> {
         let names = Vec::from_iter(parts.iter().map(|part| Receipt::of(batch, part)));
         let deliver = async |part: &Part, receipt: &Receipt| {
             let stored_after = self.receipts.renew(receipt, self.cx.now());
@@ -272,29 +274,32 @@ impl Gateway {
             let removal = timeout(RECEIPT_WITHIN, look).await.ok().flatten();
             let is_retained = part.oldest >= self.cx.view.map().floor;
             if is_retained && removal.is_some() && removal <= stored_after {
-                return Ok(Refusals::default());
+                return Ok(Default::default());
             }
-            let refusals = self.deliver(batch, part.clone(), None, deadline).await?;
+            let (refusals, journey) = self.deliver(batch, part.clone(), None, deadline).await?;
             if let Some(removal) = removal.filter(|_| refusals.is_empty()) {
                 self.receipts.keep(receipt.clone(), removal, self.cx.now());
             }
-            Result::<_>::Ok(refusals)
+            Result::<_>::Ok((refusals, journey))
         };
         let deliveries = parts.iter().zip(&names).map(|(part, receipt)| deliver(part, receipt));
         let mut refusals = Refusals::default();
+        let mut last = Journey::default();
         let mut deliveries = FuturesUnordered::from_iter(deliveries);
         while !deliveries.is_empty() {
-            let Ok(Some(refused)) = timeout_at(deadline, deliveries.next()).await else {
+            let Ok(Some(delivered)) = timeout_at(deadline, deliveries.next()).await else {
                 return Err(Error::Unavailable(format!(
                     "{} of the request's databases did not acknowledge in time: \
                      {WAKING}",
                     deliveries.len()
                 )));
             };
-            refusals.merge(refused?);
+            let (refused, journey) = delivered?;
+            refusals.merge(refused);
+            last = journey;
         }
         self.receipts.forget(&names);
-        Ok(refusals)
+        Ok((refusals, last))
     }
 
     fn note_load(&self, batch: &dyn Batch, parts: &[Part<'_>]) {
@@ -315,13 +320,14 @@ impl Gateway {
     /// others count as unusual at once.
     fn post(&self, map: &Map, parts: &[Part<'_>], tally: &Arc<Tally>) -> Vec<Option<Target>> {
         let mut parcels = Vec::with_capacity(parts.len());
+        let posted_at = self.cx.now();
         let target = |(at, part @ &Part { database, .. }): (usize, &Part)| {
             let Some(lease) = self.cx.view.owner(database) else {
-                tally.settle(at, Err(Error::Stale(String::new())), None);
+                tally.settle(at, Err(Error::Stale(String::new())), Journey::default());
                 return None;
             };
             let target = Target { database, token: lease.token };
-            let waiter = Waiter { tally: tally.clone(), part: at };
+            let waiter = Waiter { tally: tally.clone(), part: at, posted_at };
             parcels.push((lease.member, Parcel::new(target, part, map.time, waiter)));
             Some(target)
         };
@@ -385,11 +391,11 @@ impl Gateway {
         mut part: Part<'_>,
         first: Option<(Target, Result<Outcome>)>,
         deadline: Instant,
-    ) -> Result<Refusals> {
+    ) -> Result<(Refusals, Journey)> {
         let places = batch.places();
         let signal = batch.signal();
         let sender = Sender::of(batch, deadline);
-        let Part { database, oldest, .. } = part;
+        let Part { database, oldest, mut journey, .. } = part;
         let time = |row: &u32| places[*row as usize].1;
 
         let mut attempts = Attempts::new(&self.cx, database);
@@ -407,7 +413,7 @@ impl Gateway {
                 let expired = part.rows.to_mut().extract_if(.., |row| time(row) < map.floor);
                 expired.for_each(|row| route::refuse(&map, row, time(&row), &mut refusals));
                 if part.rows.is_empty() {
-                    return Ok(refusals);
+                    return Ok((refusals, journey));
                 }
                 part = Part::new(batch, &sender, database, part.rows)?;
             }
@@ -420,11 +426,13 @@ impl Gateway {
                     return outcome;
                 }
                 let tally = Arc::new(Tally::new(sender, 1, None));
-                let waiter = Waiter { tally: tally.clone(), part: 0 };
+                let waiter = Waiter { tally: tally.clone(), part: 0, posted_at: self.cx.now() };
                 let parcel = Parcel::new(target, &part, map.time, waiter);
                 self.outbox.post_again(&map, [(lease.member, parcel)]);
                 let unusual = tally.take_unusual().await.pop();
-                unusual.map_or(Ok(Outcome::default()), |(_, outcome)| outcome)
+                let (_, trip) = tally.last();
+                journey.extend(trip);
+                unusual.map_or(Ok(Outcome::default()), |unusual| unusual.outcome)
             };
             let mut outcome = match attempts.ask(&map, send).await {
                 Ok(Some(outcome)) => outcome,
@@ -435,7 +443,7 @@ impl Gateway {
                     let refuse =
                         |&row| refusals.add_row(Reason::Damaged, row, || error.to_string());
                     part.rows.iter().for_each(refuse);
-                    return Ok(refusals);
+                    return Ok((refusals, journey));
                 }
                 Err(error) => return Err(error),
             };
@@ -453,7 +461,7 @@ impl Gateway {
                     outcome.refusals.make_final(Reason::Damaged);
                 }
                 refusals.merge_part(outcome.refusals, &part.rows);
-                return Ok(refusals);
+                return Ok((refusals, journey));
             }
             self.cx.count(|counters| counters.incomplete_parts += 1);
             part.add_complete(batch, &outcome.incomplete)?;

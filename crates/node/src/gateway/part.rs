@@ -7,7 +7,10 @@ use treering_map::{Holding, Map};
 use treering_wal::Packed;
 use xxhash_rust::xxh3::xxh3_128;
 
-use super::bundle::{Sender, pack};
+use super::{
+    ack_times::Journey,
+    bundle::{Sender, pack},
+};
 
 #[derive(Clone)]
 pub(super) struct Part<'a> {
@@ -20,6 +23,8 @@ pub(super) struct Part<'a> {
     pub digest: Option<u128>,
     /// The rising positions in `rows` of those that the owner has asked for in full.
     pub complete: Vec<u32>,
+    /// Its trips that did not end it.
+    pub journey: Journey,
 }
 
 impl<'a> Part<'a> {
@@ -43,7 +48,8 @@ impl<'a> Part<'a> {
         let digest = (!is_of_rule).then(|| xxh3_128(&plain) ^ u128::from(sender.tenant));
         let encoded = pack(batch.signal(), plain, rows.len());
         batch.hold(encoded.bytes.len())?;
-        Ok(Self { database, rows, oldest, newest, encoded, digest, complete: Vec::new() })
+        let journey = Journey::default();
+        Ok(Self { database, rows, oldest, newest, encoded, digest, complete: Vec::new(), journey })
     }
 
     pub fn is_dormant(&self, map: &Map) -> bool {

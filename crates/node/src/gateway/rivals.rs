@@ -103,8 +103,9 @@ impl Gateway {
             rows: rows.into(),
             digest: None,
             complete,
+            journey: Default::default(),
         };
-        let refusals = Box::pin(self.deliver(batch, question, None, deadline)).await?;
+        let (refusals, _) = Box::pin(self.deliver(batch, question, None, deadline)).await?;
         let collisions = refusals.by_row().filter(|&(_, reason)| reason == Reason::Collision);
         let positions = collisions.filter_map(|(row, _)| part_rows.binary_search(&row).ok());
         Ok(positions.map(|at| at as u32).collect())

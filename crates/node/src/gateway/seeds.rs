@@ -50,6 +50,7 @@ fn parts(next: &Epoch, batch: &dyn Batch) -> Vec<Part<'static>> {
         encoded: Packed::of_rows(batch.signal(), batch.encode(rows, &[]), rows.len()),
         digest: None,
         complete: Vec::new(),
+        journey: Default::default(),
     };
     routed.iter().map(part).collect()
 }

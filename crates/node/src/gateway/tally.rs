@@ -7,26 +7,33 @@ use treering_context::watched::Watched;
 use treering_core::{Error, Result};
 use treering_engine::Outcome;
 
-use super::{ack_times::RoundTrip, bundle::Sender, credit::Claim};
+use super::{ack_times::Journey, bundle::Sender, credit::Claim};
 
 pub(super) struct Tally {
     pub sender: Sender,
     state: Watched<State>,
 }
 
+/// A part that was not simply stored.
+pub(super) struct Unusual {
+    pub part: usize,
+    pub outcome: Result<Outcome>,
+    pub trip: Journey,
+}
+
 struct State {
     is_awaited: Vec<bool>,
     awaited: usize,
-    /// The part that was settled last, with its trip if a writer answered it.
-    last: (usize, Option<RoundTrip>),
-    unusual: Vec<(usize, Result<Outcome>)>,
+    /// The part that was settled last, with its last trip.
+    last: (usize, Journey),
+    unusual: Vec<Unusual>,
     /// Kept here, since the writers go on with a request whose sender has left.
     claim: Option<Claim>,
 }
 
 impl State {
     fn end(&mut self, failure: Option<Error>) {
-        let times = self.last.1.map(|trip| trip.at_writer).unwrap_or_default();
+        let times = self.last.1.at_writer;
         if let Some(claim) = self.claim.take() {
             claim.end(failure.map_or(Ok(times.tick + times.store), Err));
         }
@@ -36,7 +43,7 @@ impl State {
 impl Drop for State {
     fn drop(&mut self) {
         if self.awaited == 0 {
-            self.end(self.unusual.iter().find_map(|(_, outcome)| outcome.clone().err()));
+            self.end(self.unusual.iter().find_map(|unusual| unusual.outcome.clone().err()));
         }
     }
 }
@@ -47,7 +54,7 @@ impl Tally {
         let state = Watched::new(State {
             is_awaited,
             awaited: parts,
-            last: (0, None),
+            last: Default::default(),
             unusual: Vec::new(),
             claim,
         });
@@ -55,7 +62,7 @@ impl Tally {
     }
 
     /// Only the first outcome counts, until the part is awaited again.
-    pub fn settle(&self, part: usize, outcome: Result<Outcome>, trip: Option<RoundTrip>) {
+    pub fn settle(&self, part: usize, outcome: Result<Outcome>, trip: Journey) {
         self.state.update_quietly_unless(|state| {
             if !std::mem::take(&mut state.is_awaited[part]) {
                 return false;
@@ -63,7 +70,7 @@ impl Tally {
             state.awaited -= 1;
             state.last = (part, trip);
             if !outcome.as_ref().is_ok_and(Outcome::is_usual) {
-                state.unusual.push((part, outcome));
+                state.unusual.push(Unusual { part, outcome, trip });
             }
             state.awaited == 0 || !state.unusual.is_empty()
         });
@@ -77,7 +84,7 @@ impl Tally {
         self.state.read(|state| state.awaited)
     }
 
-    pub fn last(&self) -> (usize, Option<RoundTrip>) {
+    pub fn last(&self) -> (usize, Journey) {
         self.state.read(|state| state.last)
     }
 
@@ -90,7 +97,7 @@ impl Tally {
     }
 
     /// Waits for parts that were not simply stored. Gives none once there can be no other.
-    pub async fn take_unusual(&self) -> Vec<(usize, Result<Outcome>)> {
+    pub async fn take_unusual(&self) -> Vec<Unusual> {
         self.state.until(|state| state.awaited == 0 || !state.unusual.is_empty()).await;
         self.state.update(|state| std::mem::take(&mut state.unusual))
     }

@@ -13,7 +13,7 @@ use treering_context::{Lane, watched::Watched};
 use treering_core::{Error, Result, Signal, budget::Lock};
 use treering_engine::Outcome;
 use treering_map::{
-    message::{PartHead, Receipt, Waybill, WriterTimes, Written},
+    message::{Lateness, PartHead, Receipt, Waybill, WriterTimes, Written},
     timers::WRITE_DEADLINE,
 };
 use treering_wal::Packed;
@@ -33,9 +33,11 @@ pub(super) struct Progress {
     receipt: Option<Receipt>,
     outcomes: Vec<(u32, Option<Box<Result<Outcome>>>)>,
     unfinished: usize,
+    /// How long its oldest request had been at the gateway.
+    waited: Duration,
     arrived_at: Duration,
     queued_at: Duration,
-    /// Of the log's last stored slot when a part last ended, which is nearly always that part's.
+    /// Of the slot of the part that was queued last, among those that have ended.
     flight: Range<Duration>,
     /// When each part that waits for its record to be applied joined the log's queue.
     logged: Vec<Duration>,
@@ -137,9 +139,11 @@ impl Writer {
         let unfinished = pieces.len();
         let arrived_at = self.cx.now();
         let outcomes = Vec::with_capacity(unfinished);
+        let millis_waited = heads.iter().map(|head| head.millis_waited).max();
         let pending = Arc::new(Watched::new(Progress {
             outcomes,
             unfinished,
+            waited: Duration::from_millis(millis_waited.unwrap_or_default().into()),
             arrived_at,
             ..Progress::default()
         }));
@@ -200,22 +204,32 @@ impl Writer {
         part: &Incoming,
         outcomes: impl Iterator<Item = (u32, Result<Outcome>)>,
     ) {
-        let flight = self.shared.wal.last_flight();
+        let flight = self.shared.wal.flight_of(part.taken_at);
         part.pending.update_quietly_unless(|progress| {
             let had_none = progress.outcomes.is_empty();
+            let mut is_stored = false;
             for (number, outcome) in outcomes {
+                is_stored |= outcome.as_ref().is_ok_and(|outcome| outcome.incomplete.is_empty());
                 let is_usual = outcome.as_ref().is_ok_and(Outcome::is_usual);
                 progress.outcomes.push((number, (!is_usual).then(|| Box::new(outcome))));
                 progress.unfinished -= 1;
             }
-            progress.flight = flight;
-            progress.queued_at = progress.queued_at.max(part.taken_at);
+            // What is refused or sent back has waited for no slot.
+            let queued_at = if is_stored { part.taken_at } else { self.cx.now() };
+            if had_none || is_stored && queued_at >= progress.queued_at {
+                progress.flight = flight;
+                progress.queued_at = queued_at;
+            }
             had_none || progress.unfinished == 0
         });
     }
 
     fn receipt(&self) -> Receipt {
         Receipt { queued_at: self.cx.env.clock.wall(), stretch: self.shared.wal.stretch() }
+    }
+
+    pub fn lateness(&self) -> Lateness {
+        self.replies.lock().lateness(self.cx.now())
     }
 
     pub async fn await_tickets(&self, tickets: &[u64]) -> Result<Vec<Written>> {
@@ -237,9 +251,15 @@ impl Writer {
     }
 
     fn take_news(&self, pending: Pending) -> Written {
+        // No gateway holds a part for longer, unless it is slow itself.
+        let tick = self.cx.tick();
         let (outcomes, receipt, times, unfinished) = pending.update(|progress| {
             let outcomes = std::mem::take(&mut progress.outcomes);
-            let times = progress.times(self.cx.now());
+            let now = self.cx.now();
+            let times = progress.times(now);
+            if !outcomes.is_empty() && !times.store.is_zero() {
+                self.replies.lock().note(progress.waited.min(tick) + times.total(), now);
+            }
             (outcomes, progress.receipt.take(), times, progress.unfinished)
         });
         // Random, so that a restarted process at the same address cannot mistake one.

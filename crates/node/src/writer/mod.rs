@@ -8,6 +8,7 @@ mod intake;
 mod keepers;
 mod peers;
 mod proof;
+mod replies;
 mod requests;
 mod takeover;
 mod tenure;
@@ -85,6 +86,7 @@ pub(crate) struct Writer {
     pub spilled: Demand,
     pub followers: Arc<Followers>,
     inbox: inbox::Inbox,
+    replies: Lock<replies::Replies>,
     pub intake: intake::Intake,
 }
 
@@ -105,6 +107,7 @@ impl Writer {
             failures: Notify::new(),
             delays: Lock::default(),
             inbox: inbox::Inbox::default(),
+            replies: Lock::default(),
             intake: intake::Intake::new(&cx.config),
             cx,
         }
