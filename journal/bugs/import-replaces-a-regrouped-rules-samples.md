@@ -8,8 +8,11 @@
 
 **Fix.** It lists former rules and deleted groups too. The source's samples stay out after a rule's end as well, since a cluster that never failed has none there.
 
-**Test.** `former::no_change_hides_since_when_a_metric_has_been_recorded`, and the outside test's script.
+That list lasts only as long as the catalog keeps a former rule, 25 hours, so a later import brought the loss back. Keeping the rules for longer would only have moved the window, and a list of names for good would grow with no bound.
+What is at stake is the target's recorded samples, and each of those series has its rule's first time in `__recorded_by__`. So the import also looks those up, over all times. A rule of an early release has no first time there, and counts from the first window in which it has samples.
 
-**Cost.** The list is longer by the former rules.
+**Test.** `former::no_change_hides_since_when_a_metric_has_been_recorded`, `import_after_move::nor_does_it_once_the_new_region_has_forgotten_the_rule`, and the outside test's script. The second read 1, 1, 1 for 2, 2, 2 before.
 
-**Still open.** The catalog keeps a former recording rule for 25 hours, and a former alert for one. A later import copies the source's samples of those. For recording rules, the target's stored series could tell instead, by their `__recorded_by__`.
+**Cost.** The list is longer by the former rules. An import from a Treering begins with one look-up of labels, and one more for each metric that the target has recorded.
+
+**What stays.** A forgotten rule that never gave a sample in the target, and a forgotten alert, left nothing to tell by. The source's samples of those are copied, and hide none.

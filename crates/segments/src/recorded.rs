@@ -40,6 +40,11 @@ impl Recorder {
         self.time_at(millis + self.interval_ms - 1)
     }
 
+    /// The rule's first time, unless a release that kept none stored the rule.
+    pub fn known_first_ms(self) -> Option<i64> {
+        (self.first_ms >= self.interval_ms).then_some(self.first_ms)
+    }
+
     /// The value of a series' [`RECORDED_BY`], which sorts before nearly all other labels.
     #[inline]
     pub fn label_of<'a>(labels: &LabelsRef<'a>) -> Option<&'a str> {

@@ -2,6 +2,8 @@
 //!
 //! A copy would be a sender's sample, which hides the rule's own and is never revised. And a source that
 //! has lost its senders goes on running its rules over nothing.
+//!
+//! The target soon forgets a rule that it has lost. But each series that a rule recorded says when that began.
 
 use std::{
     cell::{Cell, RefCell},
@@ -10,13 +12,16 @@ use std::{
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
 use prost::Message;
 use reqwest::Method;
 use serde::Deserialize;
+use treering_core::METRIC_NAME;
 use treering_eval::http::now;
+use treering_segments::recorded::{RECORDED_BY, Recorder};
 
 use super::{
-    Series, Wanted, read_stored,
+    READS_AT_ONCE, Series, Wanted, read_stored,
     stored::{Stored, labels_of},
 };
 use crate::{
@@ -33,6 +38,8 @@ pub struct RuleOutputs<'a> {
     target: &'a Source,
     /// When the target began to record each metric.
     recorded_from_ms: HashMap<String, i64>,
+    /// The metrics that it has recorded by a rule of an early release, which stored no start.
+    undated: BTreeSet<String>,
     /// When it began to evaluate each alert.
     alerting_from_ms: HashMap<String, i64>,
     left_out: Cell<usize>,
@@ -67,8 +74,42 @@ impl<'a> RuleOutputs<'a> {
             let from_ms = entry.or_insert(first_ms);
             *from_ms = first_ms.min(*from_ms);
         }
+        let mut undated = BTreeSet::new();
+        let names = values_of_recorded(target, METRIC_NAME, "", None).await?;
+        let lookups = stream::iter(&names).map(|name| recorders(target, name, None));
+        let all: Vec<_> = lookups.buffered(READS_AT_ONCE).try_collect().await?;
+        for (name, recorders) in names.iter().zip(all) {
+            for recorder in recorders {
+                let Some(first_ms) = recorder.known_first_ms() else {
+                    undated.insert(name.clone());
+                    continue;
+                };
+                let from_ms = recorded_from_ms.entry(name.clone()).or_insert(first_ms);
+                *from_ms = first_ms.min(*from_ms);
+            }
+        }
         let (left_out, differences) = Default::default();
-        Ok(Self { source, target, recorded_from_ms, alerting_from_ms, left_out, differences })
+        Ok(Self {
+            source,
+            target,
+            recorded_from_ms,
+            undated,
+            alerting_from_ms,
+            left_out,
+            differences,
+        })
+    }
+
+    /// When the target began to record a metric, if that was by a window's end.
+    async fn recorded_from_ms(&self, name: &str, window: Window) -> Result<Option<i64>> {
+        let from_ms = self.recorded_from_ms.get(name).copied();
+        if self.undated.contains(name) && from_ms.is_none_or(|ms| ms > window.first_ms) {
+            let so_far = recorders(self.target, name, Some(window.last_ms)).await;
+            if so_far.context(UNREAD_TARGET)?.iter().any(|it| it.known_first_ms().is_none()) {
+                return Ok(Some(window.first_ms));
+            }
+        }
+        Ok(from_ms.filter(|&ms| ms <= window.last_ms))
     }
 
     /// Returns those of a metric's samples that senders gave, or that are older than the target's rule.
@@ -79,7 +120,7 @@ impl<'a> RuleOutputs<'a> {
         window: Window,
     ) -> Result<Vec<Bytes>> {
         let is_of_alerts = ALERT_METRICS.contains(&name);
-        let recorded_from_ms = self.recorded_from_ms.get(name).filter(|&&ms| ms <= window.last_ms);
+        let recorded_from_ms = self.recorded_from_ms(name, window).await?;
         if !is_of_alerts && recorded_from_ms.is_none() {
             return Ok(all);
         }
@@ -88,7 +129,7 @@ impl<'a> RuleOutputs<'a> {
         for encoded in all {
             let mut series = Series::decode(encoded)?;
             let from_ms = match labels_of(&series)?.get("alertname").filter(|_| is_of_alerts) {
-                Some(alert) => self.alerting_from_ms.get(alert),
+                Some(alert) => self.alerting_from_ms.get(alert).copied(),
                 None => recorded_from_ms,
             };
             let earlier = series.take_until(from_ms.map_or(i64::MAX, |ms| ms - 1));
@@ -98,7 +139,7 @@ impl<'a> RuleOutputs<'a> {
             later.add_samples(&[series.encode_to_vec().into()])?;
         }
         let names = BTreeSet::from([name.to_owned()]);
-        if let Some(&from_ms) = recorded_from_ms {
+        if let Some(from_ms) = recorded_from_ms {
             let times = Window { first_ms: window.first_ms.max(from_ms), ..window };
             let of_senders = read_stored(self.source, Wanted::OfSenders, &names, times).await?;
             later.remove_all(&of_senders)?;
@@ -130,4 +171,29 @@ impl<'a> RuleOutputs<'a> {
         );
         (count > 0).then_some(total).into_iter().chain(self.differences.take()).collect()
     }
+}
+
+/// The rules of which a Treering has series of a metric, from all times or up to one.
+async fn recorders(node: &Source, name: &str, last_ms: Option<i64>) -> Result<Vec<Recorder>> {
+    let named = format!("{METRIC_NAME}={}", serde_json::to_string(name)?);
+    let values = values_of_recorded(node, RECORDED_BY, &named, last_ms).await?;
+    Ok(values.iter().filter_map(|text| text.parse().ok()).collect())
+}
+
+/// A label's values among the recorded series that pass some more matchers.
+async fn values_of_recorded(
+    node: &Source,
+    label: &str,
+    matchers: &str,
+    last_ms: Option<i64>,
+) -> Result<Vec<String>> {
+    #[derive(Deserialize)]
+    struct Reply {
+        data: Vec<String>,
+    }
+    let request = node.request(Method::GET, &format!("/api/v1/label/{label}/values"))?;
+    let selector = format!(r#"{{{RECORDED_BY}!="",{matchers}}}"#);
+    let request = request.query(&[("match[]", &*selector), ("start", "0")]);
+    let request = request.query(last_ms.map(|ms| ("end", ms / 1000 + 1)).as_slice());
+    ask_json(request, "Treering").await.map(|reply: Reply| reply.data)
 }

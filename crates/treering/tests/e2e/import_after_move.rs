@@ -2,12 +2,13 @@
 
 use std::{ops::Range, process::Command};
 
+use axum::{Json, Router, http::Uri, response::Redirect, routing::get};
 use serde_json::{Value, json};
 
 use crate::{
     harness::{
         Cluster, HTTP, Running, TREERING, await_ready, eventually, free_ports, now_millis, output,
-        promql,
+        promql, stand_in,
     },
     importing::{export_deltas, import_command, past_second, try_import},
     reads::await_flushed,
@@ -121,34 +122,40 @@ fn an_import_names_what_the_targets_further_rules_drop_or_cannot_be_applied_to()
     assert!(!is_done && said.contains("the source's relabelling and more"), "{said}");
 }
 
-#[test]
-fn what_the_old_regions_rules_give_without_senders_replaces_nothing() {
+/// Starts a cluster whose rules read 1, and a node on its copy whose rules read 2.
+fn regions_with_rules() -> (Cluster, Running, String) {
     let west = Cluster::start(1, &FLUSH_SOON);
     let group = "{name: shop, interval: 1s, rules: [{record: 'job:orders', expr: sum(orders)}, \
                  {alert: Few, expr: orders < 2}]}";
-    let write = |url, labels: &[_], sample| {
-        assert_eq!(deliver(remote_write(url, vec![series(labels, &[sample])])).0, 204);
-    };
-    let start = now_millis() / 1000 * 1000;
-    write(west.url(0), &[("__name__", "orders")], (start, 1.0));
+    write(west.url(0), &[("__name__", "orders")], (now_millis() / 1000 * 1000, 1.0));
     assert_eq!(
         deliver(HTTP.post(format!("{}/config/v1/rules/ns", west.url(0))).body(group)).0,
         202
     );
-    let (_node, east) = start_on_copy(&west);
+    let (node, east) = start_on_copy(&west);
     write(&east, &[("__name__", "orders")], (now_millis(), 2.0));
+    (west, node, east)
+}
 
+fn write(url: &str, labels: &[(&str, &str)], sample: (i64, f64)) {
+    assert_eq!(deliver(remote_write(url, vec![series(labels, &[sample])])).0, 204);
+}
+
+/// The values of the three seconds up to `end`.
+fn last_values(url: &str, selector: &str, end: i64) -> Vec<String> {
+    let result = promql(url, &format!("{selector}[3s]"), end);
+    let all = result.as_array().unwrap().iter();
+    let all = all.flat_map(|series| series["values"].as_array().unwrap());
+    Vec::from_iter(all.map(|sample| sample[1].as_str().unwrap().to_owned()))
+}
+
+#[test]
+fn what_the_old_regions_rules_give_without_senders_replaces_nothing() {
+    let start = now_millis() / 1000 * 1000;
+    let (west, _node, east) = regions_with_rules();
     let end = now_millis() / 1000 * 1000 + 5000;
     write(west.url(0), &[("__name__", "job:orders"), ("from", "edge")], (end - 1000, 7.0));
-    let values = |url, selector: &str| {
-        let result = promql(url, &format!("{selector}[3s]"), end);
-        let all = result
-            .as_array()
-            .unwrap()
-            .iter()
-            .flat_map(|series| series["values"].as_array().unwrap());
-        Vec::from_iter(all.map(|sample| sample[1].as_str().unwrap().to_owned()))
-    };
+    let values = |url, selector| last_values(url, selector, end);
     let recorded = r#"job:orders{from=""}"#;
     eventually("both regions' rules", || {
         let is_stale =
@@ -161,6 +168,27 @@ fn what_the_old_regions_rules_give_without_senders_replaces_nothing() {
     assert_eq!(values(&east, "ALERTS"), [""; 0]);
     assert_eq!(values(&east, r#"job:orders{from="edge"}"#), ["7"]);
     assert!(outcome.status.success() && said.contains("of ALERTS from"), "{said}");
+}
+
+#[test]
+fn nor_does_it_once_the_new_region_has_forgotten_the_rule() {
+    let start = now_millis() / 1000 * 1000;
+    let (west, _node, east) = regions_with_rules();
+    let end = now_millis() / 1000 * 1000 + 5000;
+    let recorded = |url| last_values(url, "job:orders", end);
+    eventually("both regions' rules", || {
+        (recorded(west.url(0)) == ["1"; 3] && recorded(&east) == ["2"; 3]).then_some(())
+    });
+    // It answers as the new region does 25 hours after the rule's deletion.
+    let no_rules = get(async || Json(json!({"data": {"outputs": []}})));
+    let node = east.clone();
+    let to_node = async move |uri: Uri| Redirect::temporary(&format!("{node}{uri}"));
+    let routes = Router::new().route("/api/v1/status/rule-outputs", no_rules).fallback(to_node);
+    let (_serving, later) = stand_in(routes);
+    let outcome = import_command(west.url(0), &later, "metrics", [start, end]).output().unwrap();
+    let said = String::from_utf8(outcome.stderr).unwrap();
+    assert_eq!(recorded(&east), ["2"; 3], "{said}");
+    assert!(outcome.status.success() && said.contains("samples of rules that --url ran"), "{said}");
 }
 
 #[test]
