@@ -4,8 +4,11 @@
 
 **How it showed.** The backfill was stored with the label that the limits drop, as all such backfills were in 0.6.0.
 
-**Cause.** A load looks for a tenant's oldest sample only if the policy has no terms for it, and a deletion or an import gives it some.
+**Cause.** There were two. A load looked for a tenant's oldest sample only if the policy had no terms for it, and a deletion or an import gives it some.
+And any deletion of samples had the tenant go by the cluster's oldest record, [so that resends would still match it](dropped-label-lets-deleted-samples-return.md). The cure that was first proposed ended only the first.
 
-**Fix.** **Open.** Go by the names in the former file. A tenant with a deletion of samples [must still keep its former rules](dropped-label-lets-deleted-samples-return.md).
+**Fix.** A load goes by the names in the former file. A deletion or a retention holds the former rules in place only if it tests a label that some rule may change. Otherwise a resend matches it under any of the rules.
 
-**Test.** `naming_a_tenant_after_a_deletion_keeps_label.py` is expected to fail.
+**Test.** `relabelling::rules_reach_the_backfill_of_a_tenant_that_is_named_after_a_deletion`, which also resends a deleted sample.
+
+**Cost.** A load reads the former file's names. After a deletion by the very label that is dropped, a backfill still needs `--relabel-older`: a deleted sample's resend and a backfill look alike once that label is gone.

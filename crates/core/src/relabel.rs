@@ -126,23 +126,31 @@ impl Relabel {
     fn may_set_name(&self) -> bool {
         self.action == Action::Replace
             && !self.replacement.is_empty()
-            && (self.target_label == METRIC_NAME || self.target_label.contains('$'))
+            && self.may_change(METRIC_NAME)
+    }
+
+    pub fn source_labels(&self) -> &[String] {
+        &self.source_labels
+    }
+
+    /// Whether this rule gives any series another value of a label, or none.
+    pub fn may_change(&self, label: &str) -> bool {
+        // On a copy, so that the rule stays uncompiled until a sample meets it.
+        let is_match = || self.regex.clone().regex().is_match(label);
+        match self.action {
+            Action::Keep | Action::Drop => false,
+            Action::LabelKeep => !is_match(),
+            Action::LabelDrop => is_match(),
+            Action::Replace => self.target_label == label || self.target_label.contains('$'),
+        }
     }
 
     /// Whether no series has a name after this rule.
     fn removes_name(&self) -> bool {
-        // On a copy, so that the rule stays uncompiled until a sample meets it.
-        let matches_name = || self.regex.clone().regex().is_match(METRIC_NAME);
-        match self.action {
-            Action::Keep | Action::Drop => false,
-            Action::LabelKeep => !matches_name(),
-            Action::LabelDrop => matches_name(),
-            Action::Replace => {
-                self.target_label == METRIC_NAME
-                    && self.replacement.is_empty()
-                    && self.regex == Self::default().regex
-            }
-        }
+        let empties = self.target_label == METRIC_NAME
+            && self.replacement.is_empty()
+            && self.regex == Self::default().regex;
+        if self.action == Action::Replace { empties } else { self.may_change(METRIC_NAME) }
     }
 
     fn changes_labels(&self) -> bool {

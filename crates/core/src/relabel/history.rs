@@ -98,6 +98,12 @@ impl Relabelling {
         !self.former.is_empty() || self.current.iter().any(Relabel::changes_labels)
     }
 
+    /// Whether the rules of any time may change this label.
+    pub fn may_change(&self, label: &str) -> bool {
+        let former = self.former.iter().flat_map(|former| &former.rules);
+        former.chain(&self.current).any(|rule| rule.may_change(label))
+    }
+
     pub fn current(&self) -> &[Relabel] {
         &self.current
     }

@@ -3,10 +3,11 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use futures::{StreamExt, TryStreamExt, future::BoxFuture, stream};
+use itertools::Itertools;
 use tokio::time::{Instant, timeout_at};
 use treering_context::within;
 use treering_core::{
-    Error, Result, Revision, Signal, Tenant, TimeRange, Timestamp,
+    Error, Matcher, Result, Revision, Signal, Tenant, TimeRange, Timestamp,
     imports::DELTA_REACH_MS,
     nanos,
     policy::{Policy, Terms},
@@ -62,11 +63,13 @@ pub(super) fn starts_rules(policy: &Policy) -> bool {
     provisional.any(|provisional| provisional.version == policy.version)
 }
 
-/// Look-ups then miss times that had samples, whose resends would escape under other labels.
-fn hides_samples_by_label(terms: &Terms) -> bool {
-    let mut expiries = terms.expiries.iter().filter(|expiry| expiry.signal == Signal::Metrics);
-    terms.deletions.iter().any(|deletion| deletion.signal == Some(Signal::Metrics))
-        || expiries.any(|expiry| expiry.subject.all_matchers().next().is_some())
+/// Look-ups miss the times of erased samples. That matters only if a resend could escape under other labels.
+fn erases_by_changed_label(terms: &Terms) -> bool {
+    let deletions = terms.deletions.iter().filter(|it| it.signal == Some(Signal::Metrics));
+    let expiries = terms.expiries.iter().filter(|expiry| expiry.signal == Signal::Metrics);
+    let subjects = deletions.flat_map(|it| &it.subjects).chain(expiries.map(|it| &it.subject));
+    let tested = subjects.flat_map(|subject| subject.all_matchers()).map(Matcher::name);
+    tested.unique().any(|label| terms.relabel.may_change(label))
 }
 
 /// Where the stored samples and exemplars begin.
@@ -149,7 +152,10 @@ impl Node {
             self.change_policy(move |Draft { policy, until, .. }| {
                 let named = policy.tenants.iter_mut().map(|(tenant, terms)| (Some(tenant), terms));
                 for (tenant, terms) in named.chain([(None, &mut policy.defaults)]) {
-                    let tenant = tenant.filter(|_| !hides_samples_by_label(terms));
+                    if terms.relabel.provisional().is_none() {
+                        continue;
+                    }
+                    let tenant = tenant.filter(|_| !erases_by_changed_label(terms));
                     terms.relabel.settle(drained, ends, &oldest.unused_by(tenant), until);
                 }
                 Ok(())

@@ -1,38 +1,8 @@
 //! Tells whether the target's rules drop a series, or only miss a label that the source has changed.
 
-use serde::Deserialize;
-use treering_core::{
-    Labels, Timestamp,
-    relabel::{Relabel, Relabelling},
-};
+use treering_core::{Labels, Timestamp, relabel::Relabelling};
 
 use super::relabelling::Relabellings;
-
-/// Which labels a rule names, as the status API shows it.
-#[derive(Deserialize)]
-struct Named {
-    action: String,
-    source_labels: Vec<String>,
-    target_label: String,
-}
-
-impl Named {
-    fn by(rule: &Relabel) -> Self {
-        serde_json::to_value(rule)
-            .and_then(serde_json::from_value)
-            .expect("a rule has these fields")
-    }
-}
-
-fn may_change(rule: &Relabel, label: &str) -> bool {
-    let Named { action, target_label, .. } = Named::by(rule);
-    match &*action {
-        "replace" => target_label == label || target_label.contains('$'),
-        _ => rule
-            .apply(Labels::from_sorted([(label, "any")]))
-            .is_some_and(|it| it.get(label).is_none()),
-    }
-}
 
 /// For a series that has no [`Relabellings::home`], whether the rules that led to its drop have read
 /// their labels as they would have from its sender.
@@ -49,9 +19,9 @@ pub fn is_certain_drop(both: Relabellings<'_>, stored: &Labels, time: Timestamp)
     let changing = up_to(filter_place).changing_labels_at(time);
     let is_further = |rule| changing.contains(rule) && !applied.contains(rule);
     let reads_changed_label = |place: usize| {
-        let read = Named::by(&rules[place]).source_labels;
+        let read = rules[place].source_labels();
         let mut applied_too_soon = applied.iter().filter(|rule| !rules[..place].contains(rule));
-        applied_too_soon.any(|rule| read.iter().any(|label| may_change(rule, label)))
+        applied_too_soon.any(|rule| read.iter().any(|label| rule.may_change(label)))
     };
     let further_places = (0..filter_place).filter(|&place| is_further(&rules[place]));
     !further_places.chain([filter_place]).any(reads_changed_label)

@@ -109,6 +109,25 @@ fn a_deleted_sample_stays_refused_once_its_label_is_dropped() {
 }
 
 #[test]
+fn rules_reach_the_backfill_of_a_tenant_that_is_named_after_a_deletion() {
+    let cluster = Cluster::start(1, &[]);
+    let shop = shop(&cluster);
+    let [oldest, older, new] = [(3_000_000, 100.0), (600_000, 10.0), (0, 1.0)];
+    assert_eq!(send(&Team { name: "other", ..shop }, &[("ann", &[oldest, new])]).0, 204);
+    assert_eq!(load_limits(&shop, DROP_USERS).0, 204);
+    let trial = || {
+        let labels = [("__name__", "trial"), ("user", "ann")];
+        shop.send(remote_write(shop.url, vec![series(&labels, &[(shop.now - 60_000, 1.0)])])).0
+    };
+    assert_eq!(trial(), 204);
+    assert_eq!(shop.post("/api/v1/admin/tsdb/delete_series", &[("match[]", "trial")]).0, 204);
+    assert_eq!(load_limits(&shop, &format!("{DROP_USERS}\noverrides: {{shop: {{}}}}")).0, 204);
+    assert_eq!(send(&shop, &[("ann", &[older])]).0, 204);
+    assert_eq!(sums(&shop), json!({"": "10"}));
+    assert_eq!(trial(), 400);
+}
+
+#[test]
 fn rules_are_read_as_prometheus_reads_them_and_none_is_loaded_that_refuses_everything() {
     let cluster = Cluster::start(1, &[]);
     let shop = shop(&cluster);

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, fmt};
 
 use serde::{
     Deserialize, Deserializer,
-    de::{Error, MapAccess, Visitor},
+    de::{Error, IgnoredAny, MapAccess, Visitor},
 };
 use serde_norway::{Mapping, Value};
 use treering_core::relabel::GivenRule;
@@ -16,6 +16,13 @@ pub struct File {
     #[serde(alias = "limits_config")]
     pub limits: Block,
     pub overrides: BTreeMap<String, Block>,
+}
+
+/// The tenants that a file names.
+#[derive(Default, Deserialize)]
+#[serde(default)]
+pub struct Names {
+    pub overrides: BTreeMap<String, IgnoredAny>,
 }
 
 /// Settings by name. The fields of rules for relabelling keep their text, whatever it looks like.

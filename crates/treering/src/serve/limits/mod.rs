@@ -32,7 +32,10 @@ use treering_map::show_duration;
 use treering_metrics::MetricsEngine;
 use treering_node::{Draft, MayHaveSamples, Node};
 
-use self::{file::File, quota::Quota};
+use self::{
+    file::{File, Names},
+    quota::Quota,
+};
 use super::{
     access::{Caller, Denial, Right},
     admin::Failure,
@@ -289,8 +292,11 @@ impl Parsed {
     fn apply(&self, draft: Draft<'_>, consent: &Consent, now: Timestamp) -> Result<()> {
         let provisional = draft.provisional();
         let Draft { policy, map, until, erases, .. } = draft;
+        // A deletion or an import gives a tenant terms too, with no look for its oldest sample.
+        let Names { overrides: named_before } =
+            serde_norway::from_str(&policy.text).map_err(invalid)?;
         for tenant in self.tenants.keys().chain(&consent.relabel_older) {
-            if !policy.tenants.contains_key(tenant) {
+            if !named_before.contains_key(tenant.as_str()) {
                 policy.terms_mut(tenant).relabel.reconsider(provisional);
             }
         }
