@@ -18,7 +18,7 @@ use crate::{Budget, Class, Topic, room::Kind};
 /// A query is heavy once it has used this much. A dashboard's panel uses less, even with cold caches.
 const CHEAP_TIME: Duration = Duration::from_millis(250);
 /// Queries that have used less than this go in order of arrival, and most end within it.
-const FIRST_LEVEL: Duration = Duration::from_millis(4);
+pub const FIRST_LEVEL: Duration = Duration::from_millis(4);
 /// What a rule uses counts for this many times less.
 const RULE_DISCOUNT: u32 = 4;
 /// Fetching counts as work, so that 80 MB make a query heavy.

@@ -18,10 +18,10 @@ use std::{
 use rustix::time::{ClockId, clock_gettime};
 
 use crate::{
-    Account, Budget, Class, Credit, Lock, Rank, Refusal, Wait, WriteThreads,
+    Account, Budget, Class, Lock, Refusal, WriteThreads,
     deferral::Deferral,
     queue::Queue,
-    room::{Kind, Room},
+    room::Room,
     task::Runnable,
 };
 
@@ -163,29 +163,7 @@ impl Budget {
         self.0.cores.state.lock().machine.unused_cores
     }
 
-    /// What queriers may send here without asking.
-    pub fn credit(&self) -> Credit {
-        self.0.cores.state.lock().queue.room.credit()
-    }
-
-    /// Waits until this node has room for a query.
-    pub async fn room(&self, rank: Rank, wait: Wait) {
-        if let Some(grant) = self.with_room(|room, now| room.ask(&rank, wait, now)) {
-            _ = grant.await;
-        }
-    }
-
-    /// Says that a query no longer needs room to be kept for it.
-    pub fn redeem_room(&self, rank: Rank) {
-        self.with_room(|room, _| room.redeem(Kind::of(&rank)));
-    }
-
-    /// Whether this node has room now for a task that is usually another's.
-    pub fn spare_room(&self, rank: Rank) -> bool {
-        self.with_room(|room, now| room.spare(&rank, now))
-    }
-
-    fn with_room<T>(&self, action: impl FnOnce(&mut Room, Instant) -> T) -> T {
+    pub(crate) fn with_room<T>(&self, action: impl FnOnce(&mut Room, Instant) -> T) -> T {
         let now = Instant::now();
         let mut state = self.0.cores.state.lock();
         let outcome = action(&mut state.queue.room, now);

@@ -7,7 +7,9 @@
 //! [`upload`]. Outside a node these are plain tokio.
 
 mod account;
+mod admission;
 mod cores;
+mod crowd;
 mod deferral;
 mod headroom;
 mod line;
@@ -27,14 +29,14 @@ use std::{io, sync::Arc};
 use tokio::runtime::Handle;
 
 pub use self::{
-    account::{Account, Rank, Refusal},
+    account::{Account, FIRST_LEVEL, Rank, Refusal},
     cores::{CpuTime, MachineUse},
+    crowd::Topic,
     headroom::Headroom,
-    line::{LATE, Wait},
     link::{download, upload},
     lock::Lock,
     memory::HeldReply,
-    room::{Credit, Topic},
+    room::{Credit, LATE, Wait},
     task::{Task, give_way, spawn},
     turns::{Turn, Turns, Work},
     writes::WriteThreads,

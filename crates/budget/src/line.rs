@@ -1,139 +1,109 @@
-//! The queries of one shape that wait for room at a node, and which of them is next.
+//! The queries that wait for room at a node, in one ordered index.
 //!
-//! Behind a backlog every query would be late. So the newest pass it: only the excess is late, and once the load
-//! falls no new query is. `journal/working-off-a-surge.md` has the figures, and the orders that lost.
+//! The waiter with the smallest crowd is first, so if that does not fit, none does. A crowd is a sum over groups that
+//! lie inside each other. So each group is listed in the next larger one by its own first waiter, and a change of
+//! counts moves three entries, however many queries, shapes or tenants wait.
 
-use std::{
-    collections::BTreeMap,
-    time::{Duration, Instant},
-};
+use std::{cmp::Reverse, collections::BTreeSet, time::Instant};
 
-use serde::{Deserialize, Serialize};
-use tokio::sync::oneshot;
+use foldhash::HashMap;
 
-/// A query that has waited this long is late.
-pub const LATE: Duration = Duration::from_millis(500);
+use crate::crowd::{Crowds, Group, Kind, Pace};
 
-/// Which of a query's waits for room this is.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum Wait {
-    /// Room may be kept for the query elsewhere, so it goes before those that have none. Not behind
-    /// a backlog, though, or the backlog would gather in these waits and no new query could pass it.
-    Later,
-    First,
-}
-
-/// A waiter's key in its line.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct Ticket {
-    wait: Wait,
+/// Names a waiter. Tickets are ordered by age, oldest first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Ticket {
     /// When it came to its querier, so that all workers serve the same queries first.
-    born: Instant,
-    number: u64,
+    pub(crate) born: Instant,
+    pub(crate) number: u64,
 }
 
-/// Orders the next waiters of several lines.
+/// Orders the waiters whose crowds are equal.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Turn {
+    NewestFirst(Reverse<Ticket>),
+    OldestFirst(Ticket),
+}
+
+impl Turn {
+    pub fn ticket(self) -> Ticket {
+        let (Self::NewestFirst(Reverse(ticket)) | Self::OldestFirst(ticket)) = self;
+        ticket
+    }
+}
+
+/// A waiter, with its crowd in the groups that are smaller than the one in which it is listed.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct Turn {
-    is_no_rule: bool,
-    /// A shape that has a backlog delays none that has not.
-    is_behind_backlog: bool,
-    pub ticket: Ticket,
-}
-
-pub(crate) struct Waiter {
-    pub text_cell: usize,
-    pub grant: oneshot::Sender<()>,
+struct Entry {
+    crowd: Option<usize>,
+    turn: Turn,
 }
 
 pub(crate) struct Line {
-    /// Rules are served in order.
-    is_of_rules: bool,
-    /// One map for each kind of [`Wait`], in its order.
-    waiters: [BTreeMap<Ticket, Waiter>; 2],
-    last_number: u64,
+    all: Group,
+    pace: Pace,
+    /// Every waiter under its text, and each group's first under the next larger group.
+    index: BTreeSet<(Group, Option<Entry>)>,
+    /// How each group that has a waiter is listed under the next larger one.
+    listed: HashMap<Group, Entry>,
 }
 
 impl Line {
-    pub fn new(is_of_rules: bool) -> Self {
-        Self { is_of_rules, waiters: Default::default(), last_number: 0 }
-    }
-
-    pub fn len(&self) -> usize {
-        self.waiters.iter().map(BTreeMap::len).sum()
+    pub fn new(all: Group, pace: Pace) -> Self {
+        Self { all, pace, index: BTreeSet::new(), listed: HashMap::default() }
     }
 
     pub fn is_empty(&self) -> bool {
-        self.waiters.iter().all(BTreeMap::is_empty)
+        self.index.is_empty()
     }
 
-    pub fn join(&mut self, wait: Wait, born: Instant, waiter: Waiter) {
-        self.last_number += 1;
-        self.waiters[wait as usize].insert(Ticket { wait, born, number: self.last_number }, waiter);
+    pub fn join(&mut self, kind: Kind, turn: Turn, crowds: &Crowds) {
+        assert!(self.index.insert(under_text(kind, turn)), "a waiter joins once");
+        self.relist(kind, crowds);
     }
 
-    /// The next of the waiters whose text `fits`.
-    pub fn next(&self, fits: impl Fn(usize) -> bool, now: Instant) -> Option<Turn> {
-        let fitting = |(&ticket, waiter): (&Ticket, &Waiter)| {
-            (fits(waiter.text_cell) && !waiter.grant.is_closed()).then_some(ticket)
-        };
-        let oldest = || self.waiters.iter().filter_map(|all| all.iter().find_map(fitting));
-        let newest = self.waiters.iter().filter_map(|all| all.iter().rev().find_map(fitting));
-        let is_late = |ticket: Ticket| now.saturating_duration_since(ticket.born) >= LATE;
-        let is_behind_backlog = !self.is_of_rules && oldest().any(is_late);
-        let ticket = match is_behind_backlog {
-            true => newest.max_by_key(|ticket| ticket.born)?,
-            false => oldest().next()?,
-        };
-        Some(Turn { is_no_rule: !self.is_of_rules, is_behind_backlog, ticket })
+    pub fn leave(&mut self, kind: Kind, turn: Turn, crowds: &Crowds) {
+        assert!(self.index.remove(&under_text(kind, turn)), "only a waiter leaves");
+        self.relist(kind, crowds);
     }
 
-    pub fn take(&mut self, ticket: Ticket) -> Option<Waiter> {
-        self.waiters[ticket.wait as usize].remove(&ticket)
+    /// Call it whenever the counts of a kind's groups have changed.
+    pub fn recount(&mut self, kind: Kind, crowds: &Crowds) {
+        let [.., tenant, _] = kind.groups();
+        if self.listed.contains_key(&tenant) {
+            self.relist(kind, crowds);
+        }
     }
 
-    /// Takes out those that no longer wait.
-    pub fn take_gone(&mut self) -> impl Iterator<Item = Waiter> {
-        let waiters = self.waiters.iter_mut();
-        let gone = waiters.flat_map(|all| all.extract_if(.., |_, waiter| waiter.grant.is_closed()));
-        gone.map(|(_, waiter)| waiter)
+    /// The first waiter, if it fits.
+    pub fn next(&self, crowds: &Crowds) -> Option<Ticket> {
+        let first = self.first_of(self.all, crowds)?;
+        crowds.has_room_beside(first.crowd).then_some(first.turn.ticket())
+    }
+
+    /// A group's first waiter, with its crowd up to that group.
+    fn first_of(&self, group: Group, crowds: &Crowds) -> Option<Entry> {
+        let &(found, first) = self.index.range((group, None)..).next()?;
+        let first = first.filter(|_| found == group)?;
+        Some(Entry { crowd: crowds.add(group, first.crowd, self.pace), ..first })
+    }
+
+    fn relist(&mut self, kind: Kind, crowds: &Crowds) {
+        for &[group, larger] in kind.groups().array_windows() {
+            let new = self.first_of(group, crowds);
+            let old = match new {
+                Some(new) => self.listed.insert(group, new),
+                None => self.listed.remove(&group),
+            };
+            if old != new {
+                self.index.remove(&(larger, old));
+                self.index.extend(new.map(|_| (larger, new)));
+            }
+        }
     }
 }
 
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    /// The ages in milliseconds of a line's waiters, in the order in which they are served.
-    fn served(is_of_rules: bool, first_waits: &[u64], later_waits: &[u64]) -> Vec<u64> {
-        let now = Instant::now() + Duration::from_secs(60);
-        let mut line = Line::new(is_of_rules);
-        let mut still_waiting = Vec::new();
-        for (wait, ages) in [(Wait::First, first_waits), (Wait::Later, later_waits)] {
-            for &age in ages {
-                let (grant, granted) = oneshot::channel();
-                still_waiting.push(granted);
-                let waiter = Waiter { text_cell: 0, grant };
-                line.join(wait, now - Duration::from_millis(age), waiter);
-            }
-        }
-        let serve = || {
-            let ticket = line.next(|_| true, now)?.ticket;
-            line.take(ticket);
-            Some((now - ticket.born).as_millis() as u64)
-        };
-        std::iter::from_fn(serve).collect()
-    }
-
-    #[test]
-    fn a_short_line_and_rules_are_served_in_order() {
-        assert_eq!(served(false, &[10, 400, 200], &[]), [400, 200, 10]);
-        assert_eq!(served(true, &[10, 9000, 2000], &[]), [9000, 2000, 10]);
-    }
-
-    #[test]
-    fn the_newest_pass_a_backlog_even_if_that_has_room_elsewhere() {
-        let ages = [10, 200, 2000, 9000];
-        assert_eq!(served(false, &ages, &[50, 5000]), [10, 50, 200, 2000, 5000, 9000]);
-    }
+fn under_text(kind: Kind, turn: Turn) -> (Group, Option<Entry>) {
+    let [text, ..] = kind.groups();
+    (text, Some(Entry { crowd: Some(0), turn }))
 }

@@ -132,6 +132,13 @@ impl Budget {
         self.0.memory.is_short()
     }
 
+    /// How much more small queries could hold before one is refused.
+    pub fn spare_query_bytes(&self) -> u64 {
+        let Memory { limit_bytes, headroom, .. } = &self.0.memory;
+        let most = limit_bytes.saturating_add(limit_bytes / 4);
+        most.saturating_sub(self.query_bytes()).min(headroom.bytes())
+    }
+
     /// What queries and their unsent replies hold.
     pub fn query_bytes(&self) -> u64 {
         self.0.memory.held_bytes.load(Relaxed)

@@ -11,10 +11,10 @@ use std::{
 };
 
 use crate::{
-    Class, Refusal,
+    Class, FIRST_LEVEL, LATE, Refusal,
     account::{Owner, Place, Usage},
     memory::Memory,
-    room::{Occupant, Room},
+    room::{Occupant, Room, Stay},
     task::{Runnable, TURN},
 };
 
@@ -58,12 +58,27 @@ struct Entry {
     place: Option<Place>,
     /// How it is counted in the room.
     occupant: Option<Occupant>,
+    /// One that left before it had room has not, and says nothing of the node's pace.
+    has_run: bool,
     /// How many of its tasks are being polled.
     polls: usize,
+    /// The CPU time of its polls on this node.
+    computed: Duration,
     awaits_link: bool,
     /// How many of its tasks may still have room kept for them.
     unredeemed: usize,
     paused: Duration,
+}
+
+impl Entry {
+    fn as_occupant(&self, class: Class) -> Occupant {
+        let stay = match class {
+            Class::Heavy => Stay::Heavy,
+            _ if self.computed < FIRST_LEVEL && self.usage.born.elapsed() < LATE => Stay::Brief,
+            _ => Stay::Long,
+        };
+        Occupant { kind: self.usage.kind(), stay }
+    }
 }
 
 impl Queue {
@@ -86,7 +101,9 @@ impl Queue {
             tasks: VecDeque::new(),
             place: None,
             occupant: None,
+            has_run: false,
             polls: 0,
+            computed: Duration::ZERO,
             awaits_link: false,
             unredeemed: 0,
             paused: Duration::ZERO,
@@ -99,7 +116,7 @@ impl Queue {
         if let Some(entry) = self.queries.remove(&id) {
             self.heavy.remove(&(entry.usage.born, id));
             entry.occupant.inspect(|&occupant| self.room.leave(occupant));
-            if entry.usage.refusal().is_none() {
+            if entry.has_run && entry.usage.refusal().is_none() {
                 self.room.finish(entry.usage.kind(), Instant::now());
             }
         }
@@ -132,6 +149,7 @@ impl Queue {
                 self.update(id);
                 continue;
             }
+            entry.has_run = true;
             entry.polls += 1;
             let task = entry.tasks.pop_front();
             let tenant = entry.usage.tenant;
@@ -186,6 +204,7 @@ impl Queue {
         }
         if let Some(entry) = self.queries.get_mut(&id) {
             entry.polls -= 1;
+            entry.computed += used;
             self.update(id);
         }
     }
@@ -203,11 +222,11 @@ impl Queue {
             self.heavy.insert((entry.usage.born, id));
         }
         let is_here = !entry.tasks.is_empty() || entry.polls > 0 || entry.awaits_link;
-        let is_heavy = place.class == Class::Heavy;
-        if entry.occupant.map(|occupant| occupant.is_heavy) != is_here.then_some(is_heavy) {
-            entry.occupant.inspect(|&occupant| self.room.leave(occupant));
-            entry.occupant = is_here.then(|| Occupant { kind: entry.usage.kind(), is_heavy });
-            entry.occupant.inspect(|&occupant| self.room.enter(occupant));
+        let occupant = is_here.then(|| entry.as_occupant(place.class));
+        let former = std::mem::replace(&mut entry.occupant, occupant);
+        if former != occupant {
+            former.inspect(|&former| self.room.leave(former));
+            occupant.inspect(|&occupant| self.room.enter(occupant));
         }
         let new = Some(place).filter(|_| !entry.tasks.is_empty());
         let old = std::mem::replace(&mut entry.place, new);

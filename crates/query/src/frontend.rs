@@ -24,7 +24,7 @@ use treering_eval::{
     http::{Params, warning_of_holes},
 };
 
-use crate::{Patience, Registry, registry::cpu_seconds, topic::topic};
+use crate::{Patience, Registry, admission::QUERY_BYTES, registry::cpu_seconds, topic::topic};
 
 /// The parameters that hold a query in any language.
 const TEXT_PARAMETERS: [&str; 5] = ["query", "q", "match[]", "match", "tags"];
@@ -32,8 +32,6 @@ const TEXT_PARAMETERS: [&str; 5] = ["query", "q", "match[]", "match", "tags"];
 pub const STATS_HEADER: &str = "x-treering-stats";
 /// Grafana sets this to `true` on its alert rules' queries.
 const RULE_HEADER: &str = "fromalert";
-/// What a query holds before it has read anything, with its connection. It bounds how many wait.
-const QUERY_BYTES: usize = 64 << 10;
 /// A client that leaves sooner has only changed its mind, as a dashboard does on every zoom.
 const LEAST_TIMEOUT: Duration = Duration::from_secs(1);
 /// The status that proxies log for a request whose client left.
@@ -103,8 +101,8 @@ impl Frontend {
         // Its shape is not, or a flood would leave no room for other queries.
         let rank = query.rank();
         let rank = Rank { topic: Topic { text: 0, ..rank.topic }, ..rank };
-        let is_short = || self.budget.is_short_of_memory();
-        let room = self.patience.wait(rank, is_short, self.budget.room(rank, Wait::First));
+        let spare_bytes = || self.budget.spare_query_bytes();
+        let room = self.patience.wait(rank, spare_bytes, self.budget.room(rank, Wait::First));
         query.until_deadline(room).await?.ok_or(Refusal::Cores)?;
         self.budget.redeem_room(rank);
         let response = query.until_deadline(query.run(next.run(request))).await??;

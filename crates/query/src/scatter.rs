@@ -173,7 +173,7 @@ impl Job {
         };
         let granted = tokio::select! {
             biased;
-            waited = patience.wait(rank, || budget.is_short_of_memory(), granted) => waited,
+            waited = patience.wait(rank, || budget.spare_query_bytes(), granted) => waited,
             moved = self.until_moved(&share) => return Ok(moved),
         };
         match granted {

@@ -22,7 +22,7 @@ use treering_node::{Node, Reading};
 use treering_rpc::Client;
 
 use super::{
-    admission::{Credits, Patience, least_cost},
+    admission::{Credits, LONGEST_WAIT, Patience, least_cost},
     registry::{count_cpu, cpu_seconds},
     task::{Addressed, Assignment, Request, count_stand_in, encode_reply},
 };
@@ -43,8 +43,6 @@ pub struct Worker {
     pub credits: Arc<Credits>,
     /// With this node's own queries.
     pub patience: Arc<Patience>,
-    /// With other nodes' queries that wait for room here.
-    pub patience_in_line: Arc<Patience>,
     pub results: Arc<Results>,
     /// Gives the code that runs a signal's tasks.
     pub language: fn(Signal) -> treering_engine::Worker,
@@ -88,8 +86,9 @@ impl Worker {
                 defer!(
                     metrics::histogram!("treering_query_room_wait_seconds").record(began.elapsed())
                 );
+                // Its querier ends the wait, unless that is cut off or paused.
                 let room = self.budget.room(rank, wait);
-                self.patience_in_line.wait(rank, || false, room).await.is_some()
+                tokio::time::timeout(LONGEST_WAIT, room).await.is_ok()
             }
             Request::SpareRoom(keys, signal) => self.has_spare_room(&keys, signal, rank).await,
             Request::Task(assignment) => {

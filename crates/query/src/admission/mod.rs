@@ -22,7 +22,7 @@ use treering_core::{
 };
 use treering_map::MemberId;
 
-pub use self::patience::Patience;
+pub use self::patience::{LONGEST_WAIT, Patience, QUERY_BYTES};
 
 /// Credit lapses this long after its first use, unless a reply renews it. So a worker that has become
 /// too busy to reply, or has stopped, is sent little more.

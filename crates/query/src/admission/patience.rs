@@ -1,119 +1,67 @@
-//! How long a node lets queries wait for room. This is where they are refused for want of cores.
+//! How long a node lets its queries wait for room. This is where they are refused for want of cores.
 //!
-//! A query that waits delays no newer one, and a surge or a failover ends once other nodes have taken some ranges.
-//! So a refusal helps only if the overload has outlasted that, or if the waiting queries' memory is needed.
-//! Then each backlog is refused as it forms, and none is left when the load falls. A backlog is counted and not timed,
-//! since even below capacity a few queries wait long. `journal/working-off-a-surge.md` has the figures.
+//! A query that is late delays no newer one, so refusing it gains nothing but its memory. It waits for as long as
+//! its client may, unless that memory is needed. `journal/one-index-of-waiters.md` has the figures.
 
-use std::{
-    cmp::Reverse,
-    collections::{BTreeMap, VecDeque},
-    time::Duration,
-};
+use std::{collections::HashMap, future::pending, time::Duration};
 
 use parking_lot::Mutex;
 use scopeguard::defer;
-use tokio::{
-    sync::oneshot,
-    time::{Instant, sleep, timeout},
-};
+use tokio::time::{sleep, timeout};
 use treering_core::budget::{LATE, Rank};
 
-/// About what new nodes take to start and to own ranges. An overload that lasts longer *stands*.
-pub const SURGE: Duration = Duration::from_secs(30);
+/// What a query holds before it has read anything, with its connection.
+pub const QUERY_BYTES: usize = 64 << 10;
 /// No query waits longer, so that its 503 comes before Grafana's timeout of 30 s.
-const LONGEST_WAIT: Duration = Duration::from_secs(20);
-/// An overload goes on while a query becomes late at least this often. So a backlog that is being worked off is none.
-const LONGEST_LULL: Duration = Duration::from_secs(1);
-/// A refusal also needs this many to have become late within this time. The bursts of a load near the capacity have fewer.
-const RECENT_QUERIES: usize = 6;
-const RECENTLY: Duration = Duration::from_millis(1500);
-/// This many late queries are a backlog. Fewer may only have been unlucky.
-const BACKLOG: usize = 3;
-
-/// A node has one for its queries, and one for those in its lines. Queriers see an overload of many workers,
-/// each of which sees only a part. A worker sees one whose queries are too few for any querier to notice.
-#[derive(Default)]
-pub struct Patience(Mutex<LateQueries>);
-
-struct LateQuery {
-    tenant_and_shape: (u64, u32),
-    /// Dropping it refuses the query.
-    _refusal: oneshot::Sender<()>,
-}
+pub const LONGEST_WAIT: Duration = Duration::from_secs(20);
 
 #[derive(Default)]
-struct LateQueries {
-    /// By their numbers, which rise.
-    waiting: BTreeMap<u64, LateQuery>,
-    last_number: u64,
-    /// When the last [`RECENT_QUERIES`] became late, oldest first.
-    late_times: VecDeque<Instant>,
-    /// Grows during an overload, up to [`SURGE`], and otherwise shrinks twice as fast.
-    overloaded_for: Duration,
+pub struct Patience(Mutex<Backlog>);
+
+/// The waits that are late.
+#[derive(Default)]
+struct Backlog {
+    all: usize,
+    by_tenant: HashMap<u64, usize>,
+    by_shape: HashMap<(u64, u32), usize>,
 }
 
-impl LateQueries {
-    /// Gives the query's number.
-    fn add(&mut self, query: LateQuery, is_short_of_memory: bool) -> u64 {
-        self.last_number += 1;
-        self.waiting.insert(self.last_number, query);
-        self.note_lateness();
-        if is_short_of_memory || self.does_overload_stand() {
-            self.refuse_backlog();
-        }
-        self.last_number
+impl Backlog {
+    /// Gives the backlog's size, in which those of the same tenant and shape count again.
+    fn count(&mut self, rank: Rank, change: isize) -> usize {
+        self.all = self.all.strict_add_signed(change);
+        let of_tenant = count_in(&mut self.by_tenant, rank.tenant, change);
+        let of_shape = count_in(&mut self.by_shape, (rank.tenant, rank.topic.shape), change);
+        self.all + of_tenant + of_shape
     }
+}
 
-    fn note_lateness(&mut self) {
-        let now = Instant::now();
-        let passed = self.late_times.back().map_or(Duration::ZERO, |&at| now - at);
-        let overloaded = passed.min(LONGEST_LULL);
-        let calm = passed - overloaded;
-        self.overloaded_for = SURGE.min(self.overloaded_for + overloaded).saturating_sub(2 * calm);
-        if self.late_times.len() == RECENT_QUERIES {
-            self.late_times.pop_front();
-        }
-        self.late_times.push_back(now);
-    }
-
-    fn does_overload_stand(&self) -> bool {
-        self.overloaded_for == SURGE && self.late_times.iter().all(|at| at.elapsed() < RECENTLY)
-    }
-
-    /// Refuses the shapes that have the most late queries, until the rest are no backlog.
-    fn refuse_backlog(&mut self) {
-        let mut shapes = BTreeMap::<_, Vec<u64>>::new();
-        for (&number, query) in &self.waiting {
-            shapes.entry(query.tenant_and_shape).or_default().push(number);
-        }
-        let mut shapes = Vec::from_iter(shapes.into_values());
-        shapes.sort_by_key(|numbers| Reverse(numbers.len()));
-        for numbers in shapes {
-            if self.waiting.len() >= BACKLOG {
-                numbers.iter().for_each(|number| drop(self.waiting.remove(number)));
-            }
-        }
-    }
+fn count_in<K: Copy + Eq + std::hash::Hash>(
+    counts: &mut HashMap<K, usize>,
+    key: K,
+    change: isize,
+) -> usize {
+    let count = counts.remove(&key).unwrap_or(0).strict_add_signed(change);
+    counts.extend((count > 0).then_some((key, count)));
+    count
 }
 
 impl Patience {
-    /// Gives `None` if the query is refused before it has `room`. A rule is part of no backlog.
+    /// Gives `None` if the query is refused before it has `room`. A backlog leaves more of the queries' memory than
+    /// it takes, and a flood's leaves some for the backlogs of others. A rule is part of none.
     pub async fn wait<T>(
         &self,
         rank: Rank,
-        is_short_of_memory: impl Fn() -> bool,
+        spare_bytes: impl Fn() -> u64,
         room: impl Future<Output = T>,
     ) -> Option<T> {
         let refused = async {
             sleep(LATE).await;
-            let (refusal, refused) = oneshot::channel();
-            let is_short = is_short_of_memory();
-            let query =
-                LateQuery { tenant_and_shape: (rank.tenant, rank.topic.shape), _refusal: refusal };
-            let number = self.0.lock().add(query, is_short);
-            defer!(self.0.lock().waiting.remove(&number););
-            _ = refused.await;
+            let backlog = self.0.lock().count(rank, 1);
+            defer!(self.0.lock().count(rank, -1););
+            if (backlog * QUERY_BYTES) as u64 <= spare_bytes() {
+                pending().await
+            }
         };
         tokio::select! {
             biased;
@@ -125,63 +73,48 @@ impl Patience {
 
 #[cfg(test)]
 mod tests {
-    use std::future::pending;
-
-    use futures::future::{join, join_all};
+    use futures::future::join_all;
+    use tokio::time::Instant;
     use treering_core::budget::Topic;
 
     use super::*;
 
-    /// How long each of some queries waits. They come together, and get no room.
-    async fn waits(patience: &Patience, ranks: &[Rank], is_short_of_memory: bool) -> Vec<Duration> {
-        let began = Instant::now();
-        let wait = async |&rank: &Rank| {
-            patience.wait(rank, || is_short_of_memory, pending::<()>()).await;
-            began.elapsed()
+    /// How many of each group of like queries wait to the end. The groups come in turn, and get no room.
+    async fn kept<const N: usize>(spare_queries: usize, groups: [(Rank, usize); N]) -> Vec<usize> {
+        let patience = &Patience::default();
+        let wait = async |rank| {
+            let began = Instant::now();
+            patience.wait(rank, || (spare_queries * QUERY_BYTES) as u64, pending::<()>()).await;
+            assert!([LATE, LONGEST_WAIT].contains(&began.elapsed()));
+            usize::from(began.elapsed() == LONGEST_WAIT)
         };
-        join_all(ranks.iter().map(wait)).await
+        let kept = join_all((0..).zip(groups).map(async |(number, (rank, count))| {
+            sleep(number * LATE).await;
+            join_all((0..count).map(|_| wait(rank))).await.into_iter().sum()
+        }));
+        let kept = kept.await;
+        let left = patience.0.lock();
+        assert_eq!([left.all, left.by_tenant.len(), left.by_shape.len()], [0; 3]);
+        kept
     }
 
-    /// Has one backlog after another form for so long. Each gets room, unless it is refused.
-    async fn overload(patience: &Patience, lasting: Duration) {
-        let began = Instant::now();
-        while began.elapsed() < lasting {
-            let wait = |rank| patience.wait(rank, || false, sleep(LATE + LATE / 10));
-            join_all(backlog().into_iter().map(wait)).await;
+    #[tokio::test(start_paused = true)]
+    async fn however_long_an_overload_lasts_a_query_that_gets_room_in_time_is_not_refused() {
+        let patience = Patience::default();
+        for _ in 0..200 {
+            let wait = |_| patience.wait(Rank::default(), || 1 << 30, sleep(LATE + LATE / 10));
+            assert_eq!(join_all((0..100).map(wait)).await, [Some(()); 100]);
         }
     }
 
-    fn backlog() -> Vec<Rank> {
-        vec![Rank::default(); BACKLOG]
-    }
-
     #[tokio::test(start_paused = true)]
-    async fn a_backlog_is_refused_only_while_an_overload_stands() {
-        let patience = Patience::default();
-        overload(&patience, SURGE - 2 * LATE).await;
-        assert_eq!(waits(&patience, &backlog(), false).await, [LONGEST_WAIT; BACKLOG]);
-        overload(&patience, SURGE + 4 * LATE).await;
-        assert_eq!(waits(&patience, &backlog(), false).await, [LATE; BACKLOG]);
-        sleep(4 * LATE).await;
-        assert_eq!(waits(&patience, &backlog(), false).await, [LONGEST_WAIT; BACKLOG]);
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn rules_and_a_few_unlucky_queries_wait_even_then() {
-        let rule = Rank { is_rule: true, ..Rank::default() };
-        let other_shape = Rank { topic: Topic { shape: 7, text: 0 }, ..Rank::default() };
-        let patience = Patience::default();
-        overload(&patience, SURGE + 4 * LATE).await;
-        let spared = [vec![rule; 100], vec![other_shape]].concat();
-        let flood = vec![Rank::default(); BACKLOG - 1];
-        let waited = join(waits(&patience, &spared, false), waits(&patience, &flood, false)).await;
-        assert_eq!(waited, (vec![LONGEST_WAIT; 101], vec![LATE; BACKLOG - 1]));
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn while_memory_is_short_no_backlog_forms_however_unlike_its_queries_are() {
-        let ranks = Vec::from_iter((0..100).map(|tenant| Rank { tenant, ..Rank::default() }));
-        let waited = waits(&Patience::default(), &ranks, true).await;
-        assert_eq!(waited.iter().filter(|&&waited| waited > LATE).count(), BACKLOG - 1);
+    async fn a_backlog_is_bounded_by_memory_and_a_floods_leaves_places_for_others_and_for_rules() {
+        let flood = Rank::default();
+        let other_shape = Rank { topic: Topic { shape: 7, text: 0 }, ..flood };
+        let other_tenant = Rank { tenant: 7, ..flood };
+        let rule = Rank { is_rule: true, ..flood };
+        let groups = [flood, other_shape, other_tenant, rule].map(|rank| (rank, 200));
+        assert_eq!(kept(300, groups).await, [100, 33, 55, 200]);
+        assert_eq!(kept(0, groups).await, [0, 0, 0, 200]);
     }
 }

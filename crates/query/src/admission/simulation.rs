@@ -10,6 +10,7 @@ use std::{
 
 use futures::future::join_all;
 use rand::{Rng, SeedableRng, rngs::StdRng};
+use scopeguard::defer;
 use tokio::{
     sync::oneshot,
     task::{LocalSet, spawn_local},
@@ -18,8 +19,8 @@ use tokio::{
 use treering_core::{
     Error,
     budget::{
-        Rank, Topic,
-        room::{Kind, Occupant, Room},
+        FIRST_LEVEL, Rank, Topic,
+        room::{Kind, Occupant, Room, Stay},
     },
 };
 
@@ -32,10 +33,9 @@ const CORES: f64 = 3.0;
 const ASK_MILLIS: f64 = 0.05;
 const MAP_READ: Duration = Duration::from_millis(120);
 const CLIENT_TIMEOUT: Duration = Duration::from_secs(10);
-/// The second at which an [`Overload`] ends while its queries are still queued.
+/// The seconds at which a short and a lasting [`Overload`] end.
 const EARLY_FALL: u64 = 17;
-/// The second at which an [`Overload`] ends that has stood for 8 s.
-const LATE_FALL: u64 = 1 + patience::SURGE.as_secs() + 8;
+const LATE_FALL: u64 = 39;
 
 /// `ADMISSION_SEEDS` sets how many.
 fn seeds() -> RangeInclusive<u64> {
@@ -57,6 +57,8 @@ struct Shape {
     rounds: usize,
     is_rule: bool,
     tenant: u64,
+    /// Each query is of one of so many, from `tenant` on.
+    tenants: u64,
     /// How often its client asks before it gives up.
     attempts: usize,
 }
@@ -68,6 +70,7 @@ const PANEL: Shape = Shape {
     rounds: 1,
     is_rule: false,
     tenant: 0,
+    tenants: 1,
     attempts: 1,
 };
 const RULE: Shape = Shape { is_rule: true, ..PANEL };
@@ -82,11 +85,19 @@ const INCIDENT: [Shape; 4] = [
 
 struct Task {
     occupant: Occupant,
+    born: std::time::Instant,
     is_rule: bool,
     used_millis: f64,
     least_millis: f64,
     left_millis: f64,
     done: oneshot::Sender<Credit>,
+}
+
+impl Task {
+    fn stay(&self, now: std::time::Instant) -> Stay {
+        let is_brief = self.used_millis < FIRST_LEVEL.as_secs_f64() * 1000.0;
+        if is_brief && now < self.born + LATE { Stay::Brief } else { Stay::Long }
+    }
 }
 
 struct Node {
@@ -114,6 +125,11 @@ impl Node {
             left -= used;
             task.left_millis -= used;
             task.used_millis += used;
+            if task.occupant.stay == Stay::Brief && used > 0.0 && task.stay(now) == Stay::Long {
+                self.room.leave(task.occupant);
+                task.occupant.stay = Stay::Long;
+                self.room.enter(task.occupant);
+            }
         }
         let has_ended = |task: &mut Task| task.left_millis <= 0.0 || task.done.is_closed();
         for task in Vec::from_iter(self.tasks.extract_if(.., has_ended)) {
@@ -159,7 +175,6 @@ struct Cluster {
     nodes: Vec<RefCell<Node>>,
     credits: Vec<Credits>,
     patience: Vec<Patience>,
-    patience_in_line: Vec<Patience>,
     random: RefCell<StdRng>,
     began: Instant,
     outcomes: RefCell<Vec<Outcome>>,
@@ -177,10 +192,10 @@ impl Cluster {
         let node = &self.nodes[worker];
         node.borrow_mut().owed_millis += ASK_MILLIS;
         let grant = node.borrow_mut().room.ask(&rank, wait, Instant::now().into_std());
-        if let Some(grant) = grant {
-            let in_line = self.patience_in_line[worker].wait(rank, || false, grant);
-            let waited = self.patience[querier].wait(rank, || false, in_line);
-            waited.await.flatten().ok_or(Error::Overloaded(String::new()))?.unwrap();
+        if let Some((ticket, grant)) = grant {
+            defer!(node.borrow_mut().room.give_up(ticket));
+            let waited = self.patience[querier].wait(rank, || u64::MAX, grant);
+            waited.await.ok_or(Error::Overloaded(String::new()))?.unwrap();
         }
         self.credits[querier].note(MemberId(worker as u64), node.borrow().room.credit());
         Ok(vec![worker])
@@ -200,17 +215,20 @@ impl Cluster {
         let (done, credit) = oneshot::channel();
         {
             let node = &mut *self.nodes[worker].borrow_mut();
-            let occupant = Occupant { kind, is_heavy: false };
-            node.room.enter(occupant);
-            node.room.redeem(kind);
-            node.tasks.push(Task {
-                occupant,
+            let now = Instant::now().into_std();
+            let mut task = Task {
+                occupant: Occupant { kind, stay: Stay::Brief },
+                born: now - rank.age,
                 is_rule: rank.is_rule,
                 used_millis: 0.0,
                 least_millis,
                 left_millis: millis,
                 done,
-            });
+            };
+            task.occupant.stay = task.stay(now);
+            node.room.enter(task.occupant);
+            node.room.redeem(kind);
+            node.tasks.push(task);
         }
         self.credits[querier].note(MemberId(worker as u64), credit.await.unwrap());
     }
@@ -234,7 +252,10 @@ impl Cluster {
         let millis = shape.millis * self.random.borrow_mut().random_range(0.2..1.8);
         let workers = (first..).take(shape.workers.unwrap_or(count));
         let workers = Vec::from_iter(BTreeSet::from_iter(workers.map(|worker| worker % count)));
-        let Shape { tenant, is_rule, .. } = shape;
+        let Shape { mut tenant, tenants, is_rule, .. } = shape;
+        if tenants > 1 {
+            tenant += self.random.borrow_mut().random_range(0..tenants);
+        }
         let topic = Topic { shape: number as u32, text: text as u32 };
         let rank = Rank { tenant, is_rule, topic, ..Rank::default() };
         let asks = std::cell::Cell::new(0);
@@ -250,6 +271,7 @@ impl Cluster {
             let workers = room.await?;
             for _ in 0..shape.rounds {
                 tasks += workers.len();
+                let rank = Rank { age: born.elapsed(), ..rank };
                 let run = |&worker| self.run_task(querier, worker, rank, workers.len(), millis);
                 join_all(workers.iter().map(run)).await;
                 tokio::time::sleep_until(born + MAP_READ).await;
@@ -304,7 +326,6 @@ fn simulate(
             began: Instant::now(),
             outcomes: RefCell::default(),
             patience: (0..nodes).map(|_| Patience::default()).collect(),
-            patience_in_line: (0..nodes).map(|_| Patience::default()).collect(),
         });
         let loads =
             phases.iter().flat_map(|&(load, seconds)| (0..seconds * 1000).map(move |_| load));
@@ -379,7 +400,7 @@ struct Overload {
     used: f64,
     /// The work of the queries that failed in those seconds, as a multiple of the answers'.
     wasted: f64,
-    /// The share of queries that are answered from 2 s after the fall.
+    /// The share that are answered of the queries that are asked from 2 s after the fall.
     answered_after: f64,
 }
 
@@ -392,12 +413,8 @@ impl Overload {
         let used = peak.millis(true) / (5000.0 * CORES * speed * nodes as f64);
         let wasted = peak.millis(false) / peak.millis(true);
         let shares = Vec::from_iter((0..mix.len()).map(|shape| peak.shape(shape).answered_share()));
-        // An early fall leaves a backlog, whose clients may still time out.
-        let after = match fall {
-            EARLY_FALL => Figures::asked_from(&outcomes, fall + 2),
-            _ => Figures::of(&outcomes, fall + 2..u64::MAX),
-        };
-        let answered_after = after.answered_share();
+        // The fall leaves a backlog, whose clients may still time out.
+        let answered_after = Figures::asked_from(&outcomes, fall + 2).answered_share();
         println!(
             "seed {seed}, until {fall} s, {nodes} nodes, one at {speed}: rate {rate:.2}, work {used:.2}, wasted {wasted:.3}, \
              answered {shares:.2?}, p99 {:?}, asks a task {:.2}; then {answered_after:.4} answered",
@@ -413,6 +430,8 @@ impl Overload {
 
     fn assert_recovery(&self) {
         assert!(self.answered_after > 0.999, "queries fail after the fall");
+        let refused = Figures::of(&self.outcomes, 0..u64::MAX).count(Ending::Refused);
+        assert_eq!(refused, 0.0, "queries are refused while their clients would wait");
     }
 }
 
@@ -532,5 +551,17 @@ fn a_backlog_delays_no_query_that_comes_after_the_load_has_fallen() {
         let Figures(later) = Figures::asked_from(&outcomes, 19);
         let missed = later.iter().filter(|outcome| outcome.has_missed()).count();
         assert!(missed * 1000 < later.len(), "{missed} of {}", later.len());
+    }
+}
+
+#[test]
+fn nor_does_the_backlog_of_a_thousand_tenants() {
+    for seed in seeds() {
+        let mix = [Shape { tenants: 1000, workers: None, millis: 1.0, ..PANEL }];
+        let outcomes = simulate(seed, 2, 1.0, &mix, &[(0.3, 1), (2.0, 2), (0.8, 6), (0.0, 10)]);
+        let excess = 2.0 * capacity(2, 1.0, &mix);
+        let missed = outcomes.iter().filter(|outcome| outcome.has_missed()).count() as f64 / excess;
+        println!("1,000 tenants: {missed:.2} times the excess missed");
+        assert!(missed < 1.3);
     }
 }

@@ -188,7 +188,6 @@ async fn run_node(args: &Args, shares: &Shares, threads: &Threads, port: Port) -
         language: signals::worker,
         credits: Arc::default(),
         patience: Arc::default(),
-        patience_in_line: Arc::default(),
     };
     let scatter = Arc::new(Scatter(worker.clone()));
     let admin =
