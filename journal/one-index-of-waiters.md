@@ -3,3 +3,52 @@
 **Problem.** With 1,000 tenants, [queries waited beside idle cores](bugs/many-tenants-wait-beside-idle-cores.md), and a backlog made its node slower for good. With one, [a timer refused queries](bugs/queries-are-refused-while-a-backlog-drains.md) that would have been answered.
 
 **The limit.** A node with waiting queries has no idle core. Only the excess over its capacity is late, and nothing fails that can be worked off before its client leaves.
+
+## The index
+
+A waiter fits while its *crowd* is under the room, and that is a sum of what its text, its shape, its tenant and the node hold. The old order was the oldest of those that fit, which only a walk can find.
+
+| Option | Verdict |
+| --- | --- |
+| One index by age, in which a waiter that does not fit is parked on the group that is full | Not built. It needs a separate limit for each group, and two tenants' floods would then fill the node |
+| A priority that the querier works out and sends along | Not built. A querier sees a 48th of the load, and its counts include waits at every other node |
+| **The smallest crowd goes first.** Each group is listed in the next larger one by its own first waiter | Chosen. If the first does not fit, none does, and a change of counts moves three entries |
+
+The late have an index of their own, which is served only when no other waiter fits. They get no room by pace, so a backlog is no queue in front of new queries.
+A waiter that leaves takes itself out, where every 10 ms all were looked at. Credit is read off counters, where each reply looked at every shape.
+
+## The pace
+
+| Room grows with | Verdict |
+| --- | --- |
+| What the node has finished, for every query | One outside trial gave 1,295 of 1,300 a second. But 200 quick queries would make lasting room for 200 dear ones, which would all time out together |
+| The same, only while nobody waits | Not built. The room would shrink just when granted room begins to lapse |
+| **The same, but only for queries that have used under 4 ms here and are not late** | Chosen. Pace matters only where a task costs about as much as a call for room. A dear query counts in full within milliseconds |
+
+`experiments/overload/many_tenants.py --queries 1100 --stop 2` stops both nodes for 2 s. Each cell is answers a second, and those within 1 s of reaching their node. These are unoptimised builds, one run each.
+
+| | Before the stop | The next 4 s | 4 to 8 s | 8 to 12 s | 16 to 20 s |
+| --- | --- | --- | --- | --- | --- |
+| Lines for each shape | 487; 378 | 142; 13 | 152; 16 | 2; 0 | 62; 6 |
+| One index | 1,143; 1,143 | 1,452; 1,110 | 1,152; 1,022 | 1,206; 1,206 | 1,077; 1,077 |
+
+## The order, and whether the protocol is needed
+
+These are from the simulation of admission, on two seeds that no test uses. Clients wait 10 s and try once more. A cell is the share of all queries that failed or took over 1 s, in percent.
+The first three loads are 1.3 times the capacity of 12 nodes for 12 s. *Varied* is 30 shapes whose tasks take 0.5 to 30 ms, on one, four or all nodes. *Dear* is 100 ms on four of 16 nodes, at twice the capacity for 16 s and then at 0.8.
+
+| | Panels | Varied | Varied, 1,000 tenants | Dear |
+| --- | --- | --- | --- | --- |
+| Lines for each shape, whose lock costs nothing here | 15, 17 | 2.1, 2.3 | 12, 10 | 53, 55 |
+| One index | 16, 16 | 2.0, 2.1 | 11, 13 | 64, 56 |
+| The late go oldest first | 16, 16 | 2.0, 2.3 | 12, 14 | 59, 61 |
+| Those in time always go oldest first | 15, 14 | 2.2, 2.3 | 11, 9 | 66, 66 |
+| Those in time always go newest first | 16, 16 | 1.9, 2.2 | 14, 13 | 63, 57 |
+| A query that another worker has chosen does not go first | 17, 16 | 2.1, 2.3 | 8, 7 | 64, 61 |
+| Only one worker is asked, and the others just get their tasks | 16, 16 | 3.3, 6.8 | 14, 12 | 70, 70 |
+| No protocol: each task waits at its own worker, and then runs | 38, 39 | 4.0, 3.7 | 33, 29 | 83, 83 |
+
+- **The protocol is what makes nodes agree.** Without it each full node picks its own lucky queries, and a query needs luck at all of them. Twice as many were late, and 4 to 60% failed where 0 to 17% did.
+  With it, a query that one node holds back costs the others nothing, so about the excess is late in any order. For panels that is 15%.
+- **Wrong guess: that the late should go oldest first, to save them from their timeouts.** The little room that is left then goes to queries whose clients are about to leave. In a flood of dear queries 16 to 18% of the work was wasted, against 2%.
+- Letting in at most ten late queries at once changed little: 12 against 14% for 1,000 tenants' tiny queries, and nothing elsewhere. It was not kept.

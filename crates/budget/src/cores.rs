@@ -18,11 +18,8 @@ use std::{
 use rustix::time::{ClockId, clock_gettime};
 
 use crate::{
-    Account, Budget, Class, Lock, Refusal, WriteThreads,
-    deferral::Deferral,
-    queue::Queue,
-    room::Room,
-    task::Runnable,
+    Account, Budget, Class, Lock, Refusal, WriteThreads, deferral::Deferral, queue::Queue,
+    room::Room, task::Runnable,
 };
 
 /// By class: whatever else runs, it may have one thread for one part in this many of the time.

@@ -142,7 +142,8 @@ pub struct Room {
 impl Room {
     /// Even queries of one text may be two for each core and two more, so that no core idles between them.
     pub fn new(cores: usize) -> Self {
-        let line = |standing: Standing| Line::new(Group::all(standing == Standing::Rule), standing.pace());
+        let line =
+            |standing: Standing| Line::new(Group::all(standing == Standing::Rule), standing.pace());
         Self {
             cores,
             crowds: Crowds::new(FULL_WEIGHT * (2 * cores + 2)),

@@ -143,7 +143,11 @@ fn served(is_rule: bool, waits: &[(Wait, u64)]) -> Vec<u64> {
         let rank = Rank { age: Duration::from_millis(age), ..rank };
         (rank, room.ask(&rank, wait, now).expect("the room is full").1)
     }));
-    room.leave(if rules > 0 { Occupant { kind: Kind::of(&rule(0)), ..occupant } } else { occupant });
+    room.leave(if rules > 0 {
+        Occupant { kind: Kind::of(&rule(0)), ..occupant }
+    } else {
+        occupant
+    });
     let serve = || {
         room.grants(now).send();
         let mut granted = waiters.extract_if(.., |(_, grant)| grant.try_recv().is_ok());
