@@ -25,7 +25,7 @@ A waiter that leaves takes itself out, where every 10 ms all were looked at. Cre
 | The same, only while nobody waits | Not built. The room would shrink just when granted room begins to lapse |
 | **The same, but only for queries that have used under 4 ms here and are not late** | Chosen. Pace matters only where a task costs about as much as a call for room. A dear query counts in full within milliseconds |
 
-`experiments/overload/many_tenants.py --queries 1100 --stop 2` stops both nodes for 2 s. Each cell is answers a second, and those within 1 s of reaching their node. These are unoptimised builds, one run each.
+`experiments/overload/stopped_tenants.py --queries 1100 --stop 2` stops both nodes for 2 s. Each cell is answers a second, and those within 1 s of reaching their node. These are unoptimised builds, one run each.
 
 | | Before the stop | The next 4 s | 4 to 8 s | 8 to 12 s | 16 to 20 s |
 | --- | --- | --- | --- | --- | --- |

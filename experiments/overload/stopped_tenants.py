@@ -1,6 +1,6 @@
 """Offers two nodes of four cores the queries of many tenants, stops them, and shows how they recover.
 
-python3 many_tenants.py target/release/treering --tenants 1000 --queries 1300 --stop 3
+python3 stopped_tenants.py target/release/treering --tenants 1000 --queries 1300 --stop 3
 
 It needs ten cores that nothing else uses. journal/one-index-of-waiters.md has its figures.
 """
