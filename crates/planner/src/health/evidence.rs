@@ -9,7 +9,7 @@ use treering_map::{
     timers::{FRESH_FOR, HEARTBEAT_EVERY, PING_TIMEOUT},
 };
 
-use super::{Check, Reading, doubtful_from};
+use super::{Check, Health, Reading, doubtful_from};
 use crate::{Peer, Roster, leases::can_be_replaced};
 
 /// One stop, however long, is the business of standbys and leases. A second one makes an outlier.
@@ -103,37 +103,13 @@ impl Roster {
     pub fn due_for(&mut self, probe: Probe, map: &Map, now: Duration) -> Vec<(MemberId, String)> {
         let health = &self.health;
         let check = Check::Probe(probe);
-        let usual_put = doubtful_from(LATENCY.rule().harmless.max(health.usual(LATENCY, &[], now)));
+        let usual_put = health.usual_put(now);
         let is_undecided =
             |id| !health.record(id, check).late_for.is_zero() && !health.is_outlier(id);
-        let is_suspect = |beat: &Heartbeat| {
-            let failed = health.outliers.get(&beat.from).map(|outlier| outlier.check);
-            // The map does not tell a new coordinator which probe it failed.
-            let lacks_store =
-                matches!(failed, Some(Check::Probe(Probe::Write | Probe::Listing) | Check::Polls));
-            match probe {
-                Probe::Latency => {
-                    failed == Some(LATENCY)
-                        || lacks_store
-                        || !health.record(beat.from, check).late_for.is_zero()
-                        || beat.delays.put > usual_put && !beat.delays.is_throttled
-                }
-                Probe::Write => {
-                    lacks_store
-                        || has_store_trouble(beat)
-                        || health.record(beat.from, LATENCY).has_failed && failed.is_some()
-                }
-                // What is open needs no listings.
-                Probe::Listing => {
-                    lacks_store
-                        || beat.delays.listing > WORTH_A_PROBE
-                            && beat.leases.iter().any(|report| report.is_loading)
-                }
-            }
-        };
         let is_due = |beat: &&Heartbeat| {
             is_undecided(beat.from)
-                || is_suspect(beat) && now >= health.record(beat.from, check).read_at + PROBE_EVERY
+                || health.is_suspect(beat, probe, usual_put)
+                    && now >= health.record(beat.from, check).read_at + PROBE_EVERY
         };
         let suspects = self.peers.values().map(|peer| &peer.last).filter(is_due);
         let mut due = Vec::from_iter(suspects.map(|beat| beat.from));
@@ -165,10 +141,50 @@ impl Roster {
     /// Takes in one round of probes.
     pub fn hear_probes(&mut self, probe: Probe, delays: &[(MemberId, Duration)], now: Duration) {
         let check = Check::Probe(probe);
+        // A control's own trouble may have shown while it was being probed.
+        let usual_put = self.health.usual_put(now);
+        for peer in delays.iter().filter_map(|(id, _)| self.peers.get(id)) {
+            let is_suspect = self.health.is_suspect(&peer.last, probe, usual_put);
+            let record = self.health.records.entry((peer.last.from, check));
+            record.and_modify(|record| record.is_control &= !is_suspect);
+        }
         // One round is never proof.
         let span = |delay: Duration| delay.min(check.rule().tolerated * 3 / 4);
         let reading = |&(member, delay)| Reading { member, delay, span: span(delay) };
         self.health.compare(check, &Vec::from_iter(delays.iter().map(reading)), now);
+    }
+}
+
+impl Health {
+    fn usual_put(&self, now: Duration) -> Duration {
+        doubtful_from(LATENCY.rule().harmless.max(self.usual(LATENCY, &[], now)))
+    }
+
+    /// Whether a member's own requests, or an earlier verdict, call for a probe.
+    fn is_suspect(&self, beat: &Heartbeat, probe: Probe, usual_put: Duration) -> bool {
+        let failed = self.outliers.get(&beat.from).map(|outlier| outlier.check);
+        // The map does not tell a new coordinator which probe it failed.
+        let lacks_store =
+            matches!(failed, Some(Check::Probe(Probe::Write | Probe::Listing) | Check::Polls));
+        match probe {
+            Probe::Latency => {
+                failed == Some(LATENCY)
+                    || lacks_store
+                    || !self.record(beat.from, LATENCY).late_for.is_zero()
+                    || beat.delays.put > usual_put && !beat.delays.is_throttled
+            }
+            Probe::Write => {
+                lacks_store
+                    || has_store_trouble(beat)
+                    || self.record(beat.from, LATENCY).has_failed && failed.is_some()
+            }
+            // What is open needs no listings.
+            Probe::Listing => {
+                lacks_store
+                    || beat.delays.listing > WORTH_A_PROBE
+                        && beat.leases.iter().any(|report| report.is_loading)
+            }
+        }
     }
 }
 

@@ -215,9 +215,11 @@ impl Health {
         for &Reading { member, delay, span } in readings {
             let record = self.records.entry((member, check)).or_default();
             tracing::trace!(?check, %member, ?delay, ?limit, late_for = ?record.late_for);
-            if !record.is_control {
-                record.read_at = now;
+            // Nothing of its own has been late, and a probe's delay can be the luck of one request.
+            if record.is_control {
+                continue;
             }
+            record.read_at = now;
             record.has_failed = matches!(check, Check::Probe(probe) if delay >= probe.timeout());
             if record.has_failed && rule.cordon != Cordon::Slow {
                 self.outliers.entry(member).and_modify(|outlier| outlier.failed_at = now);
@@ -251,7 +253,8 @@ impl Health {
                 } else {
                     outlier.failed_at = now;
                 }
-                if is_only_slow && is_proven && rule.cordon != Cordon::Slow {
+                let could_store = is_only_slow || outlier.check == Check::Probe(Probe::Listing);
+                if could_store && is_proven && rule.cordon != Cordon::Slow {
                     outlier.check = check;
                 }
             } else if is_proven {
@@ -264,7 +267,7 @@ impl Health {
     }
 
     /// Ends probations, and cordons outliers in the order in which they were found.
-    /// One that is only slow waits while it is `needed` for a database. Returns those that it cordoned.
+    /// One that can serve waits while it is `needed` for a database. Returns those that it cordoned.
     fn sentence(&mut self, map: &Map, needed: &[MemberId], now: Duration) -> Vec<MemberId> {
         let has_writer = map.members.iter().any(|(&id, member)| {
             member.roles.writer && !member.leaving && !self.outliers.contains_key(&id)
@@ -298,10 +301,7 @@ impl Health {
                 Check::Probe(Probe::Write) => probe.is_none_or(|probe| !probe.has_failed),
                 _ => true,
             };
-            if room == 0 && can_serve {
-                continue;
-            }
-            if outlier.check.rule().cordon == Cordon::Slow && needed.contains(&id) {
+            if can_serve && (room == 0 || needed.contains(&id)) {
                 continue;
             }
             tracing::warn!(address = map.address(id), late = ?outlier.check, "cordoning a member");

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use treering_map::{MemberId, health::Probe};
+use treering_map::{MemberId, health::Probe, message::Progress};
 
 use super::{Bench, seconds};
 
@@ -50,12 +50,75 @@ fn on_a_store_that_takes_seconds_only_a_member_that_cannot_read_the_map_is_cordo
         let cut_for = beat.sent_at.saturating_sub(cut_at);
         beat.map_age = if beat.from == SUSPECT { usual + cut_for } else { usual };
     });
-    let cordoned = |bench: &Bench| {
-        let members = bench.map().members.iter();
-        Vec::from_iter(members.filter(|(_, member)| member.cordon.is_some()).map(|(&id, _)| id))
-    };
     bench.run(seconds(30));
-    assert_eq!(cordoned(&bench), []);
+    assert_eq!(bench.cordoned(), []);
     bench.run(seconds(30));
-    assert_eq!(cordoned(&bench), [SUSPECT]);
+    assert_eq!(bench.cordoned(), [SUSPECT]);
+}
+
+impl Bench {
+    /// One round of the listings that are due, in which the `late` members' time out.
+    fn probe_listings(&mut self, is_late: impl Fn(MemberId) -> bool) {
+        let map = self.map().clone();
+        let due = self.planner.roster.due_for(Probe::Listing, &map, self.now);
+        let delay = |id| if is_late(id) { Probe::Listing.timeout() } else { seconds(1) / 10 };
+        let delays = Vec::from_iter(due.into_iter().map(|(id, _)| (id, delay(id))));
+        self.planner.roster.hear_probes(Probe::Listing, &delays, self.now);
+        self.run(seconds(2));
+    }
+
+    fn cordoned(&self) -> Vec<MemberId> {
+        let members = self.map().members.iter();
+        members.filter(|(_, member)| member.cordon.is_some()).map(|(&id, _)| id).collect()
+    }
+
+    /// The suspect's listings are slow while it opens something, and every standby has yet to load.
+    fn with_slow_listings_and_cold_standbys() -> Self {
+        let mut bench = Self::with_members(5);
+        bench.adjust = Box::new(|_, beat| {
+            beat.warm_replicas.clear();
+            for report in &mut beat.leases {
+                if report.progress == Progress::Following {
+                    report.progress = Progress::Opening;
+                    report.is_loading = true;
+                }
+            }
+            if beat.from == SUSPECT {
+                beat.delays.listing = seconds(3);
+            }
+        });
+        bench.run(seconds(1));
+        (0..10).for_each(|_| bench.probe_listings(|id| id == SUSPECT));
+        bench
+    }
+}
+
+#[test]
+fn an_owner_that_can_store_keeps_its_databases_until_a_standby_has_loaded_them() {
+    let mut bench = Bench::with_slow_listings_and_cold_standbys();
+    assert_eq!((bench.cordoned(), bench.shares()[2]), (vec![], 4));
+    bench.adjust = Box::new(|_, _| {});
+    bench.probe_listings(|id| id == SUSPECT);
+    assert_eq!((bench.cordoned(), bench.shares()[2]), (vec![SUSPECT], 0));
+}
+
+#[test]
+fn but_not_once_it_can_store_no_more() {
+    let mut bench = Bench::with_slow_listings_and_cold_standbys();
+    assert_eq!(bench.probe(1, 6), (true, false));
+}
+
+#[test]
+fn a_member_that_is_probed_only_for_comparison_is_never_cordoned() {
+    let mut bench = Bench::with_members(5);
+    bench.adjust = Box::new(|_, beat| {
+        if beat.from == SUSPECT {
+            beat.delays.listing = seconds(3);
+            beat.leases.iter_mut().for_each(|report| report.is_loading = true);
+        }
+    });
+    for _ in 0..10 {
+        bench.probe_listings(|id| id == MemberId(1));
+        assert_eq!(bench.cordoned(), []);
+    }
 }
