@@ -358,6 +358,8 @@ pub struct LeaseReport {
     pub is_bloated: bool,
     pub backup: BackedUp,
     pub is_loading: bool,
+    /// The member from which it has the database by a swap, and to which it will offer it back.
+    pub lender: Option<MemberId>,
     /// What no flush would free, as a share of its writer's memory for tables.
     pub resident_share: f32,
     /// The database would stay open even with no more writes, as for a gap.
@@ -378,6 +380,7 @@ impl LeaseReport {
             is_bloated: false,
             backup: BackedUp::default(),
             is_loading: false,
+            lender: None,
             resident_share: 0.0,
             cannot_sleep: false,
             is_idle: false,

@@ -208,6 +208,13 @@ fn settle(map: &mut Map, roster: &Roster, Placement { id, holding, .. }: Placeme
                 map.dismiss(id);
             }
         }
-        (_, Some(_)) => _ = map.promote(id),
+        (owner, Some(standby)) => {
+            map.promote(id);
+            // After a swap the last owner follows with the table that it has, if this map names it.
+            let may_be_swap = !holding.is_moving() && owner != Failed && standby != Promoting;
+            if may_be_swap && roster.stays(map, lease.member) {
+                map.appoint(id, lease.member);
+            }
+        }
     }
 }

@@ -54,6 +54,8 @@ pub struct Peer {
     has_refused: bool,
     /// When it was first heard.
     pub(super) joined_at: Duration,
+    /// When it was last heard to have begun serving under a lease.
+    took_over_at: Duration,
     pub(super) judged: Judged,
 }
 
@@ -187,15 +189,15 @@ impl Roster {
         }
     }
 
-    /// A damaged database counts as open, since its repair needs nodes that take requests.
     fn is_epoch_open(&self, map: &Map) -> bool {
-        map.epoch_at(map.time).is_some_and(|index| {
-            map.databases_of(index).all(|database| {
-                let report =
-                    database.holding.lease().and_then(|lease| self.report(database.id, lease));
-                report.is_some_and(|report| !report.is_loading)
-            })
-        })
+        map.epoch_at(map.time)
+            .is_some_and(|index| map.databases_of(index).all(|database| self.is_open(&database)))
+    }
+
+    /// A damaged database counts as open, since its repair needs nodes that take requests.
+    pub(super) fn is_open(&self, database: &Placement) -> bool {
+        let report = database.holding.lease().and_then(|lease| self.report(database.id, lease));
+        report.is_some_and(|report| !report.is_loading)
     }
 
     fn hear(&mut self, heartbeat: Heartbeat, now: Duration) {
@@ -238,6 +240,7 @@ impl Roster {
             is_reachable: false,
             has_refused: false,
             joined_at: now,
+            took_over_at: Duration::ZERO,
             judged: (&heartbeat).into(),
         });
         if peer.last.sent_at <= heartbeat.sent_at {
@@ -251,6 +254,13 @@ impl Roster {
                 && now >= self.leavers_known_at + MAP_WRITE_GAP
             {
                 self.leavers_known_at = now + HEARTBEAT_EVERY;
+            }
+            let is_news = |report: &LeaseReport| {
+                has_taken_over(*report)
+                    && !report_in(&peer.last, report.target).is_some_and(has_taken_over)
+            };
+            if heartbeat.leases.iter().any(is_news) {
+                peer.took_over_at = now;
             }
             peer.last = heartbeat;
             peer.has_refused = false;
@@ -310,10 +320,27 @@ impl Roster {
         }
     }
 
-    /// How long the next write should wait for late members to be heard or lost, and whether one is
-    /// lost already, which bounds the wait.
+    /// The owners whose standbys have taken over since they were last heard. Others may have been lost
+    /// with one, and a map that only recorded the promotion would hold theirs up for a second.
+    fn overtaken(&self, map: &Map) -> BTreeSet<MemberId> {
+        let overtaken_owner = |Placement { id, holding, .. }| {
+            let owner = holding.lease().filter(|_| !holding.is_moving())?;
+            let standby = holding.standby()?;
+            let is_overtaken = has_taken_over(self.report(id, standby)?)
+                && self.report(id, owner)?.progress == Progress::Serving
+                && self.peers[&owner.member].heard_at < self.peers[&standby.member].took_over_at;
+            is_overtaken.then_some(owner.member)
+        };
+        map.awake().filter_map(overtaken_owner).collect()
+    }
+
+    /// How long the next write should wait for late members to be heard or lost, and whether that is
+    /// for a failover, whose lease bounds the wait.
     pub(super) fn hold(&self, map: &Map, now: Duration) -> (Duration, bool) {
-        let late = self.silences(map, now).filter(|&(_, since, _)| now >= since + LATE_AFTER);
+        let overtaken = self.overtaken(map);
+        let late = self
+            .silences(map, now)
+            .filter(|&(id, since, _)| now >= since + LATE_AFTER || overtaken.contains(&id));
         let ends: Vec<_> = late.map(|(_, _, lost_at)| lost_at).collect();
         let (Some(&first), Some(&last)) = (ends.iter().min(), ends.iter().max()) else {
             // Or else the first leavers' databases would go to the last.
@@ -326,7 +353,7 @@ impl Roster {
         } else {
             last.min(first + HEARTBEAT_EVERY)
         };
-        (until.saturating_sub(now), first <= now)
+        (until.saturating_sub(now), first <= now || !overtaken.is_empty())
     }
 
     /// Whether a member has been heard from lately, and had itself heard from the bucket.
@@ -396,9 +423,7 @@ impl Roster {
     }
 
     pub fn report(&self, database: DatabaseId, lease: Lease) -> Option<LeaseReport> {
-        let reports = &self.peers.get(&lease.member)?.last.leases;
-        let target = Target { database, token: lease.token };
-        Some(reports[reports.binary_search_by_key(&target, |report| report.target).ok()?])
+        report_in(&self.peers.get(&lease.member)?.last, Target { database, token: lease.token })
     }
 
     /// Each writer's work, as a multiple of what it should usually have, in rising order.
@@ -507,4 +532,13 @@ impl Roster {
         let next = next.map(|(member, ..)| Lease { member, token: Token(map.generation) });
         map.deputy = map.deputy.filter(stays).or(next);
     }
+}
+
+fn report_in(heartbeat: &Heartbeat, target: Target) -> Option<LeaseReport> {
+    let reports = &heartbeat.leases;
+    Some(reports[reports.binary_search_by_key(&target, |report| report.target).ok()?])
+}
+
+fn has_taken_over(report: LeaseReport) -> bool {
+    matches!(report.progress, Progress::Promoting | Progress::Serving)
 }

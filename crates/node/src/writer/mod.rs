@@ -232,6 +232,7 @@ impl Writer {
             is_idle: tenure.is_idle(),
             fenced: tenure.fenced(),
             is_loading: tenure.is_opening(),
+            lender: None,
             cannot_sleep: tenure.database().is_some_and(|database| database.cannot_sleep()),
             resident_share: tenure.lasting_bytes() as f32 / self.cx.config.memory_bytes as f32,
             is_bloated,

@@ -10,6 +10,7 @@ mod failures;
 mod loads;
 mod machines;
 mod moves;
+mod openings;
 mod owners;
 mod relief;
 mod replicas;
@@ -29,6 +30,7 @@ use failures::Failures;
 pub(crate) use loads::Loads;
 use machines::is_bottleneck;
 use moves::Moves;
+use openings::Openings;
 pub(crate) use owners::usual_owners;
 use relief::Relief;
 use replicas::{Demand, Querier};
@@ -72,6 +74,7 @@ pub(crate) struct Placer {
     pub loads: Loads,
     pub failures: Failures,
     moves: Moves,
+    openings: Openings,
     relief: Relief,
     standbys: Standbys,
     /// The replicas that answer queries, oldest first. The map also lists those of moves.
@@ -96,6 +99,8 @@ impl Placer {
         let writers = Writers::from_iter(writers.map(|(id, _, steady_for)| (id, steady_for)));
         self.relief.update(map, &self.loads.machines, now);
         self.moves.prune(map, roster, &self.failures, now);
+        self.moves.note_loans(map, roster, |lender| roster.stays(map, lender));
+        self.moves.are_held = self.openings.are_awaited(map, roster, now);
         let is_calm = !are_writers_changing(map, roster, now);
         let owners = self.choose_owners(map, roster, &writers, is_calm);
         let round = Round { roster, writers: &writers, owners, is_calm, now };
@@ -175,7 +180,9 @@ impl Placer {
             if let Place::Movable(owner) = databases[range].place {
                 // A newcomer that took its whole share at once would pass most of it on to later ones.
                 let is_settled = round.is_calm && round.writers.get(&member) >= Some(&SETTLE_IN);
+                // A borrower has the database already.
                 if (is_settled || is_first || databases[range].is_tied)
+                    && holding.owner() != Some(member)
                     && self.moves.start(id, owner, member, round.now)
                 {
                     self.explain_move(map, id, owner, member);
@@ -245,12 +252,13 @@ impl Placer {
             Holding::Owned { lease: Lease { member, .. }, is_moving: false, .. } => {
                 if map.members[&member].leaving && !roster.is_flushing(member) {
                     Place::Wanted
-                } else if destination == Some(member)
-                    && is_available(&member)
+                } else if let Some(giver) = destination
+                    && !self.moves.is_planned(database.id)
+                    && [member, giver].iter().all(is_available)
                     && is_lasting(map, database)
                     && may_follow(map, roster, database)
                 {
-                    Place::Movable(member)
+                    Place::Movable(giver)
                 } else {
                     // One that its leaver is still flushing will go to its standby, which must keep room for it.
                     Place::Fixed(successor(map, roster, database).or(destination))

@@ -1,4 +1,7 @@
 //! Planned changes of owner and of standby, a bounded number at a time.
+//!
+//! A slow owner *lends* databases to their standby by a swap, and the two swap back by themselves. A lent
+//! database still counts as its lender's, so that nothing is planned for a swap or against it.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -27,14 +30,18 @@ struct Move {
 #[derive(Default)]
 pub(super) struct Moves {
     planned: BTreeMap<DatabaseId, Move>,
+    lenders: BTreeMap<DatabaseId, MemberId>,
     pub last_started_at: Duration,
+    /// Writes are waiting for a database to open, so no taker or standby begins to load.
+    pub are_held: bool,
 }
 
 impl Moves {
     /// Starts a move, if there is room for it. Otherwise it returns false, and the allocator will ask again.
     pub fn start(&mut self, id: DatabaseId, from: MemberId, to: MemberId, now: Duration) -> bool {
         let loading = self.planned.values().filter(|started| started.to == to);
-        let has_room = self.planned.len() < MOST_MOVES && loading.count() < MOST_LOADING;
+        let has_room =
+            !self.are_held && self.planned.len() < MOST_MOVES && loading.count() < MOST_LOADING;
         if has_room {
             self.planned.insert(id, Move { from, to, started_at: now });
             self.last_started_at = now;
@@ -42,15 +49,34 @@ impl Moves {
         has_room
     }
 
-    /// A database's owner, once what is planned has been done.
+    pub fn is_planned(&self, id: DatabaseId) -> bool {
+        self.planned.contains_key(&id)
+    }
+
+    /// A database's owner, once what is planned has been done and what is lent is back.
     pub fn destination(&self, database: &Placement) -> Option<MemberId> {
-        self.planned.get(&database.id).map(|planned| planned.to).or(database.holding.next_owner())
+        let taker = self.planned.get(&database.id).map(|planned| planned.to);
+        taker.or(self.lenders.get(&database.id).copied()).or(database.holding.next_owner())
+    }
+
+    /// A loan lasts while its lender is the standby, and `may_keep` databases.
+    pub fn note_loans(&mut self, map: &Map, roster: &Roster, may_keep: impl Fn(MemberId) -> bool) {
+        let loan = |Placement { id, holding, .. }| {
+            let lender = roster.report(id, holding.lease()?)?.lender?;
+            let stands = holding.standby()?.member == lender && !holding.is_moving();
+            (stands && may_keep(lender)).then_some((id, lender))
+        };
+        self.lenders = map.awake().filter_map(loan).collect();
     }
 
     /// Forgets the moves that have ended, or that events have overtaken.
     pub fn prune(&mut self, map: &Map, roster: &Roster, failures: &Failures, now: Duration) {
         self.planned.retain(|&id, planned| {
-            map.holding(id).and_then(Holding::owner) == Some(planned.from)
+            let holding = map.holding(id);
+            // A swap meanwhile makes the giver the standby, and the taker need not start over.
+            holding
+                .is_some_and(|holding| holding.leases().any(|lease| lease.member == planned.from))
+                && holding.and_then(Holding::owner) != Some(planned.to)
                 && failures.last(id, planned.to).is_none()
                 && !map.database(id).is_some_and(|database| is_idle(roster, &database))
                 && [planned.from, planned.to].iter().all(|&member| roster.stays(map, member))
@@ -99,16 +125,23 @@ pub(super) fn carry_out(
         standby.is_some_and(|lease| is_warm(map, roster, id, lease.member))
     };
     let may_load = |map: &Map, id, member| {
+        let has_begun = followed.get(&id).is_some_and(|replicas| replicas.contains(&member))
+            || map
+                .holding(id)
+                .and_then(Holding::standby)
+                .is_some_and(|lease| lease.member == member);
         let can_wait = || {
             is_guarded(map, id)
-                && !followed.get(&id).is_some_and(|replicas| replicas.contains(&member))
+                && !has_begun
                 && !moves
                     .planned
                     .get(&id)
                     .is_some_and(|planned| planned.to == member && is_current(map, id))
         };
         is_warm(map, roster, id, member)
-            || !(awaited.contains(&member) || relieving.contains(&member) && can_wait())
+            || !(moves.are_held && !has_begun
+                || awaited.contains(&member)
+                || relieving.contains(&member) && can_wait())
     };
     // A follower that began before a leaver's flush had ended would replay what that is to spare it.
     let may_change =
@@ -141,7 +174,8 @@ pub(super) fn carry_out(
         {
             map.replicas.entry(id).or_default().insert(next_standby);
         }
-        let wanted = taker.or(holding.owner().and_then(|owner| standbys.of(owner)));
+        let lender = moves.lenders.get(&id).copied();
+        let wanted = taker.or(lender).or(holding.owner().and_then(|owner| standbys.of(owner)));
         let is_free = !holding.is_moving() && may_follow(map, roster, &database);
         let present = holding.standby().map(|lease| lease.member);
         let Some(wanted) = wanted.filter(|&candidate| is_free && may_load(map, id, candidate))

@@ -60,6 +60,12 @@ impl Standbys {
         self.by_owner.values().copied().filter(move |&id| are_apart(map, owner, id))
     }
 
+    /// Whether following the standbys from `standby` on leads to `owner`.
+    fn closes_ring(&self, owner: MemberId, standby: MemberId) -> bool {
+        let chain = std::iter::successors(Some(standby), |&member| self.of(member));
+        chain.take(self.by_owner.len() + 1).any(|member| member == owner)
+    }
+
     /// For how many logs a member stands by.
     pub fn logs_of(&self, member: MemberId) -> usize {
         self.by_owner.values().filter(|&&standby| standby == member).count()
@@ -143,6 +149,7 @@ impl Standbys {
                 (
                     rank(id),
                     next_owners.contains(&id),
+                    self.closes_ring(owner, id),
                     Reverse(unpaired),
                     load(id),
                     Reverse(steady_for),

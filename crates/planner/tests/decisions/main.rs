@@ -3,9 +3,11 @@
 mod burdens;
 mod epochs;
 mod health;
+mod openings;
 mod overload;
 mod placement;
 mod settling;
+mod swaps;
 mod zones;
 
 use std::{collections::BTreeMap, time::Duration};
@@ -95,6 +97,7 @@ impl Bench {
             is_bloated: false,
             backup: Default::default(),
             is_loading: false,
+            lender: None,
             resident_share: 0.0,
             cannot_sleep: false,
             is_idle: false,

@@ -1,6 +1,6 @@
 //! Who owns and who follows, as members come and go and the load changes.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use treering_core::DatabaseId;
 use treering_map::{
@@ -523,4 +523,23 @@ fn a_database_that_loses_owner_and_standby_goes_to_its_warm_replica() {
     bench.running.retain(|id, _| holders.iter().all(|lease| lease.member != *id));
     bench.run(seconds(2));
     assert!(replicas.contains(&bench.map().holding(hot).unwrap().owner().unwrap()));
+}
+
+/// Both holders answer queries, so two that stood by for each other could pass none on to the rest.
+#[test]
+fn the_founders_standbys_make_one_ring_and_no_joiners_stand_by_for_each_other() {
+    let plain: fn(&Map, &mut Heartbeat) = |_, _| {};
+    let zoned: fn(&Map, &mut Heartbeat) =
+        |_, beat| beat.member.zone = Some((beat.from.0 % 3).to_string());
+    for adjust in [plain, zoned] {
+        let mut bench = Bench::adjusted(ALL_OWN_UP_TO, 12, adjust);
+        let standby_of = BTreeMap::from_iter(bench.pairs().into_iter().map(<(u64, u64)>::from));
+        let ring = std::iter::successors(Some(0), |owner| Some(standby_of[owner]));
+        assert_eq!(BTreeSet::from_iter(ring.take(12)).len(), 12, "{standby_of:?}");
+        bench.join(12..48);
+        bench.run(seconds(20));
+        bench.assert_paired();
+        let pairs = bench.pairs();
+        assert!(pairs.iter().all(|&[owner, standby]| !pairs.contains(&[standby, owner])));
+    }
 }
