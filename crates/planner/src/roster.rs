@@ -359,7 +359,10 @@ impl Roster {
     /// Whether a member has been heard from lately, and had itself heard from the bucket.
     fn is_well(&self, id: MemberId, now: Duration) -> bool {
         self.peers.get(&id).is_some_and(|peer| {
-            now <= peer.heard_at + SUSPECT_AFTER && peer.last.map_age < FRESH_FOR && !peer.last.gone
+            now <= peer.heard_at + SUSPECT_AFTER
+                && !peer.has_refused
+                && peer.last.map_age < FRESH_FOR
+                && !peer.last.gone
         })
     }
 

@@ -213,6 +213,19 @@ fn a_silent_member_keeps_its_databases_for_one_lease_and_then_others_share_them(
 }
 
 #[test]
+fn a_late_member_that_refuses_a_call_is_not_on_the_next_map() {
+    let mut bench = Bench::with_members(5);
+    while bench.now < bench.stored.last().unwrap().0 + MAP_WRITE_GAP {
+        bench.run(TICK);
+    }
+    bench.running.remove(&MemberId(2));
+    bench.run(HEARTBEAT_EVERY);
+    bench.planner.roster.note_refusal(MemberId(2), bench.now);
+    bench.run(HEARTBEAT_EVERY * 2);
+    assert_eq!(bench.map().members.len(), 4);
+}
+
+#[test]
 fn the_coordinators_own_pause_costs_no_member_its_databases() {
     let mut bench = Bench::with_members(3);
     let before = bench.map().epochs.clone();
