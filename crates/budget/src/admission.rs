@@ -22,9 +22,4 @@ impl Budget {
     pub fn redeem_room(&self, rank: Rank) {
         self.with_room(|room, _| room.redeem(Kind::of(&rank)));
     }
-
-    /// Whether this node has room now for a task that is usually another's.
-    pub fn spare_room(&self, rank: Rank) -> bool {
-        self.with_room(|room, now| room.spare(&rank, now))
-    }
 }

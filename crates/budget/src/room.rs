@@ -55,8 +55,6 @@ pub struct Credit {
     pub tasks: u32,
     /// A bit for each hash of the shapes that must ask all the same.
     pub crowded: u64,
-    /// Whether the worker would stand in for another.
-    pub has_spare: bool,
     /// How many queries wait for room at the worker.
     pub waiting: u32,
 }
@@ -207,7 +205,6 @@ impl Room {
         Credit {
             tasks: self.size().saturating_sub(2 * behind.iter().sum::<usize>()) as u32,
             crowded: self.crowds.full_shapes() | self.awaited_shapes.bits(),
-            has_spare: self.has_spare(),
             waiting: self.waiters.len() as u32,
         }
     }
@@ -272,17 +269,6 @@ impl Room {
         self.in_time.remove(&ticket);
         self.lines[waiter.standing as usize].leave(waiter.kind, waiter.turn, &self.crowds);
         Some(waiter)
-    }
-
-    /// Grants room for another node's task, but only if no query waits here and a core has none. The task costs more
-    /// here than beside its caches, so in a cluster that is evenly busy none may move.
-    pub fn spare(&mut self, rank: &Rank, now: Instant) -> bool {
-        let kind = Kind::of(rank);
-        let has_room = self.has_spare() && self.fits(kind, Standing::New);
-        if has_room {
-            self.keep(Occupant { kind, stay: Stay::Brief }, now);
-        }
-        has_room
     }
 
     /// Whether no query waits for room, or for a core.

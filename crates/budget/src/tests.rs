@@ -227,8 +227,7 @@ async fn a_flood_waits_for_room_and_what_got_room_is_never_stopped() {
     flood[0].abort();
     next.await;
     flood.iter().for_each(|run| run.abort());
-    eventually(|| budget.credit() == Credit { tasks: 16, has_spare: true, ..Credit::default() })
-        .await;
+    eventually(|| budget.credit() == Credit { tasks: 16, ..Credit::default() }).await;
 }
 
 #[tokio::test]

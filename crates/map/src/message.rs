@@ -58,9 +58,10 @@ pub enum Request {
     /// A follower's long poll. What it has heard of each target follows. Gives `()`, and after it the
     /// announcements of the databases that have come further.
     Follow,
-    /// From a follower with reads. What it has heard follows. Gives `()`, and after it an announcement with
-    /// all that had been acknowledged or shown.
-    Position { target: Target, known: Option<Holding> },
+    /// From a follower with reads. What it has heard follows. Gives `()`, and after it each signal's `Changes`
+    /// and an announcement, with all that had been acknowledged or shown. A standby that has never served gives
+    /// its token as its `word`.
+    Position { target: Target, known: Option<Holding>, word: Option<Token> },
     /// From a successor. Gives `()` once the owner has stopped for good, and its `Release` after it.
     HandOver(Target),
     /// From a new owner that would otherwise seal this node's log. Gives `()` once it need not.

@@ -27,6 +27,10 @@ pub enum Safeguard {
     StillNamed,
     /// A follower answers a read once it has reached the position that the owner gave for that read.
     ReachPosition,
+    /// A follower asks for that position after the last task or survey that the read must serve.
+    PositionAfterTask,
+    /// The word that comes with a call for a position is proof only if it is the owner's standby's.
+    OnlyStandbysWord,
     /// A follower passes over trimmed slots only by taking a manifest that covers them.
     NoSkip,
     /// A follower applies no slot that its owner has not announced.

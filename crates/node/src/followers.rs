@@ -1,7 +1,7 @@
 //! The databases that the map has this node follow, and its calls to their owners.
 //!
-//! One long poll to each owner brings the announcements of all its databases. A read needs a later
-//! announcement than its own arrival, so the reads that wait share one more call.
+//! One long poll to each owner brings the announcements of all its databases. What a read needs
+//! besides is in `reader::positions`.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
@@ -9,9 +9,9 @@ use futures::future::join_all;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
-use treering_context::{Context, Lane, rounds::Rounds, view::Seen, watched::Watched, within};
-use treering_core::{DatabaseId, Error, Result, Signal, wire};
-use treering_database::{Announcement, Follower, Quiet, Shared, Shown};
+use treering_context::{view::Seen, watched::Watched};
+use treering_core::{DatabaseId, wire};
+use treering_database::{Announcement, Follower, Quiet, Shared};
 use treering_map::{
     Map, MemberId, Token,
     message::{Request, Target},
@@ -22,8 +22,6 @@ use crate::spare_cores::SpareCores;
 
 /// An owner with no news answers after this, so that a lost call is noticed.
 pub(crate) const LONG_POLL: Duration = Duration::from_secs(1);
-/// The least time between two calls for a database's position, and how long one waits for the last.
-const POSITION_GAPS: (Duration, Duration) = (Duration::ZERO, Duration::from_millis(20));
 /// Long enough for freed memory to show in the process's headroom.
 const SHED_EVERY: Duration = Duration::from_millis(500);
 /// A follower with less than this share of the memory for records is not worth shedding.
@@ -44,8 +42,6 @@ struct Followed {
     follower: Arc<Follower>,
     /// The lease that this node had when it began to follow.
     token: Option<Token>,
-    /// What to reach for the owner's position.
-    positions: Arc<Rounds<Result<u64>>>,
 }
 
 impl Followed {
@@ -90,13 +86,6 @@ impl Followers {
 
     pub fn get(&self, id: DatabaseId) -> Option<Arc<Follower>> {
         Some(self.followed.lock().get(&id)?.follower.clone())
-    }
-
-    /// The databases whose followers are loading their tables, or have fallen behind.
-    pub fn catching_up(&self) -> Vec<DatabaseId> {
-        let is_cold =
-            |followed: &Followed| !followed.follower.is_stopped() && !followed.follower.is_warm();
-        self.followed.lock().iter().filter(|entry| is_cold(entry.1)).map(|entry| *entry.0).collect()
     }
 
     pub fn warm_replicas(&self) -> Vec<DatabaseId> {
@@ -203,33 +192,9 @@ impl Followers {
     }
 
     fn start(&self, id: DatabaseId, token: Option<Token>) -> Followed {
-        let cx = &self.shared.cx;
         let follower = Follower::start(self.shared.clone(), id);
-        let positions = Arc::default();
-        let followed = Followed { follower: follower.clone(), token, positions };
-        let caller = cx.clone();
-        let positions = followed.positions.clone();
-        cx.spawn_until(followed.follower.stopping(), Lane::Ingest, async move {
-            positions.keep_running(POSITION_GAPS, || ask_position(&caller, id, &follower)).await;
-        });
         self.changes.update(|changes| *changes += 1);
-        followed
-    }
-
-    /// Runs `look` on a table that has all that the owner had at this call. Gives `None` unless this node
-    /// follows the database, and keeps up.
-    pub async fn look<T, F: Future<Output = Result<T>>>(
-        &self,
-        (id, signal): (DatabaseId, Signal),
-        look: impl FnOnce(Shown) -> F,
-    ) -> Option<Result<T>> {
-        let parts = |followed: &Followed| (followed.follower.clone(), followed.positions.clone());
-        let (follower, positions) = self.followed.lock().get(&id).map(parts)?;
-        follower.is_warm().then_some(())?;
-        let position = follower.stopping().run_until_cancelled(positions.next()).await?;
-        let seen = follower.reach((signal, position.ok()?), look).await?;
-        self.shared.cx.count(|counters| counters.follower_reads += 1);
-        Some(seen)
+        Followed { follower, token }
     }
 
     pub async fn keep_listening(self: Arc<Self>) {
@@ -283,22 +248,4 @@ impl Followers {
         }
         Some(())
     }
-}
-
-/// The owner answers once it knows that it had not been replaced when the call came.
-async fn ask_position(cx: &Context, database: DatabaseId, follower: &Follower) -> Result<u64> {
-    let map = cx.view.map();
-    let ownerless = || Error::Stale(format!("{database} has no owner"));
-    let owner = cx.view.owner(database).ok_or_else(ownerless)?;
-    let address = map.address(owner.member).ok_or_else(ownerless)?;
-    let target = Target { database, token: owner.token };
-    let request = Request::Position { target, known: map.holding(database) };
-    let heard = wire::encode(&follower.heard());
-    let call = cx.exchange::<()>(address, &request, Some(heard));
-    let ((), news) = tokio::select! {
-        biased;
-        reply = within(CALL_TIMEOUT, "an owner's position", call) => reply??,
-        () = cx.view.until_replaced(target) => return Err(target.moved()),
-    };
-    Ok(follower.hear(wire::decode(&news)?))
 }

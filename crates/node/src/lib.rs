@@ -303,8 +303,9 @@ impl Parts {
             Request::Follow => {
                 reply_with_tail(writer.news_since(tail).await.map(|encoded| ((), encoded)))
             }
-            Request::Position { target, .. } => {
-                reply_with_tail(writer.position(target, tail).await.map(|encoded| ((), encoded)))
+            Request::Position { target, word, .. } => {
+                let position = writer.position(target, word, tail).await;
+                reply_with_tail(position.map(|encoded| ((), encoded)))
             }
             Request::HandOver(owner) => {
                 reply_with_tail(writer.hand_over(owner).await.map(|encoded| ((), encoded)))

@@ -4,13 +4,13 @@
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use async_trait::async_trait;
-use futures::future::join_all;
+use futures::future::{OptionFuture, join};
 use serde::{Deserialize, Serialize};
 use treering_context::within;
 use treering_core::{DatabaseId, KeySet, Query, Result, Selection, Signal, Survey, Timestamp};
 use treering_engine::{Databases, Scope, Snapshot};
 use treering_files::Cache;
-use treering_map::{Lease, Map, MemberId, Placement, timers::READ_DEADLINE};
+use treering_map::{Lease, Map, MemberId, timers::READ_DEADLINE};
 
 use super::{Node, reader::Reader};
 
@@ -29,8 +29,10 @@ pub struct Reading {
     present: Timestamp,
     /// The keys that the task was to read.
     keys: KeySet,
-    /// The owners are busy, so followers are asked for unflushed records first.
-    pub spares_owners: bool,
+    /// Followers are asked before the owners, and this node's own first.
+    spares_owners: bool,
+    /// A follower here could not catch up with its owner in time, so the owner would have to copy its records.
+    pub is_behind: bool,
 }
 
 impl Node {
@@ -73,23 +75,12 @@ impl Node {
         self.0.reader.probes.until_silent(&self.0.cx, member).await;
     }
 
-    /// Whether this node could now answer for each current database with some of these keys that it follows.
-    /// A standby keeps lines and spans packed, and being asked makes it unpack them.
-    pub async fn is_warm_for(&self, keys: &KeySet, signal: Signal) -> bool {
-        let followers = &self.0.writer.followers;
-        let map = self.map();
-        let is_followed = |database: &Placement| {
-            database.is_current(&map)
-                && keys.overlaps(database.bounds.keys)
-                && map.followers(database.id).any(|member| member == self.id())
-        };
-        let followed = Vec::from_iter(map.awake().filter(is_followed).map(|database| database.id));
-        if followers.catching_up().iter().any(|id| followed.contains(id)) {
-            return false;
-        }
-        let packed = followed.into_iter().filter(|_| signal != Signal::Metrics);
-        let looks = packed.map(|id| followers.look((id, signal), |_| async { Ok(()) }));
-        join_all(looks).await.iter().all(Option::is_some)
+    /// Those of the databases of which this node runs a follower, with whether each is warm.
+    pub fn followed(&self, databases: &[DatabaseId]) -> Vec<(DatabaseId, bool)> {
+        let followers =
+            databases.iter().filter_map(|&id| Some((id, self.0.writer.followers.get(id)?)));
+        let running = followers.filter(|(_, follower)| !follower.is_stopped());
+        running.map(|(id, follower)| (id, follower.is_warm())).collect()
     }
 
     /// Counts what a task has used against the current databases with its keys, of those that it has `read`.
@@ -111,13 +102,44 @@ impl Node {
         }
     }
 
-    /// Begins a task on some `keys`. This mostly waits, and computes next to nothing.
+    /// Begins a task on some `keys`, which asks their owners. This mostly waits, and computes next to nothing.
     pub async fn reading(&self, basis: Basis, keys: &KeySet) -> Result<Reading> {
-        let Basis { generation, present } = basis;
+        self.begin_task(basis, keys, None).await
+    }
+
+    /// Begins a task that asks followers first, once this node's own have caught up with the `signal` of
+    /// these `databases`.
+    pub async fn reading_from_followers(
+        &self,
+        basis: Basis,
+        keys: &KeySet,
+        (databases, signal): (&[DatabaseId], Signal),
+    ) -> Result<Reading> {
+        self.begin_task(basis, keys, Some((databases, signal))).await
+    }
+
+    async fn begin_task(
+        &self,
+        Basis { generation, present }: Basis,
+        keys: &KeySet,
+        followed: Option<(&[DatabaseId], Signal)>,
+    ) -> Result<Reading> {
         let reached = self.0.cx.view.poll_until(|seen| seen.map.generation >= generation);
-        within(READ_DEADLINE, "the map that the querier has", reached).await?;
-        self.0.writer.begin_task(keys).await;
-        Ok(Reading { node: self.clone(), present, keys: keys.clone(), spares_owners: false })
+        let map = within(READ_DEADLINE, "the map that the querier has", reached).await?;
+        let positions = &self.0.reader.positions;
+        let awaited = followed.map_or(&[][..], |(databases, _)| databases);
+        let has_keys = |id| map.database(id).is_none_or(|found| keys.overlaps(found.bounds.keys));
+        positions.outdate(|id| !awaited.contains(&id) && has_keys(id));
+        let caught_up = followed.map(|(databases, signal)| positions.begin_task(databases, signal));
+        let ((), caught_up) =
+            join(self.0.writer.begin_task(keys), OptionFuture::from(caught_up)).await;
+        Ok(Reading {
+            node: self.clone(),
+            present,
+            keys: keys.clone(),
+            spares_owners: followed.is_some(),
+            is_behind: caught_up == Some(false),
+        })
     }
 }
 
@@ -132,6 +154,7 @@ impl Reading {
     fn reader_of(&self, keys: &KeySet) -> &Reader {
         if keys.intersect(&self.keys) != *keys {
             self.node.0.writer.note_arrival();
+            self.node.0.reader.positions.outdate(|_| true);
         }
         &self.node.0.reader
     }
@@ -146,7 +169,8 @@ impl Databases for Reading {
     }
 
     async fn changes(&self, query: &Query, scope: &Scope) -> Result<Option<Survey>> {
-        self.reader_of(&scope.keys).changes(query, scope, self.present).await.map(Some)
+        let reader = self.reader_of(&scope.keys);
+        reader.changes(query, scope, self.present, self.spares_owners).await.map(Some)
     }
 
     fn cache(&self) -> Option<Cache> {

@@ -1,11 +1,8 @@
-//! Cuts a query's keys into shards, and picks for each the worker that most likely has its data.
+//! Cuts a query's keys into shards, and picks for each the workers that most likely have its data.
 
-use std::{
-    cmp::Reverse,
-    collections::{BTreeMap, BTreeSet},
-};
+use std::collections::{BTreeMap, BTreeSet};
 
-use treering_core::{KeyRange, KeySet, Signal};
+use treering_core::{DatabaseId, KeyRange, KeySet, Signal};
 use treering_engine::Scope;
 use treering_map::{Holding, Lease, Map, MemberId, Placement};
 use treering_node::Node;
@@ -23,6 +20,9 @@ const UNFLUSHED_NANOS: i64 = 6 * 60 * 1_000_000_000;
 /// The part of a graph that lies before a cutover is asked for apart while it is no older than this.
 const GRAPHED_NANOS: i64 = 3 * 60 * 60 * 1_000_000_000;
 
+/// While the owners have room, followers get one task in so many: `journal/both-holders.md`.
+const WARMING_ONE_IN: u64 = 4;
+
 /// A querier's address, which outlasts its restarts, and its id.
 type Worker<'a> = (&'a str, MemberId);
 
@@ -30,10 +30,14 @@ type Worker<'a> = (&'a str, MemberId);
 #[derive(Clone)]
 pub struct Share {
     pub keys: KeySet,
+    /// The databases of the scope's newest epoch that have its keys.
+    pub ranges: Vec<DatabaseId>,
     pub worker: MemberId,
+    /// The worker that it has while all have room, which is mostly the owner of its ranges.
+    pub usual: MemberId,
+    /// The other workers that hold all of its ranges.
+    pub seconds: Vec<MemberId>,
     pub helpers: Vec<MemberId>,
-    /// Whether its worker stands in for the usual one, which had no room.
-    pub is_moved: bool,
     pub tried: Tried,
 }
 
@@ -42,12 +46,24 @@ pub struct Share {
 pub struct Tried {
     /// The workers that could not be reached, or fell silent.
     pub failed: Vec<MemberId>,
+    /// The followers that were behind their owners.
+    pub behind: Vec<MemberId>,
 }
 
 impl Share {
     pub fn new(keys: KeySet, worker: MemberId, tried: &Tried) -> Self {
-        let tried = tried.clone();
-        Self { keys, worker, helpers: Vec::new(), is_moved: false, tried }
+        let (ranges, seconds, helpers) = Default::default();
+        Self { keys, ranges, worker, usual: worker, seconds, helpers, tried: tried.clone() }
+    }
+
+    pub fn is_moved(&self) -> bool {
+        self.worker != self.usual
+    }
+
+    /// The share as it would be at each of its other workers.
+    pub fn elsewhere(&self) -> impl Iterator<Item = Self> {
+        let others = [&self.usual].into_iter().chain(&self.seconds);
+        others.filter(|&&other| other != self.worker).map(|&worker| Self { worker, ..self.clone() })
     }
 }
 
@@ -59,6 +75,26 @@ struct Layout<'a> {
 }
 
 impl<'a> Layout<'a> {
+    /// The workers but the `usual` one that have a range's unflushed records.
+    fn holders(&self, map: &Map, range: &Placement, usual: MemberId) -> Vec<MemberId> {
+        let replicas = map.replicas.get(&range.id).into_iter().flatten().copied();
+        let holders = range.holding.leases().map(|lease| lease.member).chain(replicas);
+        holders.filter(|&id| id != usual && self.may_second(map, id)).collect()
+    }
+
+    /// The worker whose cache is the next to be filled with a range's files.
+    fn runner_up(&self, map: &Map, keys: KeyRange, usual: MemberId) -> Option<MemberId> {
+        let others =
+            self.workers.iter().filter(|&&(_, id)| id != usual && self.may_second(map, id));
+        others.max_by_key(|(address, _)| score(address, keys)).map(|&(_, id)| id)
+    }
+
+    fn may_second(&self, map: &Map, id: MemberId) -> bool {
+        map.members.get(&id).is_some_and(|member| {
+            member.cordon.is_none() && self.workers.binary_search(&(&member.address, id)).is_ok()
+        })
+    }
+
     fn new(node: &Node, map: &'a Map, scope: &Scope, tried: &Tried) -> Self {
         // The map's time lags, and until it reached a cutover the old owners would have every new sample copied.
         let last_time = scope.time.end.min(map.present().end).plus_nanos(-1);
@@ -89,68 +125,68 @@ impl<'a> Layout<'a> {
     }
 }
 
-/// One for each usual worker, or for each range. They follow the scope's newest epoch.
+/// One for each owner and standby, or for each range. They follow the scope's newest epoch.
 ///
 /// What a worker keeps of a task is named by its keys. So a selector with a name has a share for each range,
 /// or every range that came or went would make the worker's other ranges cold too.
-pub fn shares(node: &Node, scope: &Scope, tried: &Tried) -> Vec<Share> {
+///
+/// The `seed` is the task's, and decides whether followers get it though the owners have room.
+pub fn shares(node: &Node, scope: &Scope, tried: &Tried, seed: u64) -> Vec<Share> {
     let map = node.map();
     if map.epochs.is_empty() {
         return Vec::new();
     }
-    let Layout { ranges, workers } = Layout::new(node, &map, scope, tried);
+    let layout = Layout::new(node, &map, scope, tried);
+    let Layout { ranges, workers } = &layout;
     let dormant = map.overlapping(&scope.keys, scope.time).filter(|d| d.holding.owner().is_none());
     let is_named = scope.signal != Signal::Traces && scope.keys != KeySet::all();
     let is_by_range = is_named && workers.len() > 1;
-    let mut by_worker = BTreeMap::<_, Vec<KeyRange>>::new();
-    for (range, usual) in place(&scope.keys, &ranges, &workers, dormant) {
-        let keys = scope.keys.clip(range.bounds.keys);
-        let share = (usual.unwrap_or(node.id()), is_by_range.then_some(range.id));
-        by_worker.entry(share).or_default().extend(keys.ranges());
+    let mut groups = BTreeMap::<_, Vec<&Placement>>::new();
+    for (range, usual) in place(&scope.keys, ranges, workers, dormant) {
+        let standby = range.holding.standby().map(|lease| lease.member);
+        let standby = standby.filter(|_| usual == range.holding.owner());
+        let group = (usual.unwrap_or(node.id()), standby, is_by_range.then_some(range.id));
+        groups.entry(group).or_default().push(range);
     }
-    let share = |((worker, _), keys)| Share::new(KeySet::from_iter(keys), worker, tried);
-    let mut shares: Vec<_> = by_worker.into_iter().map(share).collect();
+    let is_in_files = scope.time.end < map.time.plus_nanos(-UNFLUSHED_NANOS);
+    let share = |((usual, ..), ranges): ((MemberId, _, _), Vec<&Placement>)| {
+        let keys = KeySet::from_iter(ranges.iter().map(|range| range.bounds.keys));
+        let mut share = Share::new(scope.keys.intersect(&keys), usual, tried);
+        share.ranges = ranges.iter().map(|range| range.id).collect();
+        share.seconds = layout.holders(&map, ranges[0], usual);
+        for range in &ranges[1..] {
+            let holders = layout.holders(&map, range, usual);
+            share.seconds.retain(|id| holders.contains(id));
+        }
+        // Copying unflushed records for any other node would cost their holder more than the task does.
+        if is_in_files && share.seconds.is_empty() {
+            share.seconds.extend(layout.runner_up(&map, ranges[0].bounds.keys, usual));
+        }
+        share.seconds.retain(|&id| {
+            !tried.behind.contains(&id) && (id == node.id() || node.direct_address(id).is_some())
+        });
+        if !is_in_files {
+            share.worker = warmed(&share.seconds, seed).unwrap_or(usual);
+        }
+        share
+    };
+    let mut shares: Vec<_> = groups.into_iter().map(share).collect();
     if scope.time.start < map.time.plus_nanos(-RECENT_NANOS) {
-        deal_helpers(&mut shares, &workers);
+        deal_helpers(&mut shares, workers);
     }
     shares
 }
 
-/// Part of a share, and the workers to ask in turn if its usual one has no room.
-pub struct Movable {
-    pub keys: KeySet,
-    pub stand_ins: Vec<MemberId>,
-}
-
-/// Cuts a share by range. The `seed` spreads tasks over equal workers.
-pub fn movable(node: &Node, scope: &Scope, share: &Share, seed: u64) -> Vec<Movable> {
-    let map = node.map();
-    let Layout { ranges, workers } = Layout::new(node, &map, scope, &share.tried);
-    let is_in_files = scope.time.end < map.time.plus_nanos(-UNFLUSHED_NANOS);
-    let of_range = |range: &Placement| {
-        let followers = Vec::from_iter(map.followers(range.id));
-        // Copying unflushed records for another node costs their holder more than the task would.
-        let may_stand_in = |id| is_in_files || followers.contains(&id);
-        let mut others = workers.clone();
-        others.retain(|&(_, id)| id != share.worker && may_stand_in(id));
-        others.sort_by_cached_key(|(address, _)| Reverse(score(address, range.bounds.keys)));
-        let stand_ins = one_of_each_tier(&others, seed).map(|other| other.1).collect();
-        Movable { keys: share.keys.clip(range.bounds.keys), stand_ins }
-    };
-    ranges.iter().filter(|range| share.keys.overlaps(range.bounds.keys)).map(of_range).collect()
-}
-
-/// The first, one of the next two, one of the next four, and so on. So few caches fill while few are
-/// needed, any may get a share, and a cluster that is all busy is asked little.
-fn one_of_each_tier<T>(ranked: &[T], seed: u64) -> impl Iterator<Item = &T> {
-    let tiers = (0..).map(|tier| (1 << tier) - 1..ranked.len().min((2 << tier) - 1));
-    let tiers = tiers.take_while(|tier| !tier.is_empty());
-    tiers.map(move |tier| &ranked[tier.start + seed as usize % tier.len()])
+/// The follower that gets a task so that its kept results stay warm, if one does.
+fn warmed(followers: &[MemberId], seed: u64) -> Option<MemberId> {
+    let turn = seed.is_multiple_of(WARMING_ONE_IN).then_some(seed / WARMING_ONE_IN)?;
+    Some(followers[turn.checked_rem(followers.len() as u64)? as usize])
 }
 
 /// Deals out the workers that have no share, the same way each time, so that their caches serve again.
 fn deal_helpers(shares: &mut [Share], workers: &[Worker<'_>]) {
-    let is_idle = |&id: &MemberId| shares.iter().all(|share| share.worker != id);
+    let is_idle =
+        |&id: &MemberId| shares.iter().all(|share| share.usual != id && share.worker != id);
     let idle: Vec<_> = workers.iter().map(|&(_, id)| id).filter(is_idle).collect();
     for (helper, at) in idle.into_iter().zip((0..shares.len()).cycle()) {
         shares[at].helpers.push(helper);
@@ -230,15 +266,6 @@ mod tests {
     fn a_wide_query_about_history_puts_neighbouring_shards_together() {
         let expected = [&[0; 6][..], &[1; 5], &[2; 5]].concat();
         assert_eq!(chosen(&KeySet::all(), &WORKERS, 100), expected);
-    }
-
-    #[test]
-    fn few_stand_ins_are_asked_with_the_same_one_first_and_any_one_last() {
-        let ranked = Vec::from_iter(0..47);
-        let asked = |seed| Vec::from_iter(one_of_each_tier(&ranked, seed).copied());
-        assert!((0..256).all(|seed| asked(seed).len() == 6 && asked(seed)[0] == 0));
-        let last = BTreeSet::from_iter((0..256).map(|seed| asked(seed)[5]));
-        assert_eq!(last, (31..47).collect());
     }
 
     #[test]

@@ -1,40 +1,39 @@
 //! Spreads a query's task over the queriers: one call for each share of its keys.
 //! None is sent until all of them have room, and from then on none is refused for want of a core.
 //!
+//! A share whose worker has given no credit waits in the lines of all who hold its ranges, and goes to the first
+//! that has room. So no line's length is guessed, and a holder that is slow or has stopped gets no more.
+//!
 //! The map here only chooses boundaries and workers. Each worker takes its snapshots on a map of
 //! its own, no older than the query's basis, so a stale choice costs time and never an answer.
 
-use std::{pin::pin, sync::Arc, time::Duration};
+use std::{pin::pin, sync::Arc};
 
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::{
-    FutureExt,
-    future::{BoxFuture, OptionFuture, poll_immediate, try_join, try_join_all},
+    FutureExt, StreamExt,
+    future::{BoxFuture, OptionFuture, poll_immediate, ready, try_join, try_join_all},
+    stream::FuturesUnordered,
 };
 use treering_core::{
     Charge, Error, Key, KeySet, Query, Result,
     budget::{Refusal, Wait, room::Kind},
 };
 use treering_engine::{Backend, Scope};
-use treering_map::MemberId;
 use treering_node::Basis;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{
-    admission::until_next_look,
-    placement::{self, Movable, Share, Tried},
+    placement::{self, Share, Tried},
     redeal::following_owners,
     reuse::may_reuse_results,
-    task::{Assignment, Request, count_stand_in},
+    task::{Assignment, Request},
     worker::Worker,
 };
 
 /// A task that so many workers have failed is run by its querier.
 const MAX_WORKERS_TRIED: usize = 2;
-/// A share waits this long for its usual worker, and then asks others. It costs more
-/// away from that worker's caches, so a mere burst should not move it.
-const MOVE_AFTER: Duration = Duration::from_millis(200);
 
 /// Holds this node's own worker.
 pub struct Scatter(pub Worker);
@@ -63,8 +62,10 @@ impl Job {
     fn spread(self: Arc<Self>, keys: KeySet, tried: Tried) -> BoxFuture<'static, Result<Replies>> {
         async move {
             let mut shares = self.admit_with_siblings(keys, tried).await?;
-            let is_remote = |share: &mut Share| share.worker != self.here.node.id();
-            let calls = shares.extract_if(.., is_remote).map(|share| self.clone().run_there(share));
+            // A share that has moved here is called like any other, so that it has a memory limit of its own.
+            let is_called =
+                |share: &mut Share| share.worker != self.here.node.id() || share.is_moved();
+            let calls = shares.extract_if(.., is_called).map(|share| self.clone().run_there(share));
             let calls = Vec::from_iter(calls);
             // So the query is woken once, and not by each reply.
             let there = (!calls.is_empty())
@@ -130,11 +131,12 @@ impl Job {
         let node = &self.here.node;
         let mut shares = match tried.failed.len() {
             MAX_WORKERS_TRIED => vec![Share::new(scope.keys.clone(), node.id(), tried)],
-            _ => placement::shares(node, scope, tried),
+            _ => placement::shares(node, scope, tried, xxh3_64(&self.task)),
         };
         for share in &mut shares {
             if share.worker != node.id() && node.direct_address(share.worker).is_none() {
                 share.worker = node.id();
+                share.usual = node.id();
             }
         }
         shares
@@ -154,64 +156,50 @@ impl Job {
         Ok(shares)
     }
 
-    /// Waits for room at a share's worker. Gives the share, or those that have replaced it.
+    /// Waits for room at each of a share's workers. Gives the share at the first that has any, or the shares that
+    /// have replaced it.
     async fn ask(&self, share: Share, wait: Wait) -> Result<Vec<Share>> {
         let Worker { node, budget, patience, .. } = &self.here;
-        let worker = share.worker;
-        let rank = self.query.rank();
-        let request = Request::Room(wait);
-        let granted = async {
-            if worker == node.id() {
-                budget.room(rank, wait).await;
-                return Ok(());
-            }
-            tokio::select! {
-                biased;
-                answer = self.here.call(worker, &share.keys, &request, &self.query) => answer.map(drop),
-                () = node.until_silent(worker) => Err(Error::Unavailable("it is silent".into())),
-            }
-        };
+        let others =
+            share.elsewhere().map(async |other| self.room(&other, wait).await.map(|()| other));
+        let mut others =
+            FuturesUnordered::from_iter(others).filter_map(|granted| ready(granted.ok()));
+        let spare_bytes = || budget.spare_query_bytes();
         let granted = tokio::select! {
             biased;
-            waited = patience.wait(rank, || budget.spare_query_bytes(), granted) => waited,
-            moved = self.until_moved(&share) => return Ok(moved),
+            waited = patience.wait(self.query.rank(), spare_bytes, self.room(&share, wait)) => waited,
+            Some(other) = others.next() => {
+                metrics::counter!("treering_query_tasks_declined_total").increment(1);
+                return Ok(vec![other]);
+            }
         };
+        drop(others);
         match granted {
             Some(Ok(())) => Ok(vec![share]),
             Some(Err(refusal @ Error::Overloaded(_))) => Err(refusal),
-            Some(Err(_)) => self.admit(share.keys, after_failure(share.tried, worker)).await,
+            Some(Err(error)) => self.admit(share.keys.clone(), after(&error, &share)).await,
             None => {
                 let map = node.map();
-                let address = map.address(worker).unwrap_or_default();
+                let address = map.address(share.worker).unwrap_or_default();
                 Err(Error::Overloaded(format!("{} (a task on {address})", Refusal::Cores)))
             }
         }
     }
 
-    /// Ends once each range of a share has a stand-in with room to spare.
-    async fn until_moved(&self, share: &Share) -> Vec<Share> {
-        let stand_in = async |Movable { keys, stand_ins }| {
-            for worker in stand_ins {
-                if self.here.stands_in(worker, &keys, Some(self.scope.signal), &self.query).await {
-                    let moved = Share::new(keys, worker, &share.tried);
-                    return Ok(Share { is_moved: true, ..moved });
-                }
-            }
-            Err(())
-        };
-        let began = tokio::time::Instant::now();
-        loop {
-            until_next_look(began, MOVE_AFTER).await;
-            let seed = xxh3_64(&self.task);
-            let parts = placement::movable(&self.here.node, &self.scope, share, seed);
-            if parts.iter().any(|part| part.stand_ins.is_empty()) {
-                count_stand_in("no_follower");
-            } else if let Ok(moved) = try_join_all(parts.into_iter().map(stand_in)).await
-                && !moved.is_empty()
-            {
-                metrics::counter!("treering_query_tasks_declined_total").increment(1);
-                return moved;
-            }
+    /// Waits in the line of a share's worker.
+    async fn room(&self, share: &Share, wait: Wait) -> Result<()> {
+        let Worker { node, budget, .. } = &self.here;
+        let moved = if share.is_moved() { share.ranges.clone() } else { Vec::new() };
+        if share.worker == node.id() {
+            self.here.check_warm(&moved)?;
+            budget.room(self.query.rank(), wait).await;
+            return Ok(());
+        }
+        let request = Request::Room { wait, moved };
+        tokio::select! {
+            biased;
+            answer = self.here.call(share.worker, &share.keys, &request, &self.query) => answer.map(drop),
+            () = node.until_silent(share.worker) => Err(silent()),
         }
     }
 
@@ -227,7 +215,8 @@ impl Job {
             may_reuse_results: self.may_reuse_results,
             helpers: share.helpers.clone(),
             basis: self.basis,
-            is_moved: share.is_moved,
+            ranges: share.ranges.clone(),
+            is_moved: share.is_moved(),
             workers: self.query.admission().workers.lock().len(),
         }
     }
@@ -244,26 +233,29 @@ impl Job {
 
     async fn run_there(self: Arc<Self>, share: Share) -> Result<Replies> {
         let request = Request::Task(self.assignment(&share).into());
-        let Share { keys, worker, tried, .. } = share;
-        let retry = async || {
-            let retry = self.clone().spread(keys.clone(), after_failure(tried.clone(), worker));
-            self.query.spawn(retry).await
-        };
-        let mut sent = pin!(self.here.call(worker, &keys, &request, &self.query));
+        let mut sent = pin!(self.here.call(share.worker, &share.keys, &request, &self.query));
+        let hedge = async || self.retry(&silent(), &share).await;
         let reply = tokio::select! {
             biased;
             reply = &mut sent => reply,
             // The silent worker keeps its task, since it may yet be the first to answer.
-            () = self.here.node.until_silent(worker) => tokio::select! {
+            () = self.here.node.until_silent(share.worker) => tokio::select! {
                 biased;
                 Ok(reply) = sent => Ok(reply),
-                hedge = retry() => return hedge,
+                hedge = hedge() => return hedge,
             },
         };
         match reply {
-            Err(Error::Unavailable(_) | Error::Stale(_)) => retry().await,
-            reply => Ok(vec![self.held(&keys, reply?)?]),
+            Err(error @ (Error::Unavailable(_) | Error::Stale(_))) => {
+                self.retry(&error, &share).await
+            }
+            Err(error) if is_decline(&error, &share) => self.retry(&error, &share).await,
+            reply => Ok(vec![self.held(&share.keys, reply?)?]),
         }
+    }
+
+    async fn retry(self: &Arc<Self>, error: &Error, share: &Share) -> Result<Replies> {
+        self.query.spawn(self.clone().spread(share.keys.clone(), after(error, share))).await
     }
 
     fn held(&self, keys: &KeySet, output: Bytes) -> Result<Reply> {
@@ -274,9 +266,25 @@ impl Job {
     }
 }
 
-fn after_failure(mut tried: Tried, worker: MemberId) -> Tried {
-    metrics::counter!("treering_query_task_retries_total").increment(1);
-    tried.failed.push(worker);
+fn silent() -> Error {
+    Error::Unavailable("it is silent".into())
+}
+
+/// Whether a follower has left a share to its usual worker. That may need less memory for it, since
+/// a follower that falls behind has the unflushed records copied.
+fn is_decline(error: &Error, share: &Share) -> bool {
+    share.is_moved() && (matches!(error, Error::Stale(_)) || Query::is_over_memory(error))
+}
+
+/// What has been tried once a share's worker has given this error.
+fn after(error: &Error, share: &Share) -> Tried {
+    let mut tried = share.tried.clone();
+    if is_decline(error, share) {
+        tried.behind.push(share.worker);
+    } else {
+        metrics::counter!("treering_query_task_retries_total").increment(1);
+        tried.failed.push(share.worker);
+    }
     tried
 }
 

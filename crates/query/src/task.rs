@@ -5,8 +5,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use treering_core::{
-    Confinement, Error, KeySet, Query, QueryLimits, Result, Signal, Stats, Tenant,
-    budget::{Credit, Wait, room::Kind},
+    Confinement, DatabaseId, Error, KeySet, Query, QueryLimits, Result, Signal, Stats, Tenant,
+    budget::{Credit, Wait},
     wire,
 };
 use treering_map::{MemberId, Placement};
@@ -32,7 +32,9 @@ pub struct Assignment {
     /// Nodes with which the worker may share the task, if it proves heavy.
     pub helpers: Vec<MemberId>,
     pub basis: Basis,
-    /// Whether its worker stands in for the usual one, which had no room.
+    /// The databases by which its worker was chosen. It reads its own followers of those that it does not own.
+    pub ranges: Vec<DatabaseId>,
+    /// Whether its worker is not the usual one, and so may decline it.
     pub is_moved: bool,
     /// How many workers its query has.
     pub workers: usize,
@@ -40,11 +42,12 @@ pub struct Assignment {
 
 #[derive(Serialize, Deserialize)]
 pub enum Request {
-    /// Asks for room, and waits in the worker's line.
-    Room(Wait),
-    /// Asks whether the worker could at once stand in for another on these keys, with the signal whose
-    /// unflushed records it would need.
-    SpareRoom(KeySet, Option<Signal>),
+    /// Asks for room, and waits in the worker's line. It declines if it is behind on one of the `moved` databases,
+    /// whose tasks are usually another's.
+    Room {
+        wait: Wait,
+        moved: Vec<DatabaseId>,
+    },
     Task(Box<Assignment>),
 }
 
@@ -83,13 +86,8 @@ fn is_put_aside(node: &Node, worker: MemberId, keys: &KeySet) -> bool {
             .all(|range| node.owner(range.id).is_none_or(|lease| lease.member != worker))
 }
 
-/// Counts what became of a wish that a worker stand in for another.
-pub fn count_stand_in(outcome: &'static str) {
-    metrics::counter!("treering_query_stand_ins_total", "outcome" => outcome).increment(1);
-}
-
 impl Worker {
-    /// Sends a request about some `keys` to another node's worker, and notes its credit.
+    /// Sends a request about some `keys` to a worker, and notes its credit.
     pub(super) async fn call(
         &self,
         worker: MemberId,
@@ -104,7 +102,7 @@ impl Worker {
         let is_lost = async {
             loop {
                 match request {
-                    Request::Room(_) => until_next_look(began, MEMBERSHIP_CHECK).await,
+                    Request::Room { .. } => until_next_look(began, MEMBERSHIP_CHECK).await,
                     _ => tokio::time::sleep(MEMBERSHIP_CHECK).await,
                 }
                 if node.direct_address(worker).is_none() || is_put_aside(node, worker, keys) {
@@ -113,12 +111,16 @@ impl Worker {
             }
         };
         let kind = match request {
-            Request::Room(_) => "Room",
-            Request::SpareRoom(..) => "SpareRoom",
+            Request::Room { .. } => "Room",
             Request::Task(_) => "Task",
         };
         let request = wire::encode(&Addressed { addressee: worker, request });
-        let call = peers.call(&address, Channel::Tasks, kind, vec![request], query);
+        let call = async {
+            match worker == node.id() {
+                true => self.clone().handle(query.rank(), request).await,
+                false => peers.call(&address, Channel::Tasks, kind, vec![request], query).await,
+            }
+        };
         let reply = tokio::select! { biased; reply = call => reply, lost = is_lost => lost };
         let located = |error| match error {
             Error::Overloaded(cause) => Error::Overloaded(format!("{cause} (a task on {address})")),
@@ -129,28 +131,5 @@ impl Worker {
         credits.note(worker, credit);
         query.record(|total| total.merge(stats));
         result.map(|()| reply.slice_ref(output)).map_err(located)
-    }
-
-    /// Whether a worker, which may be this one, has granted room for keys that are usually another's.
-    pub(super) async fn stands_in(
-        &self,
-        worker: MemberId,
-        keys: &KeySet,
-        signal: Option<Signal>,
-        query: &Query,
-    ) -> bool {
-        if worker == self.node.id() {
-            return self.has_spare_room(keys, signal, query.rank()).await;
-        }
-        if self.credits.is_known_full(worker, Kind::of(&query.rank())) {
-            count_stand_in("known_busy");
-            return false;
-        }
-        let request = Request::SpareRoom(keys.clone(), signal);
-        tokio::select! {
-            biased;
-            answer = self.call(worker, keys, &request, query) => answer.is_ok(),
-            () = self.node.until_silent(worker) => false,
-        }
     }
 }

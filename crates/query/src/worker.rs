@@ -8,9 +8,10 @@ use std::{
 use async_trait::async_trait;
 use bytes::Bytes;
 use scopeguard::{ScopeGuard, defer, guard};
+use tokio::time::timeout;
 use treering_core::{
-    Error, KeySet, Query, Result, Selection, Signal, Stats, Survey,
-    budget::{Account, Budget, Rank, Refusal},
+    DatabaseId, Error, Query, Result, Selection, Signal, Stats, Survey,
+    budget::{Account, Budget, Rank, Refusal, Wait, room::PACE},
     wire,
 };
 use treering_engine::{
@@ -24,7 +25,7 @@ use treering_rpc::Client;
 use super::{
     admission::{Credits, LONGEST_WAIT, Patience, least_cost},
     registry::{count_cpu, cpu_seconds},
-    task::{Addressed, Assignment, Request, count_stand_in, encode_reply},
+    task::{Addressed, Assignment, Request, encode_reply},
 };
 
 /// How often a task starts over after meeting a deleted file or an outdated map.
@@ -55,25 +56,16 @@ struct Surroundings {
     assignment: Assignment,
 }
 
+fn behind() -> Error {
+    metrics::counter!("treering_query_followers_behind_total").increment(1);
+    Error::Stale("its follower is behind the owner".into())
+}
+
 impl Worker {
-    /// Whether this node takes a task that is usually another's. A follower that is not warm takes none
-    /// that needs its records of a `signal`.
-    pub(super) async fn has_spare_room(
-        &self,
-        keys: &KeySet,
-        signal: Option<Signal>,
-        rank: Rank,
-    ) -> bool {
-        if !self.budget.spare_room(rank) {
-            count_stand_in("busy");
-            return false;
-        }
-        let is_warm = match signal {
-            Some(signal) => self.node.is_warm_for(keys, signal).await,
-            None => true,
-        };
-        count_stand_in(if is_warm { "granted" } else { "cold" });
-        is_warm
+    /// Declines the tasks of databases whose followers here are loading, or far behind.
+    pub(super) fn check_warm(&self, databases: &[DatabaseId]) -> Result<()> {
+        let is_warm = self.node.followed(databases).iter().all(|&(_, is_warm)| is_warm);
+        if is_warm { Ok(()) } else { Err(behind()) }
     }
 
     /// Answers another node's querier. Only a task waits for a core.
@@ -81,7 +73,8 @@ impl Worker {
         let Addressed { addressee, request } = wire::decode(&request)?;
         self.node.check_addressee(Some(addressee))?;
         let has_room = match request {
-            Request::Room(wait) => {
+            Request::Room { wait, moved } => {
+                self.check_warm(&moved)?;
                 let began = Instant::now();
                 defer!(
                     metrics::histogram!("treering_query_room_wait_seconds").record(began.elapsed())
@@ -90,7 +83,6 @@ impl Worker {
                 let room = self.budget.room(rank, wait);
                 tokio::time::timeout(LONGEST_WAIT, room).await.is_ok()
             }
-            Request::SpareRoom(keys, signal) => self.has_spare_room(&keys, signal, rank).await,
             Request::Task(assignment) => {
                 // Not yet on an account, where this wait would cost the task one more turn on a core.
                 let reading = self.reading(&assignment).await?;
@@ -132,9 +124,12 @@ impl Worker {
 
     /// Reaches the task's map. This must come before the task can join another's run, which then has the task's map and proof too.
     pub(super) async fn reading(&self, assignment: &Assignment) -> Result<Reading> {
-        let mut reading = self.node.reading(assignment.basis, &assignment.keys).await?;
-        reading.spares_owners = assignment.is_moved;
-        Ok(reading)
+        let Assignment { basis, keys, ranges, signal, is_moved, .. } = assignment;
+        if !is_moved && self.node.followed(ranges).is_empty() {
+            return self.node.reading(*basis, keys).await;
+        }
+        let reading = self.node.reading_from_followers(*basis, keys, (ranges, *signal)).await?;
+        if *is_moved && reading.is_behind { Err(behind()) } else { Ok(reading) }
     }
 
     pub(super) async fn run(
@@ -221,17 +216,18 @@ impl Helpers for Surroundings {
         let helper = assignment.helpers[helper];
         let keys = &assignment.keys;
         let unavailable = || Error::Unavailable("a helper is busy or silent".into());
-        // The newest piece stays here, so a helper reads files.
-        if !worker.stands_in(helper, keys, None, query).await {
-            return Err(unavailable());
-        }
+        let room = Request::Room { wait: Wait::First, moved: Vec::new() };
+        timeout(PACE, worker.call(helper, keys, &room, query))
+            .await
+            .map_err(|_| unavailable())??;
         metrics::counter!("treering_query_tasks_shared_total").increment(1);
-        // The whole reply is kept here.
+        // The whole reply is kept here. So is the newest piece, and a helper reads files.
         let piece = Request::Task(Box::new(Assignment {
             task,
             may_reuse_results: false,
             helpers: Vec::new(),
             basis: reading.basis(),
+            ranges: Vec::new(),
             is_moved: true,
             ..assignment.clone()
         }));

@@ -15,7 +15,7 @@ use treering_core::{
     TimeRange, Timestamp, nanos,
 };
 use treering_engine::{Databases, Snapshot};
-use treering_node::Node;
+use treering_node::{Basis, Node, Reading};
 
 use super::{
     toy::{self, Record, ToyBatch},
@@ -64,7 +64,23 @@ fn owed_from(map: &treering_map::Map, now: Timestamp) -> Timestamp {
     map.floor.max(map.time.max(now).plus_nanos(-nanos(map.retention)))
 }
 
-/// From followers where they keep up, if it `spares_owners`.
+/// Begins a task that reads followers where they keep up, if it `spares_owners`.
+pub async fn reading(
+    node: &Node,
+    basis: Basis,
+    (keys, signal): (&KeySet, Signal),
+    spares_owners: bool,
+) -> Result<Reading> {
+    if !spares_owners {
+        return node.reading(basis, keys).await;
+    }
+    let map = node.map();
+    let ranges =
+        map.awake().filter(|found| found.is_current(&map) && keys.overlaps(found.bounds.keys));
+    let ranges = Vec::from_iter(ranges.map(|found| found.id));
+    node.reading_from_followers(basis, keys, (&ranges, signal)).await
+}
+
 pub async fn snapshots(
     node: &Node,
     query: &Query,
@@ -72,9 +88,8 @@ pub async fn snapshots(
     spares_owners: bool,
 ) -> Result<Vec<Snapshot>> {
     let read = |basis| async move {
-        let mut reading = node.reading(basis, &selection.keys).await?;
-        reading.spares_owners = spares_owners;
-        reading.snapshots(query, selection.clone()).await
+        let reading = reading(node, basis, (&selection.keys, selection.signal), spares_owners);
+        reading.await?.snapshots(query, selection.clone()).await
     };
     node.read(query, read).await
 }

@@ -62,6 +62,7 @@ mod slow_nodes;
 mod slow_store;
 mod staging;
 mod standby_memory;
+mod standby_reads;
 mod stopped_rounds;
 mod stops;
 mod store;

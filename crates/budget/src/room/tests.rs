@@ -62,7 +62,7 @@ fn a_shape_may_queue_as_many_as_have_lately_finished_and_those_crowd_nobody() {
     let room = &mut Room::new(4);
     (0..100).for_each(|_| room.finish(Kind::of(&quick), now));
     (0..99).for_each(|_| room.enter(Occupant { kind: Kind::of(&quick), stay: Stay::Long }));
-    assert_eq!(room.credit(), Credit { has_spare: false, ..Room::new(4).credit() });
+    assert_eq!(room.credit(), Room::new(4).credit());
     room.review(now + PACE);
     assert!(!room.credit().covers(Kind::of(&quick)));
 }
@@ -78,19 +78,6 @@ fn heavy_queries_make_no_other_shape_keep_room_that_is_not_used() {
 }
 
 #[test]
-fn a_node_stands_in_until_its_cores_are_busy_however_many_such_tasks_wait_for_their_owner() {
-    let now = Instant::now();
-    let room = &mut Room::new(4);
-    assert!((0..15).all(|shape| room.spare(&rank(1, shape, 1), now)));
-    let room = &mut Room::new(4);
-    for shape in 0..4 {
-        assert!(room.credit().has_spare);
-        room.enter(Occupant { kind: Kind::of(&rank(1, shape, 1)), stay: Stay::Long });
-    }
-    assert!(!room.credit().has_spare && !room.spare(&rank(1, 9, 1), now));
-}
-
-#[test]
 fn the_oldest_is_let_in_first_and_unused_room_is_taken_back() {
     let now = Instant::now();
     let room = &mut Room::new(1);
@@ -102,7 +89,6 @@ fn the_oldest_is_let_in_first_and_unused_room_is_taken_back() {
     assert_eq!(room.credit().waiting, 3);
     room.give_up(gone);
     assert!(!room.credit().covers(Kind::of(&aged(0))));
-    assert!(!room.spare(&rank(2, 2, 2), now));
 
     room.leave(Occupant { kind: Kind::of(&aged(0)), stay: Stay::Long });
     room.grants(now).send();

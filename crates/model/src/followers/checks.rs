@@ -88,6 +88,12 @@ fn nor_does_one_that_is_handed_the_database_and_reads_no_map() {
 }
 
 #[test]
+fn nor_from_the_next_standby_that_reads_on_its_own_word() {
+    let scripts: &[&[Content]] = &[&[Section], &[Section], &[]];
+    prove("next standby", Followers { scripts, follower: Some(2), ..TWO_STANDBYS });
+}
+
+#[test]
 fn a_replica_is_exact_while_logs_are_trimmed() {
     prove("trims", TRIMS);
 }
@@ -112,6 +118,7 @@ fn each_safeguard_of_followers_is_needed() {
         (Safeguard::DismissalKept, DORMANCY),
         (Safeguard::RestAlone, DORMANCY),
         (Safeguard::ReachPosition, PROMOTION),
+        (Safeguard::OnlyStandbysWord, TRIMS),
         (Safeguard::ApplyAnnounced, PROMOTION),
         (Safeguard::SilentWhilePromoting, PROMOTION),
         (Safeguard::NoSkip, TRIMS),

@@ -43,6 +43,8 @@ enum Safeguard {
     RestAlone,
     /// A follower answers a read only once it has reached the position that the owner gave for it.
     ReachPosition,
+    /// The word that comes with a call for a position is proof only if it is the standby's.
+    OnlyStandbysWord,
     /// A follower applies only slots that an owner has said it applied.
     ApplyAnnounced,
     /// A standby that has begun its promotion answers nothing until it serves.

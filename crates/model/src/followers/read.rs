@@ -40,6 +40,8 @@ pub(super) enum Proof {
     Slot,
     /// The manifest still has the owner's token.
     Manifest,
+    /// The follower that asks for a position is the only standby, and says with its call that it has not served.
+    AskersWord,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Hash)]
@@ -58,7 +60,8 @@ impl Followers {
     pub(super) fn reads_steps(&self) -> impl Iterator<Item = ReadStep> {
         use ReadStep::*;
         let proofs = [Proof::StandbysWord, Proof::Slot, Proof::Manifest];
-        let steps = [Begin, Confirm, ReadDormant, AnswerAsFollower].into_iter();
+        let on_own_word = GivePosition(Proof::AskersWord);
+        let steps = [Begin, Confirm, ReadDormant, on_own_word, AnswerAsFollower].into_iter();
         let arrivals = (0..self.scripts.len() as u8).map(Arrive);
         steps.chain(arrivals).chain(proofs.map(Answer)).chain(proofs.map(GivePosition))
     }
@@ -133,6 +136,12 @@ impl Followers {
             && match proof {
                 Proof::StandbysWord => {
                     standbys.into_iter().flatten().all(vouches) && fence.is_none_or(is_applied)
+                }
+                Proof::AskersWord => {
+                    let is_asker = |standby| Some(standby) == self.follower;
+                    let is_enough = standbys.into_iter().flatten().all(is_asker)
+                        || !self.holds(Safeguard::OnlyStandbysWord);
+                    is_enough && fence.is_none_or(is_applied)
                 }
                 Proof::Slot => is_applied(slot),
                 Proof::Manifest => {

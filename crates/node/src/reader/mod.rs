@@ -4,6 +4,7 @@ mod archived;
 mod contents;
 mod holes;
 mod ownerless;
+mod positions;
 mod probes;
 mod replicas;
 mod unconfirmed;
@@ -45,6 +46,7 @@ pub(crate) struct Reader {
     /// With the generation of the map by which it was last pruned.
     known: Mutex<(u64, BTreeMap<DatabaseId, Lists>)>,
     ownerless: ownerless::Looks,
+    pub positions: positions::Positions,
     pub probes: probes::Probes,
 }
 
@@ -52,6 +54,7 @@ impl Reader {
     pub fn new(cx: Arc<Context>, writer: Arc<Writer>, membership: Arc<Membership>) -> Self {
         Self {
             cx,
+            positions: positions::Positions::new(writer.clone()),
             writer,
             membership,
             known: Default::default(),
@@ -140,12 +143,14 @@ impl Reader {
         query: &Query,
         scope: &Scope,
         present: Timestamp,
+        spares_owners: bool,
     ) -> Result<Survey> {
         let of = move |id| async move {
-            Result::<_>::Ok((
-                id,
-                self.changes_of(Some(query), id, (scope.signal, scope.time)).await?,
-            ))
+            if spares_owners && let Some(changes) = self.positions.changes(id, scope.signal).await {
+                return Ok((id, changes));
+            }
+            let changes = self.changes_of(Some(query), id, (scope.signal, scope.time)).await?;
+            Result::<_>::Ok((id, changes))
         };
         let map = self.cx.fresh_map().await?;
         let (ids, mut databases) = archived::split(&map, scope);
@@ -204,7 +209,9 @@ impl Reader {
             let ((), changes) = self.cx.run(Lane::Control, call).await?;
             wire::decode::<Changes>(&changes)
         };
-        self.ask(query, id, wanted, |table| Ok(table.changes.clone()), owned).await
+        let changes = self.ask(query, id, wanted, |table| Ok(table.changes.clone()), owned).await?;
+        self.positions.outdate(|followed| followed == id);
+        Ok(changes)
     }
 
     /// Asks a database's owner, unless its manifest has all the `wanted` records.
@@ -300,7 +307,6 @@ impl Reader {
         }
         let id = target.database;
         let signal = selection.signal;
-        // A follower's read may wait for a slot, and has its lines or spans unpacked a second time.
         if spares_owner && let Some(contents) = self.read_as_follower(id, selection, query).await {
             return contents;
         }

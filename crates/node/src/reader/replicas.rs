@@ -23,7 +23,7 @@ impl Reader {
                 query,
             )
         };
-        self.writer.followers.look((id, selection.signal), read).await
+        self.positions.look((id, selection.signal), read).await
     }
 
     /// Reads a local follower for a reader elsewhere, which may have the list of files already.
@@ -44,7 +44,8 @@ impl Reader {
             let listed = Listed { version: entry.version, is_whole, deltas: wire::encode(&deltas) };
             Ok((listed, records))
         };
-        let read = self.writer.followers.look((id, selection.signal), read).await;
+        self.positions.outdate(|followed| followed == id);
+        let read = self.positions.look((id, selection.signal), read).await;
         read.unwrap_or_else(|| Err(Error::Stale(format!("this node is behind the owner of {id}"))))
     }
 

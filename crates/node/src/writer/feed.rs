@@ -8,9 +8,13 @@ use bytes::Bytes;
 use futures::{StreamExt, stream::FuturesUnordered};
 use tokio::time::{sleep, timeout};
 use treering_context::Lane;
-use treering_core::{Result, wire};
+use treering_core::{Result, Signal, wire};
 use treering_database::{Database, Heard};
-use treering_map::message::Target;
+use treering_map::{
+    Token,
+    message::Target,
+    safeguard::{self, Safeguard},
+};
 
 use super::Writer;
 use crate::followers::{LONG_POLL, News};
@@ -57,13 +61,26 @@ impl Writer {
         (target, database, heard)
     }
 
-    /// What a follower must reach before it answers the reads that came before this call.
-    pub async fn position(self: &Arc<Self>, target: Target, heard: Bytes) -> Result<Bytes> {
+    /// What a follower must reach before it answers the tasks that came before its call, and the changes so far.
+    /// A standby gives the token under which it was still following then as its `word`.
+    pub async fn position(
+        self: &Arc<Self>,
+        target: Target,
+        word: Option<Token>,
+        heard: Bytes,
+    ) -> Result<Bytes> {
         let heard: Heard = wire::decode(&heard)?;
         let announce = |database: Arc<Database>| {
-            self.cx.run(Lane::Ingest, async move { Ok(wire::encode(&database.announce(&heard))) })
+            self.cx.run(Lane::Ingest, async move {
+                // First, so that the announcement has all that they call shown.
+                let changes = Signal::ALL.map(|signal| database.changes(signal));
+                Ok(wire::encode(&(changes, database.announce(&heard))))
+            })
         };
-        self.note_arrival();
+        let is_proven = self.tenure(target).await?.is_proven_by(word, &self.cx.view.map());
+        if !is_proven && safeguard::holds(Safeguard::OnlyStandbysWord) {
+            self.note_arrival();
+        }
         self.look(target, announce).await
     }
 

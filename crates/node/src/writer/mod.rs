@@ -20,6 +20,7 @@ use std::{
 };
 
 use peers::PeerTasks;
+pub(crate) use proof::QUESTION_PACE;
 use tenure::Tenure;
 use tokio::sync::Notify;
 use tokio_util::sync::CancellationToken;
@@ -65,7 +66,7 @@ impl Tenures {
 }
 
 pub(crate) struct Writer {
-    cx: Arc<Context>,
+    pub cx: Arc<Context>,
     pub shared: Arc<Shared>,
     /// Notified when the coordinator should hear from this node before the next heartbeat is due.
     pub news: Notify,

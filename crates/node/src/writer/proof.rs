@@ -36,9 +36,9 @@ use treering_map::{
 
 use super::{Writer, tenure::Tenure};
 
-/// Questions to a standby are further apart once reads share them. A query has that time to spare,
+/// Questions between an owner and a follower are further apart once reads share them. A query has that time to spare,
 /// since it also waits for the bucket to confirm the map.
-const QUESTION_PACE: Spacing = Spacing {
+pub const QUESTION_PACE: Spacing = Spacing {
     least: Duration::from_millis(2),
     shared: Duration::from_millis(15),
     most: Duration::from_millis(22),
@@ -66,6 +66,12 @@ impl Tenure {
     pub fn unfenced(&self, map: &Map) -> Option<Token> {
         let dismissed = map.holding(self.target.database)?.dismissed();
         dismissed.filter(|&token| token > self.target.token && dismissed > self.fenced())
+    }
+
+    /// Whether the word of the standby with this token is all the proof that a read needs on `map`.
+    pub fn is_proven_by(&self, word: Option<Token>, map: &Map) -> bool {
+        let standby = map.holding(self.target.database).and_then(Holding::standby);
+        standby.map(|standby| standby.token) == word && self.unfenced(map).is_none()
     }
 
     /// What is left of [`WORD_WITHIN`], counted from the first wait since the standby's last word.

@@ -27,8 +27,6 @@ pub use self::patience::{LONGEST_WAIT, Patience, QUERY_BYTES};
 /// Credit lapses this long after its first use, unless a reply renews it. So a worker that has become
 /// too busy to reply, or has stopped, is sent little more.
 const LAPSES_AFTER: Duration = PACE;
-/// A worker that had no room to spare for a kind of query is not asked to stand in for another for this long.
-const FULL_FOR: Duration = Duration::from_millis(200);
 /// A worker that has not replied for this long has probably left.
 const FORGOTTEN_AFTER: Duration = Duration::from_secs(600);
 
@@ -67,14 +65,6 @@ impl Credits {
         if all.insert(worker, Granted { credit, heard_at: now, first_used_at: None }).is_none() {
             all.retain(|_, granted| now < granted.heard_at + FORGOTTEN_AFTER);
         }
-    }
-
-    pub fn is_known_full(&self, worker: MemberId, kind: Kind) -> bool {
-        let is_full = |granted: &Granted| {
-            !(granted.credit.has_spare && granted.credit.covers(kind))
-                && granted.heard_at.elapsed() < FULL_FOR
-        };
-        self.0.lock().get(&worker).is_some_and(is_full)
     }
 
     /// Ends once all `shares` have room. `ask` waits for it at one share's worker, and gives that

@@ -1,5 +1,8 @@
 //! One signal's databases as a cluster shows them to its workers, where a seed decides how long each
 //! survey, snapshot and call takes, and which of them fail.
+//!
+//! Owner and standby each keep results of their own. The standby answers a survey from the position that it got
+//! when its last task began, which may be older than what it then reads.
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
@@ -32,6 +35,8 @@ pub struct Weather {
     pub heavy: f64,
     /// The share of snapshots that fail for want of memory, which makes LogQL keep a question by steps.
     pub over_memory: f64,
+    /// The share of tasks that the standby gets.
+    pub at_standby: f64,
 }
 
 struct State {
@@ -43,6 +48,10 @@ struct State {
     /// What the manifests say, and the times that have been written since.
     flushed: Vec<(DatabaseId, Changes)>,
     unflushed: Vec<TimeRange>,
+    /// The changes that came with the standby's last position, unless a later survey has outdated it.
+    position: Option<Vec<(DatabaseId, Changes)>>,
+    /// Which of the two nodes is the standby.
+    standby: usize,
 }
 
 #[derive(Clone)]
@@ -52,14 +61,15 @@ pub struct Cluster {
     worker: Worker,
     weather: Weather,
     state: Arc<Mutex<State>>,
-    /// Without it, nothing is kept, slow or shared.
-    results: Option<Arc<Results>>,
+    /// Each node's. Without them, nothing is kept, slow or shared.
+    results: Option<[Arc<Results>; 2]>,
 }
 
 /// What one task sees.
 struct Surroundings {
     cluster: Cluster,
     keys: KeySet,
+    node: usize,
     is_helper: bool,
 }
 
@@ -72,8 +82,10 @@ impl Cluster {
             archivings: 0,
             flushed: Vec::new(),
             unflushed: Vec::new(),
+            position: None,
+            standby: 1,
         };
-        let results = Some(Arc::new(Results::new(weather.result_bytes)));
+        let results = Some([(); 2].map(|()| Arc::new(Results::new(weather.result_bytes))));
         Self { local, signal, worker, weather, state: Arc::new(state.into()), results }
     }
 
@@ -84,6 +96,12 @@ impl Cluster {
 
     pub fn set_floor(&self, floor: Timestamp) {
         self.state.lock().floor = floor;
+    }
+
+    pub fn swap_holders(&self) {
+        let mut state = self.state.lock();
+        state.standby ^= 1;
+        state.position = None;
     }
 
     /// Comes before a write, which takes its epochs out of the archive.
@@ -138,7 +156,13 @@ impl Cluster {
         is_helper: bool,
     ) -> Result<Bytes> {
         self.delay().await;
-        let databases = Surroundings { cluster: self.clone(), keys: keys.clone(), is_helper };
+        let is_at_standby = self.weather.at_standby > 0.0 && self.happens(self.weather.at_standby);
+        let node = self.state.lock().standby ^ usize::from(!is_at_standby);
+        if is_at_standby {
+            let position = self.survey(KeySet::all(), TimeRange::ALL).await.databases;
+            self.state.lock().position = Some(position);
+        }
+        let databases = Surroundings { cluster: self.clone(), keys: keys.clone(), node, is_helper };
         let shard = Shard { query: query.for_task(), keys, databases: Arc::new(databases) };
         (self.worker)(shard, task).await
     }
@@ -188,9 +212,17 @@ impl Databases for Surroundings {
         cluster.delay().await;
         let mut survey = cluster.survey(scope.keys.clone(), scope.time).await;
         let is_owner_silent = cluster.happens(0.2);
+        let is_behind = cluster.weather.at_standby > 0.0 && cluster.happens(0.1);
         {
-            let state = cluster.state.lock();
+            let mut state = cluster.state.lock();
             survey.floor = state.floor;
+            if self.node == state.standby {
+                state.position.take_if(|_| is_behind);
+                for (id, changes) in &mut survey.databases {
+                    let given = state.position.iter().flatten().find(|(other, _)| other == id);
+                    given.inspect(|(_, given)| *changes = given.clone());
+                }
+            }
             // A silent owner's manifest answers for the times of which its log has nothing.
             if is_owner_silent && !state.unflushed.iter().any(|time| time.overlaps(scope.time)) {
                 for (id, changes) in &mut survey.databases {
@@ -214,7 +246,7 @@ impl Databases for Surroundings {
     }
 
     fn results(&self) -> Option<Arc<Results>> {
-        self.cluster.results.clone().filter(|_| !self.is_helper)
+        Some(self.cluster.results.as_ref()?[self.node].clone()).filter(|_| !self.is_helper)
     }
 
     fn cache(&self) -> Option<Cache> {

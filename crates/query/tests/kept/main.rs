@@ -59,7 +59,7 @@ struct World {
 }
 
 impl World {
-    async fn new(signal: Signal, seed: u64) -> Self {
+    async fn new(signal: Signal, seed: u64, at_standby: f64) -> Self {
         let mut random = StdRng::seed_from_u64(seed);
         let questions = signals::questions(signal);
         let question = questions[seed as usize % questions.len()];
@@ -68,6 +68,7 @@ impl World {
             has_moved: random.random(),
             heavy: *[0.0, 0.5].choose(&mut random).unwrap(),
             over_memory: *[0.0, 0.05].choose(&mut random).unwrap(),
+            at_standby,
         };
         let (engine, worker) = signals::engine_and_worker(signal);
         let local = Local::new(engine).await.unwrap();
@@ -267,9 +268,13 @@ fn time_of(millis: Range<i64>) -> TimeRange {
     TimeRange::new(Timestamp::from_millis(millis.start), Timestamp::from_millis(millis.end))
 }
 
-async fn run(signal: Signal, seed: u64) -> usize {
-    let mut world = World::new(signal, seed).await;
+async fn run(signal: Signal, seed: u64, at_standby: f64) -> usize {
+    let mut world = World::new(signal, seed, at_standby).await;
     for turn in 1..=TURNS {
+        if at_standby > 0.0 && turn % 25 == 0 {
+            world.note("the holders swap".into());
+            world.cluster.swap_holders();
+        }
         world.take_turn().await;
         // With nothing else going on, whatever has been kept must give exactly the plain answer.
         if turn % 30 == 0 {
@@ -283,7 +288,7 @@ async fn run(signal: Signal, seed: u64) -> usize {
     world.answers_with_records
 }
 
-fn run_seeds(signal: Signal, usual: Range<u64>) {
+fn run_seeds(signal: Signal, usual: Range<u64>, at_standby: f64) {
     let seeds = std::env::var("SEEDS").map_or(usual, |text| {
         let (start, end) = text.split_once("..").expect("SEEDS is a range, such as 0..1000");
         start.parse().unwrap()..end.parse().unwrap()
@@ -293,7 +298,8 @@ fn run_seeds(signal: Signal, usual: Range<u64>) {
     for seed in seeds.clone() {
         let outcome = std::panic::catch_unwind(|| {
             let mut builder = tokio::runtime::Builder::new_current_thread();
-            builder.enable_time().start_paused(true).build().unwrap().block_on(run(signal, seed))
+            let runtime = builder.enable_time().start_paused(true).build().unwrap();
+            runtime.block_on(run(signal, seed, at_standby))
         });
         match outcome {
             Ok(judged) => answers += judged,
@@ -306,15 +312,22 @@ fn run_seeds(signal: Signal, usual: Range<u64>) {
 
 #[test]
 fn no_kept_result_changes_an_answer_of_promql() {
-    run_seeds(Signal::Metrics, 0..12);
+    run_seeds(Signal::Metrics, 0..12, 0.0);
 }
 
 #[test]
 fn no_kept_result_changes_an_answer_of_logql() {
-    run_seeds(Signal::Logs, 30..80);
+    run_seeds(Signal::Logs, 30..80, 0.0);
 }
 
 #[test]
 fn no_kept_result_changes_an_answer_of_traceql() {
-    run_seeds(Signal::Traces, 30..55);
+    run_seeds(Signal::Traces, 30..55, 0.0);
+}
+
+#[test]
+fn nor_where_a_standby_answers_too_and_the_two_swap() {
+    run_seeds(Signal::Metrics, 100..106, 0.7);
+    run_seeds(Signal::Logs, 100..115, 0.7);
+    run_seeds(Signal::Traces, 100..110, 0.7);
 }

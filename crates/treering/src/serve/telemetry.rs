@@ -55,8 +55,8 @@ const RECORDED_ELSEWHERE: &[(&str, &str)] = &[
     ("treering_store_failures_total", "Requests to the object store that failed, were throttled or denied, or became overdue."),
     ("treering_store_overdue_requests", "Requests to the object store that still have no reply after 2 s, and 1 s for each MB sent, or whose reply has stalled for 2 s."),
     ("treering_query_task_retries_total", "Query tasks sent elsewhere because their worker failed or fell silent."),
-    ("treering_query_tasks_declined_total", "Query tasks that this node gave to another worker, because their usual one had no room."),
-    ("treering_query_stand_ins_total", "Wishes that a worker stand in for a full one. The querier counts no_follower and known_busy, and the worker that is asked counts busy, cold and granted."),
+    ("treering_query_tasks_declined_total", "Query tasks that this node gave to another worker, because that had room first."),
+    ("treering_query_followers_behind_total", "Query tasks that this node left to a database's owner, because its follower was loading or behind."),
     ("treering_query_build_seconds", "CPU time of building what later queries reuse: the view of a selector that is asked often, or the sums of an aggregate."),
     ("treering_query_tasks_shared_total", "Pieces of heavy tasks that this node gave to others."),
     ("treering_result_cache_hits_total", "Query tasks answered, at least in part, from the result cache or a shared run."),
@@ -184,6 +184,7 @@ fn start_at_zero() {
     }
     _ = counter!("treering_query_task_retries_total");
     _ = counter!("treering_query_tasks_declined_total");
+    _ = counter!("treering_query_followers_behind_total");
     _ = counter!("treering_query_tasks_shared_total");
     _ = counter!("treering_rule_failures_total");
     _ = counter!("treering_rule_group_times_missed_total");
