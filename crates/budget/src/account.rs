@@ -1,4 +1,4 @@
-//! Whose work a task is: one query's on this node, or a background class's.
+//! Whose work a task is: one query's on this node, or a background job's.
 
 use std::{
     cell::RefCell,
@@ -13,7 +13,7 @@ use std::{
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 
-use crate::{Budget, Class, Topic, room::Kind};
+use crate::{Budget, Class, Topic, jobs::Job, room::Kind};
 
 /// A query is heavy once it has used this much. A dashboard's panel uses less, even with cold caches.
 const CHEAP_TIME: Duration = Duration::from_millis(250);
@@ -64,7 +64,7 @@ struct Open {
 }
 
 pub(crate) enum Owner {
-    Background(Class),
+    Background(Job),
     Query(Arc<Usage>),
 }
 
@@ -172,10 +172,11 @@ impl Usage {
 }
 
 impl Budget {
-    /// The account of all work in a class other than the queries'.
+    /// Opens an account for a job in a class other than the queries'.
     pub fn background(&self, class: Class) -> Account {
         assert!(!matches!(class, Class::Cheap | Class::Heavy), "a query has its own account");
-        Account(Arc::new(Open { budget: self.clone(), owner: Owner::Background(class) }))
+        let job = Job::new(class, &self.0.cores.wait_clock);
+        Account(Arc::new(Open { budget: self.clone(), owner: Owner::Background(job) }))
     }
 
     /// Opens an account for bounded work that many of a tenant's queries wait for. It has the place of a
@@ -225,9 +226,16 @@ impl Account {
         }
     }
 
+    pub(crate) fn job(&self) -> Option<&Job> {
+        match self.owner() {
+            Owner::Background(job) => Some(job),
+            Owner::Query(_) => None,
+        }
+    }
+
     pub(crate) fn place(&self) -> Place {
         match self.owner() {
-            &Owner::Background(class) => Place { class, level: 0, born: None },
+            Owner::Background(job) => Place { class: job.class, level: 0, born: None },
             Owner::Query(usage) => usage.place(),
         }
     }

@@ -18,11 +18,18 @@ use std::{
 use rustix::time::{ClockId, clock_gettime};
 
 use crate::{
-    Account, Budget, Class, Lock, Refusal, WriteThreads, deferral::Deferral, queue::Queue,
-    room::Room, task::Runnable,
+    Account, Budget, Class, Lock, Refusal, WriteThreads,
+    jobs::WaitClock,
+    queue::Queue,
+    room::Room,
+    task::{Runnable, TURN},
 };
 
-/// By class: whatever else runs, it may have one thread for one part in this many of the time.
+/// The order in which classes get cores.
+const ORDER: [Class; 5] =
+    [Class::Takeover, Class::Cheap, Class::Flush, Class::Heavy, Class::Compaction];
+/// By class: whatever else runs, it may have one thread for one part in this many of the time. While a cheap
+/// query waits, [few jobs](crate::jobs) may use the floors of flushes and compactions.
 const FLOORS: [u32; 5] = [1, 3, 1, 4, 4];
 /// The floors while writes need every core.
 const LEAST_FLOORS: [u32; 5] = [1, 1, 4, 8, 8];
@@ -47,6 +54,7 @@ pub(crate) struct Cores {
     count: usize,
     write_threads: WriteThreads,
     has_waiting: AtomicBool,
+    pub wait_clock: WaitClock,
     state: Lock<State>,
 }
 
@@ -60,7 +68,6 @@ struct State {
     machine: MachineUse,
     /// Writes need every core.
     are_short: bool,
-    flush_deferral: Deferral,
     /// Since when cheap queries have had a thread without a break.
     cheap_since: Option<Instant>,
     /// By class.
@@ -114,6 +121,20 @@ struct Worker {
     chore: Lock<Option<fn()>>,
 }
 
+/// Tasks, and the idle threads that are to poll them.
+#[must_use]
+struct Starts(Vec<(Arc<Worker>, Runnable)>);
+
+impl Starts {
+    /// Not under the lock: a thread that wakes another often loses its core to it.
+    fn wake(self) {
+        for (worker, task) in self.0 {
+            *worker.next.lock() = Some(task);
+            worker.thread.unpark();
+        }
+    }
+}
+
 impl Cores {
     pub fn new(count: usize, write_threads: WriteThreads) -> Self {
         let state = State {
@@ -126,11 +147,16 @@ impl Cores {
             carried: 0.0,
             machine: MachineUse::default(),
             are_short: false,
-            flush_deferral: Deferral::default(),
             cheap_since: None,
             idle: Default::default(),
         };
-        Self { count, write_threads, has_waiting: false.into(), state: state.into() }
+        Self {
+            count,
+            write_threads,
+            has_waiting: false.into(),
+            wait_clock: WaitClock::default(),
+            state: state.into(),
+        }
     }
 
     /// The threads that cheap queries have whatever writes need. Nearly every query waits for every owner,
@@ -181,10 +207,12 @@ impl Budget {
     }
 
     pub(crate) fn schedule(&self, runnable: Runnable, can_wait: bool) {
-        let state = &mut *self.0.cores.state.lock();
+        let mut state = self.0.cores.state.lock();
         state.queue.push(runnable);
         if !can_wait {
-            self.dispatch(state);
+            let starts = self.dispatch(&mut state, Instant::now());
+            drop(state);
+            starts.wake();
         }
     }
 
@@ -206,10 +234,15 @@ impl Budget {
     }
 
     /// A class may start a poll if its floor is due, or if it and those above it leave a core free.
-    fn next(&self, state: &mut State, worker: &Worker, is_awake: bool) -> Option<Runnable> {
-        let now = Instant::now();
+    fn next(
+        &self,
+        state: &mut State,
+        worker: &Worker,
+        is_awake: bool,
+        now: Instant,
+    ) -> Option<Runnable> {
         // Floors go first, the most overdue of them, since writes may leave room for only one poll.
-        let mut classes = Class::ALL;
+        let mut classes = ORDER;
         classes.sort_by_key(|&class| match state.running[class as usize] {
             0 => state.floor_due[class as usize].min(now),
             _ => now,
@@ -219,14 +252,19 @@ impl Budget {
                 return None;
             }
             let index = class as usize;
-            let ahead = state.ahead_of(class, self.0.cores.count);
             let is_due = state.running[index] == 0 && state.floor_due[index] <= now;
             let is_brief = class == Class::Cheap
                 && state.cheap_since.is_some_and(|since| now - since < WIDEN_AFTER);
             let is_kept = state.running[index] < self.0.cores.kept_for(class);
-            let has_core = is_kept || ahead < state.free_cores;
-            let may_start = is_due || has_core && (is_awake || !is_brief);
-            let runnable = may_start.then(|| state.queue.pop(class, &self.0.memory))??;
+            let has_core = is_kept || state.ahead_of(class) < state.free_cores;
+            let is_held_back = matches!(class, Class::Flush | Class::Compaction)
+                && state.queue.does_cheap_query_wait();
+            let runnable = if is_held_back {
+                is_due.then(|| state.pop_passing(class, &self.0.cores.wait_clock, now))??
+            } else {
+                let may_start = is_due || has_core && (is_awake || !is_brief);
+                may_start.then(|| state.queue.pop(class, &self.0.memory))??
+            };
             state.running[index] += 1;
             if class == Class::Cheap {
                 state.cheap_since.get_or_insert(now);
@@ -243,19 +281,21 @@ impl Budget {
         })
     }
 
-    fn dispatch(&self, state: &mut State) {
+    /// Gives idle threads the tasks that may start.
+    fn dispatch(&self, state: &mut State, now: Instant) -> Starts {
+        let mut starts = Vec::new();
         for priority in [Priority::Usual, Priority::Lowered] {
             while !state.queue.is_empty()
                 && let Some(worker) = state.idle[priority as usize].last().cloned()
-                && let Some(next) = self.next(state, &worker, false)
+                && let Some(next) = self.next(state, &worker, false, now)
             {
                 state.idle[priority as usize].pop();
-                *worker.next.lock() = Some(next);
-                worker.thread.unpark();
+                starts.push((worker, next));
             }
         }
         let has_waiting = !state.queue.is_empty() || !state.queue.room.is_at_rest();
         self.0.cores.has_waiting.store(has_waiting, SeqCst);
+        Starts(starts)
     }
 
     fn work(&self, priority: Priority) {
@@ -267,16 +307,18 @@ impl Budget {
         let mut cpu_time = thread_time();
         loop {
             let mut state = self.0.cores.state.lock();
-            state.end_poll(id, used);
-            let mut next = self.next(&mut state, &worker, true);
+            let now = Instant::now();
+            state.end_poll(id, used, now);
+            let mut next = self.next(&mut state, &worker, true, now);
             if state.running[Class::Cheap as usize] == 0 {
                 state.cheap_since = None;
             }
             if next.is_none() {
                 state.idle[priority as usize].push(worker.clone());
             }
-            self.dispatch(&mut state);
+            let starts = self.dispatch(&mut state, now);
             unlock(state);
+            starts.wake();
             let runnable = loop {
                 match next.take().or_else(|| worker.next.lock().take()) {
                     Some(next) => break next,
@@ -296,6 +338,7 @@ impl Budget {
             used = thread_time() - cpu_time;
             cpu_time += used;
             account.usage().inspect(|usage| usage.spend(cpu_time - CHARGED_UNTIL.get()));
+            account.job().inspect(|job| job.rest_after(used));
         }
     }
 
@@ -315,8 +358,9 @@ impl Budget {
             let is_kernels_job = state.machine.is_main_user && state.machine.has_every_cpu;
             let free = if is_kernels_job { *count as f64 } else { left.max(0.0) + state.carried };
             state.are_short = left <= 0.0;
-            let do_queries_wait = !state.queue.room.has_spare() && !self.0.memory.is_short();
-            state.flush_deferral.update(tick, do_queries_wait);
+            if state.queue.does_cheap_query_wait() {
+                self.0.cores.wait_clock.advance(tick);
+            }
             state.free_cores = free as usize;
             state.carried = free.fract();
             state.demote_long_polls(*count);
@@ -330,8 +374,9 @@ impl Budget {
                 reviewed = Instant::now();
             }
             state.queue.room.review(Instant::now());
-            self.dispatch(&mut state);
+            let starts = self.dispatch(&mut state, Instant::now());
             unlock(state);
+            starts.wake();
         }
     }
 }
@@ -347,7 +392,7 @@ impl State {
     /// For the next poll of a class. Writes wait for takeovers, and under overload for flushes too, so
     /// one thread of each stays level with them.
     fn priority_of(&self, class: Class) -> Priority {
-        let are_flushes_awaited = self.are_short && !self.flush_deferral.is_on;
+        let are_flushes_awaited = self.are_short && !self.queue.does_cheap_query_wait();
         let is_awaited = class == Class::Takeover || class == Class::Flush && are_flushes_awaited;
         let is_first = self.running[class as usize] == 0;
         match self.machine.is_main_user && !(is_awaited && is_first) {
@@ -356,18 +401,22 @@ impl State {
         }
     }
 
-    /// The polls that go before one more of this class. Nobody waits for a flush, so only a quarter of
-    /// the cores are flushes' before they are cheap queries'.
-    fn ahead_of(&self, class: Class, cores: usize) -> usize {
-        let [takeovers, flushes, cheap, ..] = self.running;
-        match class {
-            Class::Flush if flushes >= cores / 4 => takeovers + flushes + cheap,
-            Class::Cheap => takeovers + flushes.min(cores / 4) + cheap,
-            _ => self.running[..=class as usize].iter().sum(),
-        }
+    /// The polls that go before one more of this class.
+    fn ahead_of(&self, class: Class) -> usize {
+        let above = ORDER.into_iter().take_while(|&other| other != class);
+        above.chain([class]).map(|class| self.running[class as usize]).sum()
     }
 
-    fn end_poll(&mut self, worker: ThreadId, used: Duration) {
+    /// A search that finds nothing is not repeated at every poll's end.
+    fn pop_passing(&mut self, class: Class, clock: &WaitClock, now: Instant) -> Option<Runnable> {
+        let task = self.queue.jobs.pop_passing(class, clock, now);
+        if task.is_none() {
+            self.floor_due[class as usize] = now + TURN;
+        }
+        task
+    }
+
+    fn end_poll(&mut self, worker: ThreadId, used: Duration, now: Instant) {
         let Some(at) = self.polls.iter().position(|poll| poll.worker == worker) else { return };
         let Poll { class, query, started, is_of_oldest, .. } = self.polls.swap_remove(at);
         let index = class as usize;
@@ -375,7 +424,7 @@ impl State {
         let earliest = started.checked_sub(FLOOR_CREDIT).unwrap_or(started);
         let due = self.floor_due[index].clamp(earliest, started);
         let floors = if self.are_short { LEAST_FLOORS } else { FLOORS };
-        self.floor_due[index] = due + started.elapsed() * floors[index];
+        self.floor_due[index] = due + (now - started) * floors[index];
         self.used[index].total += used;
         if used > LONG_POLL {
             self.used[index].unyielding += used;
@@ -407,6 +456,6 @@ impl Account {
     }
 }
 
-fn thread_time() -> Duration {
+pub(crate) fn thread_time() -> Duration {
     clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default()
 }

@@ -10,8 +10,8 @@ mod account;
 mod admission;
 mod cores;
 mod crowd;
-mod deferral;
 mod headroom;
+mod jobs;
 mod line;
 mod link;
 mod lock;
@@ -43,7 +43,7 @@ pub use self::{
 };
 use self::{cores::Cores, link::Link, memory::Memory};
 
-/// Kinds of work, in the order in which they are served.
+/// Kinds of work, in the order in which they get the link. Cheap queries get cores before flushes do.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Class {
     Takeover,

@@ -13,6 +13,7 @@ use std::{
 use crate::{
     Class, FIRST_LEVEL, LATE, Refusal,
     account::{Owner, Place, Usage},
+    jobs::ReadyJobs,
     memory::Memory,
     room::{Occupant, Room, Stay},
     task::{Runnable, TURN},
@@ -30,8 +31,7 @@ type Id = u64;
 
 pub(crate) struct Queue {
     pub room: Room,
-    /// By class, for the classes other than the queries'.
-    background: [VecDeque<Runnable>; 5],
+    pub jobs: ReadyJobs,
     queries: HashMap<Id, Entry>,
     /// The queries that have a task to poll, by class and tenant.
     ready: BTreeMap<(Class, u64), Ready>,
@@ -85,7 +85,7 @@ impl Queue {
     pub fn new(cores: usize) -> Self {
         Self {
             room: Room::new(cores),
-            background: Default::default(),
+            jobs: ReadyJobs::default(),
             queries: HashMap::new(),
             ready: BTreeMap::new(),
             last_tenant: [0; 5],
@@ -123,12 +123,16 @@ impl Queue {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.ready.is_empty() && self.background.iter().all(VecDeque::is_empty)
+        self.ready.is_empty() && self.jobs.is_empty()
+    }
+
+    pub fn does_cheap_query_wait(&self) -> bool {
+        self.ready.first_key_value().is_some_and(|(&(class, _), _)| class == Class::Cheap)
     }
 
     pub fn push(&mut self, runnable: Runnable) {
         match runnable.metadata().owner() {
-            &Owner::Background(class) => self.background[class as usize].push_back(runnable),
+            Owner::Background(job) => self.jobs.push(job.class, runnable),
             Owner::Query(usage) => {
                 let id = usage.id;
                 self.entry(id).tasks.push_back(runnable);
@@ -139,7 +143,7 @@ impl Queue {
 
     pub fn pop(&mut self, class: Class, memory: &Memory) -> Option<Runnable> {
         if !matches!(class, Class::Cheap | Class::Heavy) {
-            return self.background[class as usize].pop_front();
+            return self.jobs.pop(class);
         }
         loop {
             let id = self.choose(class, memory)?;

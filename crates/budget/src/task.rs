@@ -10,7 +10,7 @@ use std::{
 use async_task::{Builder, ScheduleInfo, WithInfo};
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::{Account, Budget};
+use crate::{Account, Budget, WriteThreads};
 
 /// How long a task computes before it yields.
 pub(crate) const TURN: Duration = Duration::from_millis(1);
@@ -103,7 +103,10 @@ impl<T> Future for Task<T> {
 
     fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<T> {
         match &mut self.0 {
-            Handle::Budget(task) => Pin::new(task).poll(context),
+            Handle::Budget(task) => {
+                lend_urgency(task.metadata());
+                Pin::new(task).poll(context)
+            }
             Handle::Tokio(task) => match ready!(Pin::new(task).poll(context)) {
                 Ok(output) => Poll::Ready(output),
                 Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
@@ -111,5 +114,16 @@ impl<T> Future for Task<T> {
                 Err(_) => Poll::Pending,
             },
         }
+    }
+}
+
+/// A job may begin work that others then share, and a late flush goes on in another account. Whoever
+/// waits for such a task must not wait out the job's patience.
+fn lend_urgency(owner: &Account) {
+    if let Some(job) = owner.job()
+        && !owner.is_current()
+        && Account::current().or_else(WriteThreads::reading_account).is_some()
+    {
+        job.note_awaited();
     }
 }

@@ -107,9 +107,10 @@ pub enum Lane {
     Ingest,
     /// Opening databases, replaying their logs, and flushes that are late.
     Takeover,
-    Flush,
     /// Encoding unflushed records for a reader, on its query's account.
     Queries,
+    /// Flushes, and the other work that keeps a database in order. Each task waits out a surge of queries.
+    Flush,
     /// Compactions, and other work that can wait.
     Compaction,
 }

@@ -66,54 +66,19 @@ fn logs_and_expired_epochs_are_deleted_though_no_coordinator_lasts_a_minute() {
     });
 }
 
-/// A node that has flushed twice, with all its cores in use, and whose table then goes quiet.
-async fn busy_with_two_files() -> Cluster {
-    let config = Config { flush_interval: seconds(100), flush_bytes: 1, ..hurried(DAY) };
-    let cluster = Cluster::start(1, 1, config).await;
-    *cluster.world.hosts()[0].busy_cores.lock() = 0.9;
-    for _ in 0..2 {
-        sleep(seconds(20)).await;
-        cluster.send_now(Signal::Logs, 1).await;
-    }
-    sleep(seconds(120)).await;
-    assert_eq!(cluster.node(0).counters().flushes, 2);
-    assert_eq!(ended_and_failed(&cluster), (0, 0));
-    cluster
-}
-
 #[test]
-fn a_compaction_waits_until_its_node_has_cores_to_spare() {
-    simulate(async {
-        let cluster = busy_with_two_files().await;
-        *cluster.world.hosts()[0].busy_cores.lock() = 0.0;
-        sleep(seconds(10)).await;
-        assert_eq!(ended_and_failed(&cluster), (1, 0));
-        cluster.audit(0).await;
-    });
-}
-
-#[test]
-fn a_node_that_stays_busy_compacts_in_the_end() {
-    simulate(async {
-        let cluster = busy_with_two_files().await;
-        sleep(seconds(100)).await;
-        assert_eq!(ended_and_failed(&cluster), (1, 0));
-    });
-}
-
-#[test]
-fn a_busy_node_compacts_before_its_files_pile_up() {
+fn a_busy_node_begins_a_compaction_as_soon_as_it_is_due() {
     simulate(async {
         let config =
             Config { flush_interval: DAY, quiet_after: DAY, flush_bytes: 1, ..hurried(DAY) };
         let cluster = Cluster::start(1, 1, config).await;
         *cluster.world.hosts()[0].busy_cores.lock() = 0.9;
         // Three flushes make a job.
-        for flushes in 1..=6 {
+        for flushes in 1..=3 {
             cluster.send_now(Signal::Logs, 1).await;
             sleep(seconds(5)).await;
             assert_eq!(cluster.node(0).counters().flushes, flushes);
-            assert_eq!(ended_and_failed(&cluster), (u64::from(flushes == 6), 0));
+            assert_eq!(ended_and_failed(&cluster), (u64::from(flushes == 3), 0));
         }
     });
 }

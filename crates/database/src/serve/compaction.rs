@@ -21,7 +21,6 @@ use treering_map::{
     timers::CALL_TIMEOUT,
 };
 
-use super::pacing::{CoreUse, Delay, JUDGED_OVER};
 use crate::{Database, Manifest, State};
 
 const JOBS_PER_TABLE: usize = 2;
@@ -48,19 +47,12 @@ pub struct Compactor {
     jobs: Mutex<Vec<Weak<(DatabaseId, String)>>>,
     /// A job was given up for want of room, and no plan has found the whole workspace free since.
     is_short: AtomicBool,
-    core_use: CoreUse,
 }
 
 impl Compactor {
     pub fn new(cx: Arc<Context>) -> Self {
         let permits = Semaphore::new(cx.config.compactions.max(1));
-        Self {
-            permits,
-            jobs: Mutex::default(),
-            is_short: false.into(),
-            core_use: CoreUse::new(&cx),
-            cx,
-        }
+        Self { permits, jobs: Mutex::default(), is_short: false.into(), cx }
     }
 
     /// Computes another node's compaction, or gives `None` if there is no room for one now. It fails
@@ -79,11 +71,6 @@ impl Compactor {
         let Ok(_permit) = self.permits.try_acquire() else { return Ok(None) };
         let Some(workspace) = self.room_for(&work) else { return Ok(None) };
         self.compute(work, workspace).await.map(Some)
-    }
-
-    /// Whether a job would take cores that writes or queries want.
-    fn is_busy(&self) -> bool {
-        self.core_use.is_busy(&self.cx) && self.other_compactors(&self.cx.view.map()).0.is_empty()
     }
 
     /// The workspace that a job could have now.
@@ -267,7 +254,6 @@ impl Database {
         let mut running = FuturesUnordered::new();
         let mut taken = Vec::<Job>::new();
         let mut withheld = Withheld::new();
-        let mut delay = None::<Delay>;
         loop {
             let (planned, manifest) =
                 self.state.read(|state| (situation(state), state.manifest.clone()));
@@ -283,12 +269,7 @@ impl Database {
                 state.tables[index].backlog_bytes = inputs.map(|file| file.size).sum();
                 state.tables[index].settled_version = is_settled.then_some(version);
             });
-            // An opening that is starved of memory may be waiting for this database to go dormant.
-            let is_busy = self.shared.compactor.is_busy() && !self.shared.admission.is_starved();
-            delay = (is_busy && !jobs.is_empty())
-                .then(|| delay.unwrap_or_else(|| Delay::new(&self.cx, list, &jobs)));
-            let waits = delay.as_ref().is_some_and(|delay| !delay.is_over(&self.cx, list));
-            for job in jobs.into_iter().filter(|_| !waits) {
+            for job in jobs {
                 let is_input =
                     |file: &FileMeta| job.inputs.iter().any(|input| input.name == file.name);
                 // A job may have no inputs.
@@ -311,7 +292,6 @@ impl Database {
                     }
                 }
                 () = self.state.until(|state| situation(state) != planned) => {}
-                () = sleep(JUDGED_OVER), if waits => {}
             }
         }
     }

@@ -53,7 +53,9 @@ impl Database {
         loop {
             let due_bytes = self.state.read(applied_bytes) + TIDY_EVERY_BYTES;
             self.state.until(|state| applied_bytes(state) >= due_bytes).await;
-            self.tables[signal as usize].tidy().await?;
+            let table = self.tables[signal as usize].clone();
+            // As a job of its own, since this task lives long enough to be overdue.
+            self.cx.run(Lane::Flush, async move { table.tidy().await }).await?;
             self.measure_memory();
         }
     }

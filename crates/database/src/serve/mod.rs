@@ -3,6 +3,5 @@
 pub mod commit;
 pub mod compaction;
 pub mod flush;
-mod pacing;
 pub mod state;
 pub mod write;
