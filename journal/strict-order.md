@@ -1,0 +1,33 @@
+# No flush or compaction while a cheap query waits
+
+**Problem.** In the surge at full size, queries needed about 10 cores and got 4.9, while flushes and compactions took 4.0. On the fullest writer, flushes had 0.65 cores and queries 0.67.
+Flushes stood before queries in the order. A `Deferral` was to reverse that for 15 s, but it only withheld a higher priority in the kernel. Compactions had a floor of a quarter of a thread, and so a
+[second rule](compaction-in-calm-minutes.md) guessed from idle time whether one should begin. A job that had begun was never held back.
+
+**The limit.** Nobody waits for a flush until its table has three flushes' worth, so for the 10 to 30 s of a surge it needs no core at all.
+
+## The rule
+
+Cheap queries go before flushes. While one waits for a core, a job of flushing or compaction rests a hundred times as long as its last poll took. A job stops resting, and shares its class's floor as before, if:
+
+- queries have waited for 30 s in its life; or
+- other work waits for one of its tasks.
+
+A flush that is late by its bytes or by memory goes on as a takeover, as it did. The deferral, the guess and the delay of compactions are gone.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| No poll at all until a job is overdue | Not built. The task that finds a flush late is in the same class, and so are those that commit a manifest under a lock that a handoff needs |
+| A much smaller floor for the class | Not built. Those small tasks would queue behind the large ones: about 400 ms for each step, with six jobs and a floor of a 32nd. A deletion would take eight times as long in a flood that lasts |
+| A further class for the small tasks | Not built. Each of some thirty callers would have to say which it is, and a wrong word would show only in a flood |
+| Overdue by age | Not built. A compaction that began a minute before the surge would be overdue at once |
+| **A rest in proportion to the last poll, and overdue by the queries' waiting** | Built. A poll of 20 µs rests for 2 ms, so small tasks pass without being named |
+
+The flush of lines encodes its blocks in tasks of their own, which stay in the first account when the flush turns late. Loading a table starts tasks that a reader may join. That is why waiting for a task makes its job overdue.
+
+Tasks that live as long as the node become overdue some day, and stay so. The packing of tables therefore runs each round as a job of its own. The seeding of an epoch does not: it is paced, and has a deadline.
+Following a log is in the class of takeovers, since fresh reads wait for it. A standby's loading waits out the surge like a flush. On the link to the store, flushes and loads still go before queries.
+
+**Cost.** In a flood that lasts, each flush, compaction, step of a deletion and load of a standby ends up to 30 s later. A compaction may now begin on a full node, and holds its memory while it waits.
