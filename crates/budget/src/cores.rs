@@ -11,7 +11,7 @@ use std::{
         Arc, MutexGuard,
         atomic::{AtomicBool, Ordering::SeqCst},
     },
-    thread::{self, Thread, ThreadId},
+    thread,
     time::{Duration, Instant},
 };
 
@@ -23,6 +23,7 @@ use crate::{
     queue::Queue,
     room::Room,
     task::{Runnable, TURN},
+    worker::{Priority, Starts, Worker},
 };
 
 /// The order in which classes get cores.
@@ -91,16 +92,9 @@ pub struct MachineUse {
     pub has_every_cpu: bool,
 }
 
-/// A thread's priority in the kernel. It is fixed, since only a privileged thread can raise its own.
-#[derive(Clone, Copy, PartialEq)]
-enum Priority {
-    Usual,
-    Lowered,
-}
-
 /// A poll that is under way.
 struct Poll {
-    worker: ThreadId,
+    worker: Arc<Worker>,
     class: Class,
     query: Option<u64>,
     started: Instant,
@@ -112,27 +106,6 @@ pub struct CpuTime {
     pub total: Duration,
     /// The part in polls that held their thread too long for the order to be kept.
     pub unyielding: Duration,
-}
-
-struct Worker {
-    thread: Thread,
-    priority: Priority,
-    next: Lock<Option<Runnable>>,
-    chore: Lock<Option<fn()>>,
-}
-
-/// Tasks, and the idle threads that are to poll them.
-#[must_use]
-struct Starts(Vec<(Arc<Worker>, Runnable)>);
-
-impl Starts {
-    /// Not under the lock: a thread that wakes another often loses its core to it.
-    fn wake(self) {
-        for (worker, task) in self.0 {
-            *worker.next.lock() = Some(task);
-            worker.thread.unpark();
-        }
-    }
 }
 
 impl Cores {
@@ -197,8 +170,7 @@ impl Budget {
     /// Has the threads that are idle now do a chore of their own, such as freeing their pages.
     pub fn on_each_idle_thread(&self, chore: fn()) {
         for worker in self.0.cores.state.lock().idle.iter().flatten() {
-            *worker.chore.lock() = Some(chore);
-            worker.thread.unpark();
+            worker.give_chore(chore);
         }
     }
 
@@ -237,7 +209,7 @@ impl Budget {
     fn next(
         &self,
         state: &mut State,
-        worker: &Worker,
+        worker: &Arc<Worker>,
         is_awake: bool,
         now: Instant,
     ) -> Option<Runnable> {
@@ -271,7 +243,7 @@ impl Budget {
             }
             let is_of_oldest = state.queue.is_turn_of_oldest(class);
             state.polls.push(Poll {
-                worker: worker.thread.id(),
+                worker: worker.clone(),
                 class,
                 query: runnable.metadata().usage().map(|usage| usage.id),
                 started: now,
@@ -283,53 +255,53 @@ impl Budget {
 
     /// Gives idle threads the tasks that may start.
     fn dispatch(&self, state: &mut State, now: Instant) -> Starts {
-        let mut starts = Vec::new();
+        let mut starts = Starts::default();
         for priority in [Priority::Usual, Priority::Lowered] {
             while !state.queue.is_empty()
-                && let Some(worker) = state.idle[priority as usize].last().cloned()
+                && let Some(at) = state.next_to_wake(priority)
+                && let worker = state.idle[priority as usize][at].clone()
                 && let Some(next) = self.next(state, &worker, false, now)
             {
-                state.idle[priority as usize].pop();
-                starts.push((worker, next));
+                state.idle[priority as usize].remove(at);
+                starts.add(worker, next);
             }
         }
         let has_waiting = !state.queue.is_empty() || !state.queue.room.is_at_rest();
         self.0.cores.has_waiting.store(has_waiting, SeqCst);
-        Starts(starts)
+        starts
     }
 
     fn work(&self, priority: Priority) {
         let _timers = self.0.transfers.enter();
-        let (next, chore) = Default::default();
-        let worker = Arc::new(Worker { thread: thread::current(), priority, next, chore });
-        let id = worker.thread.id();
+        let worker = Arc::new(Worker::of_this_thread(priority));
+        let mut woke_at = Instant::now();
         let mut used = Duration::ZERO;
         let mut cpu_time = thread_time();
         loop {
+            worker.note_cpu();
             let mut state = self.0.cores.state.lock();
             let now = Instant::now();
-            state.end_poll(id, used, now);
-            let mut next = self.next(&mut state, &worker, true, now);
+            state.end_poll(&worker, used, now);
+            // Not after every poll, of which many take less than a wake-up.
+            let makes_way = now - woke_at >= TURN
+                && state.polls.len() < self.0.cores.count
+                && state.is_cpu_taken(&worker);
+            let next = if makes_way { None } else { self.next(&mut state, &worker, true, now) };
             if state.running[Class::Cheap as usize] == 0 {
                 state.cheap_since = None;
             }
             if next.is_none() {
-                state.idle[priority as usize].push(worker.clone());
+                let idle = &mut state.idle[priority as usize];
+                idle.insert(idle.len().saturating_sub(usize::from(makes_way)), worker.clone());
             }
             let starts = self.dispatch(&mut state, now);
             unlock(state);
             starts.wake();
-            let runnable = loop {
-                match next.take().or_else(|| worker.next.lock().take()) {
-                    Some(next) => break next,
-                    None => thread::park(),
-                }
-                let chore = worker.chore.lock().take();
-                if let Some(chore) = chore {
-                    chore();
-                    cpu_time = thread_time();
-                }
-            };
+            let runnable = next.unwrap_or_else(|| {
+                let task = worker.wait_for_task(|| cpu_time = thread_time());
+                woke_at = Instant::now();
+                task
+            });
             let account = runnable.metadata().clone();
             crate::task::POLLED_AT.set(Some(Instant::now()));
             CHARGED_UNTIL.set(cpu_time);
@@ -401,6 +373,18 @@ impl State {
         }
     }
 
+    /// Whether a poll is under way on the CPU where this thread last ran.
+    fn is_cpu_taken(&self, worker: &Worker) -> bool {
+        self.polls.iter().any(|poll| poll.worker.shares_cpu_with(worker))
+    }
+
+    /// A place in `idle`. If no CPU is idle, the kernel wakes a thread where it last ran.
+    fn next_to_wake(&self, priority: Priority) -> Option<usize> {
+        let idle = &self.idle[priority as usize];
+        let last = idle.len().checked_sub(1)?;
+        Some(idle.iter().rposition(|worker| !self.is_cpu_taken(worker)).unwrap_or(last))
+    }
+
     /// The polls that go before one more of this class.
     fn ahead_of(&self, class: Class) -> usize {
         let above = ORDER.into_iter().take_while(|&other| other != class);
@@ -416,8 +400,10 @@ impl State {
         task
     }
 
-    fn end_poll(&mut self, worker: ThreadId, used: Duration, now: Instant) {
-        let Some(at) = self.polls.iter().position(|poll| poll.worker == worker) else { return };
+    fn end_poll(&mut self, worker: &Arc<Worker>, used: Duration, now: Instant) {
+        let Some(at) = self.polls.iter().position(|poll| Arc::ptr_eq(&poll.worker, worker)) else {
+            return;
+        };
         let Poll { class, query, started, is_of_oldest, .. } = self.polls.swap_remove(at);
         let index = class as usize;
         self.running[index] -= 1;

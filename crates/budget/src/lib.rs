@@ -22,6 +22,7 @@ mod task;
 #[cfg(test)]
 mod tests;
 mod turns;
+mod worker;
 mod writes;
 
 use std::{io, sync::Arc};
