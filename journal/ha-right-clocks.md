@@ -101,3 +101,5 @@ A failed scrape still hides a series until the other replica's next sample arriv
 
 Flaky pairs cost twice as much, since their short holes are now filled. At first they cost 612 and 5,308 ms, because every window checked every switch. Now no check runs where the dates show no fall, which changed none of the model's counts.
 Such windows are also decoded in full where summaries served, which was not timed. A counter's subquery or remote read of a pair looks 25 minutes back, where it looked 10 to 13.
+
+**The check and the proof were then replaced:** see [a counter's pace](ha-pace.md).

@@ -6,6 +6,8 @@
 
 **Cause.** One denied step makes a range read the fullest replica alone, even where the other has hours that it lacks.
 
-**Fix.** **Open.** Leaving out the one reading, as the fixed series does, should do. The answer is then neither one replica's nor the splice, so the guard's oracle has to change first.
+**Fix.** A range leaves out the one reading, as the fixed series does, and never falls back to one replica. See [the decision](../ha-pace.md).
 
-**Test.** `slow_scrape_halves_a_pairs_increase.py` is expected to fail.
+**Test.** `pairs::exact::a_slow_scrape_at_a_change_of_replica_costs_one_reading` failed before, and so did the guard, once it no longer allowed one replica's answer.
+
+**Cost.** Under a skew, 18 of 2,400 windows over small counts have an extra reset, where 13 had.

@@ -15,6 +15,8 @@ pub const MAX_HOLE_MS: i64 = 60_000;
 pub const LOOKAHEAD_MS: i64 = 300_000;
 /// A replica's interval in a window is the median of this many of its steps.
 const STEPS_MEASURED: usize = 9;
+/// The mean of this many steps gives the interval of a target that dates its samples unevenly.
+const STEPS_AVERAGED: usize = 64;
 /// So many long steps in a row are a longer interval, and not failed scrapes.
 const STEPS_OF_A_PACE: usize = 5;
 
@@ -34,6 +36,11 @@ pub fn is_reached(distance_ms: i64, interval_ms: i64) -> bool {
 /// Slow scrapes get less, since that would leave a hole of over [`MAX_HOLE_MS`].
 fn same_scrape_ms(interval_ms: i64) -> i64 {
     (MAX_HOLE_MS - with_jitter(interval_ms)).clamp(interval_ms / 8, interval_ms * 9 / 20)
+}
+
+/// How many scrapes lack between two samples.
+fn lacking(step_ms: i64, interval_ms: i64) -> usize {
+    ((step_ms + interval_ms / 2) / interval_ms).max(1) as usize - 1
 }
 
 /// When one replica had samples.
@@ -98,6 +105,24 @@ impl<'a> Timeline<'a> {
         Some(*measured[..count].select_nth_unstable((count - 1) / 2).1)
     }
 
+    /// The mean of the steps that lack no scrape, if that is above their median.
+    ///
+    /// Uneven dates can put the median seconds too low, but cancel out in a sum.
+    fn mean_interval_ms(&self, within: Range<usize>, median_ms: i64) -> i64 {
+        let steps = self.values[within].array_windows().take(STEPS_AVERAGED);
+        let steps = steps.map(|[before, now]| now - before);
+        let mut interval_ms = median_ms;
+        loop {
+            let whole = steps.clone().filter(|&step_ms| 2 * step_ms < 3 * interval_ms);
+            let (count, sum_ms) =
+                whole.fold((0, 0), |(count, sum_ms), step_ms| (count + 1, sum_ms + step_ms));
+            match sum_ms.checked_div(count) {
+                Some(mean_ms) if mean_ms > interval_ms => interval_ms = mean_ms,
+                _ => return interval_ms,
+            }
+        }
+    }
+
     /// The times of the first and last of each run of some values. A longer step ends a run.
     fn runs(&self, within: Range<usize>, longest_ms: i64) -> impl Iterator<Item = (i64, i64)> {
         let pauses = &self.pauses[self.pauses.partition_point(|&at| at < within.start)..];
@@ -127,6 +152,7 @@ impl<'a> Timeline<'a> {
         [before, after]: [Option<i64>; 2],
         (start, end): (i64, i64),
         interval_ms: i64,
+        mean_ms: i64,
     ) -> impl Iterator<Item = (i64, i64)> {
         let from = before.unwrap_or(start);
         let to = after.unwrap_or(end);
@@ -154,7 +180,7 @@ impl<'a> Timeline<'a> {
         let mut free_end = after.map_or(end, |read_ms| read_ms - near_ms - 1);
         // A hole takes no more samples than the scrapes that it lacks, unless over a minute of it would stay.
         if is_hole && before.and(after).is_some() {
-            let lacking = ((to - from + interval_ms / 2) / interval_ms - 1) as usize;
+            let lacking = lacking(to - from, interval_ms.max(mean_ms));
             let fillers = &self.values[between(&self.values, free_start, free_end)];
             let last_ms = fillers.iter().take(lacking).next_back().copied().unwrap_or(from);
             if fillers.len() > lacking && to - last_ms <= MAX_HOLE_MS {
@@ -241,12 +267,15 @@ impl<'a> Timelines<'a> {
             }
         }
         present.sort_by_key(|(_, within)| Reverse(within.len()));
+        let Some((fullest, within)) = present.first().cloned() else { return };
+        let mean_ms = self.all[fullest].mean_interval_ms(within, interval_ms);
         for (replica, _) in present {
             let known = out.len();
             for at in 0..=known {
                 let before = at.checked_sub(1).map(|at| out[at].last_ms);
                 let after = out[..known].get(at).map(|run| run.first_ms);
-                let runs = self.all[replica].fill([before, after], (start, end), interval_ms);
+                let runs =
+                    self.all[replica].fill([before, after], (start, end), interval_ms, mean_ms);
                 out.extend(runs.map(|(first_ms, last_ms)| Run { replica, first_ms, last_ms }));
             }
             out.sort_by_key(|run| run.first_ms);
@@ -348,8 +377,15 @@ impl<'a> Timelines<'a> {
                     let step_ms = with_jitter(interval_ms);
                     let is_last = between(values, time, time + step_ms).is_empty();
                     let is_first = between(values, time - step_ms - 1, time - 1).is_empty();
+                    let lacks_a_scrape = || {
+                        let timeline = &self.all[replica];
+                        let mean_ms =
+                            timeline.mean_interval_ms(between(values, from, to), interval_ms);
+                        after - before > MAX_HOLE_MS || lacking(after - before, mean_ms) > 0
+                    };
                     // Beside a hole that it has too, it only saw the same scrape at another moment.
                     after - before > step_ms
+                        && lacks_a_scrape()
                         && !(is_last && time - before < interval_ms)
                         && !(is_first && after - time < interval_ms)
                         && (time - before).min(after - time) > near_ms

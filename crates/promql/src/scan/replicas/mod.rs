@@ -7,8 +7,10 @@
 mod choose;
 mod counter;
 mod merge;
+mod readings;
 mod skew;
 mod splice;
+mod switch;
 mod thinned;
 
 use std::sync::OnceLock;
@@ -365,10 +367,10 @@ impl<'a> Pair<'a> {
         Ok(())
     }
 
-    /// Revises a counter's runs, which the dates chose. Returns how far each replica's clock is taken to be ahead.
+    /// Revises a counter's runs, which the dates chose. Returns how much earlier each replica's samples are dated.
     ///
-    /// Under a proven skew it chooses again, by the clock of the replica that ends the window. Then, if the
-    /// replicas deny a step across a switch, it reads the fullest alone.
+    /// Under a skew that no slow scrape explains it chooses again, by the clock of the replica that ends the
+    /// window. Then each run loses the readings that are older than the one before it.
     fn revise(
         &self,
         counter: &mut Counter,
@@ -379,36 +381,39 @@ impl<'a> Pair<'a> {
         if counter.is_in_order(counter.sight) {
             return vec![0; self.samples.len()];
         }
+        let timelines = self.timelines();
         let last = runs[runs.len() - 1].replica;
-        let mut proven = vec![None; self.samples.len()];
-        for [before, after] in runs.array_windows().rev() {
-            for (replica, near_ms) in itertools::iproduct!(
-                [before.replica, after.replica],
-                [before.last_ms, after.first_ms]
-            ) {
-                if replica != last && proven[replica].is_none() {
-                    proven[replica] = counter.ahead_ms([replica, last], near_ms);
-                }
-            }
-        }
-        let ahead_ms = proven.iter().map(|ahead_ms| ahead_ms.unwrap_or(0)).collect_vec();
-        if proven.iter().any(Option::is_some) {
-            self.timelines().redated((start, end), &ahead_ms).window((start, end), runs);
+        let ahead_ms = |replica: usize| {
+            let switches = runs.array_windows().rev().filter(|_| replica != last);
+            let mut times = switches.flat_map(|[before, after]| [before.last_ms, after.first_ms]);
+            times.find_map(|near_ms| counter.ahead_ms([replica, last], near_ms)).unwrap_or(0)
+        };
+        let ahead_ms = (0..self.samples.len()).map(ahead_ms).collect_vec();
+        let interval_ms = timelines.interval_ms(counter.sight.0, counter.sight.1).unwrap_or(0);
+        let is_skewed = ahead_ms.iter().any(|ahead_ms| ahead_ms.abs() > interval_ms);
+        if is_skewed {
+            timelines.redated((start, end), &ahead_ms).window((start, end), runs);
             for run in runs.iter_mut() {
                 run.first_ms += ahead_ms[run.replica];
                 run.last_ms += ahead_ms[run.replica];
             }
         }
-        let is_denied = |[before, after]: &[Run; 2]| {
-            let step = [(before.replica, before.last_ms), (after.replica, after.first_ms)];
-            counter.is_denied(step, counter.sight, |replica| ahead_ms[replica])
-        };
-        if runs.array_windows().any(is_denied) {
-            let counts = self.samples.iter().map(|samples| samples.between(start, end).len());
-            let replica = counts.map(std::cmp::Reverse).position_min().unwrap_or_default();
-            *runs = vec![Run { replica, first_ms: start + 1, last_ms: end }];
-            return vec![0; self.samples.len()];
-        }
-        ahead_ms
+        let mut latest: Option<Pick> = None;
+        runs.retain_mut(|run| {
+            let mut is_older = |time: i64| {
+                latest.filter(|early| early.0 != run.replica).is_some_and(|early| {
+                    let skew_ms = counter.ahead_ms([run.replica, early.0], early.1);
+                    let skew_ms = skew_ms.unwrap_or(ahead_ms[run.replica] - ahead_ms[early.0]);
+                    counter.is_older_under(timelines, (run.replica, time), early, skew_ms)
+                })
+            };
+            let samples = self.samples[run.replica].between(run.first_ms - 1, run.last_ms);
+            let first_ms = samples.iter().map(|sample| sample.0).find(|&time| !is_older(time));
+            let Some(first_ms) = first_ms else { return false };
+            run.first_ms = first_ms;
+            latest = Some((run.replica, run.last_ms));
+            true
+        });
+        if is_skewed { ahead_ms } else { vec![0; self.samples.len()] }
     }
 }

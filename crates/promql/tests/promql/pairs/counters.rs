@@ -63,17 +63,19 @@ async fn with_right_clocks_a_restart_anywhere_in_a_handover_reads_as_in_one_prom
 
 #[tokio::test]
 async fn a_steady_rate_stays_steady_through_a_handover_between_clocks() {
-    check_steady_handovers(30_000, 2 * MINUTE).await;
+    check_steady_handovers(&[30_000, 90_000, 180_000], 2 * MINUTE).await;
+    check_steady_handovers(&[90_000, 180_000], MINUTE).await;
 }
 
+/// [`undecidable`] has slow scrapes that send these very samples.
 #[tokio::test]
 #[should_panic]
-async fn known_issue_under_any_skew_a_steady_rate_stays_steady_through_a_short_handover() {
-    check_steady_handovers(20_000, MINUTE).await;
+async fn known_issue_so_it_does_if_they_are_under_two_intervals_apart_and_overlap_for_a_minute() {
+    check_steady_handovers(&[20_000], MINUTE).await;
 }
 
-async fn check_steady_handovers(least_skew_ms: i64, overlap_ms: i64) {
-    for skew_ms in [-180_000, -90_000, -least_skew_ms, least_skew_ms, 90_000, 180_000] {
+async fn check_steady_handovers(skews_ms: &[i64], overlap_ms: i64) {
+    for skew_ms in skews_ms.iter().flat_map(|&skew_ms| [-skew_ms, skew_ms]) {
         let world = handover(-overlap_ms - i64::max(skew_ms, 0), skew_ms, Vec::new());
         let local = store(&world.data(), Layout::Head).await;
         let rates =
@@ -113,15 +115,17 @@ pub(super) fn in_a_crash_loop(seed: u64, world: World) -> World {
     World { restarts, ..world }
 }
 
+const UNDECIDED_IN_A_RANGE: [u64; 3] = [145, 191, 647];
+
 #[tokio::test]
 async fn a_crash_loop_counts_no_growth_twice_and_loses_little() {
-    check_growth_of_crash_loops(worlds_with_right_clocks(800)).await;
+    check_growth_of_crash_loops(worlds_except(800, &UNDECIDED_IN_A_RANGE)).await;
 }
 
 #[tokio::test]
-#[should_panic]
+#[should_panic(expected = "resets(hits$) is")]
 async fn known_issue_under_any_skew_a_crash_loop_counts_no_growth_twice() {
-    check_growth_of_crash_loops(worlds(800)).await;
+    check_growth_of_crash_loops(skewed_worlds(&UNDECIDED_IN_A_RANGE)).await;
 }
 
 async fn check_growth_of_crash_loops(worlds: impl Iterator<Item = (u64, World)>) {
@@ -143,27 +147,30 @@ async fn check_the_resets_of_a_subquery(world: &World) {
     assert!(resets <= truth, "a restart counts twice, {resets} for {truth}: {world:?}");
 }
 
-/// The lives are too short, or the replicas overlap too little, to prove the skew.
+/// The crash loops of the first 1,000 seeds in which the fixed series shows a restart twice.
+pub(super) const UNDECIDED_IN_THE_FIXED_SERIES: [u64; 22] = [
+    213, 293, 309, 339, 341, 373, 421, 449, 563, 573, 629, 727, 803, 847, 865, 885, 911, 935, 939,
+    947, 977, 989,
+];
+
 #[tokio::test]
-#[should_panic(expected = "a restart counts twice")]
-async fn known_issue_a_subquery_of_a_crash_loop_counts_each_restart_once_under_wrong_clocks() {
-    let is_skewed = |world: &World| !world.has_right_clocks();
-    for (seed, world) in
-        worlds(800).filter(|(_, world)| is_skewed(world) && world.interval_ms <= MINUTE)
-    {
+async fn a_subquery_of_a_crash_loop_counts_each_restart_once_under_wrong_clocks() {
+    let is_skewed = |world: &World| !world.has_right_clocks() && world.interval_ms <= MINUTE;
+    let worlds = worlds_except(800, &UNDECIDED_IN_THE_FIXED_SERIES);
+    for (seed, world) in worlds.filter(|(_, world)| is_skewed(world)) {
         check_the_resets_of_a_subquery(&in_a_crash_loop(seed, world)).await;
     }
 }
 
 #[tokio::test]
 async fn a_range_function_under_a_subquery_counts_each_restart_of_a_crash_loop_once() {
-    check_range_functions_of_crash_loops(worlds_with_right_clocks(1000)).await;
+    check_range_functions_of_crash_loops(worlds_except(1000, &UNDECIDED_IN_THE_FIXED_SERIES)).await;
 }
 
 #[tokio::test]
-#[should_panic]
-async fn known_issue_under_any_skew_a_range_function_counts_each_restart_once() {
-    check_range_functions_of_crash_loops(worlds(1000)).await;
+#[should_panic(expected = "a restart counts twice")]
+async fn known_issue_under_any_skew_a_subquery_counts_each_restart_once() {
+    check_range_functions_of_crash_loops(skewed_worlds(&UNDECIDED_IN_THE_FIXED_SERIES)).await;
 }
 
 async fn check_range_functions_of_crash_loops(worlds: impl Iterator<Item = (u64, World)>) {
@@ -206,8 +213,7 @@ async fn a_subquery_counts_each_restart_once_where_a_replica_returns_for_two_scr
 }
 
 #[tokio::test]
-#[should_panic(expected = "a restart counts twice")]
-async fn known_issue_a_subquery_counts_each_restart_once_where_three_clocks_differ() {
+async fn a_subquery_counts_each_restart_once_where_three_clocks_differ() {
     let seed = 3265;
     check_the_resets_of_a_subquery(&in_a_crash_loop(seed, World::generate(seed, 90_000))).await;
 }
@@ -220,17 +226,7 @@ async fn a_subquery_counts_each_restart_once_where_three_replicas_miss_some() {
 
 #[tokio::test]
 async fn no_growth_counts_twice_however_the_clocks_differ() {
-    check_growth(overlapping_worlds(400)).await;
-}
-
-#[tokio::test]
-#[should_panic]
-async fn known_issue_under_any_skew_no_growth_counts_twice() {
-    check_growth(worlds(400)).await;
-}
-
-async fn check_growth(worlds: impl Iterator<Item = (u64, World)>) {
-    for (_, world) in worlds {
+    for (_, world) in worlds(400) {
         check_that_no_growth_counts_twice(&world).await;
     }
 }

@@ -1,12 +1,13 @@
 //! With right clocks, a pair's answer is PromQL's over one replica, or over the splice by dates.
 //!
-//! The series `source` has its replica's number for a value, so only dates can decide what a reader
-//! gets of it. That is the splice, which every other series must follow, whatever its name and shape.
+//! The series `source` has its replica's number for a value, so it shows which scrapes a reader gets.
+//! [`oracle`] checks those against the model, and every other series must follow them, whatever its name and shape.
 
 use std::collections::BTreeMap;
 
 use super::{
     counters::in_a_crash_loop,
+    oracle::{self, Made},
     raw::{Hints, hinted_read},
     *,
 };
@@ -27,6 +28,7 @@ struct Case {
     seed: u64,
     world: World,
     data: Data,
+    slowest_ms: i64,
     /// The values by name, replica and date.
     sent: BTreeMap<(&'static str, usize, i64), Sample>,
 }
@@ -64,7 +66,16 @@ impl Case {
                 data.push((Labels::from_pairs(labels), samples));
             }
         }
-        Self { seed, world, data, sent }
+        Self { seed, world, data, slowest_ms, sent }
+    }
+
+    fn heap_period_ms(seed: u64) -> i64 {
+        50_300 + noise(seed, 0, 200_000)
+    }
+
+    /// Whether a series begins again between any two scrapes. [`undecidable`] shows that a skew sends the same samples.
+    fn can_pass_for_a_skew(&self, name: &str) -> bool {
+        name == "heap_sum" && Self::heap_period_ms(self.seed) < self.world.interval_ms
     }
 
     fn read(world: &World, seed: u64, name: &str, replica: usize, time: i64) -> Sample {
@@ -78,7 +89,7 @@ impl Case {
             // Most of its count is made as it starts.
             "warm_total" => 1e6 + age_ms % FIRST_COUNT,
             "noise_count" => noise(seed, time / 1000, 11) as f64,
-            "heap_sum" => (time % (50_300 + noise(seed, 0, 200_000))) as f64,
+            "heap_sum" => (time % Self::heap_period_ms(seed)) as f64,
             "native" => return native(age_ms),
             // Each life fills other buckets, so that a restart can show in them alone.
             "moving_native" => {
@@ -90,20 +101,27 @@ impl Case {
         })
     }
 
-    /// What the replicas sent of a series at the dates of a splice.
-    fn spliced(&self, name: &'static str, splice: &[(i64, f64)]) -> Vec<(i64, Sample)> {
-        let sample = |&(date, replica): &(i64, f64)| {
-            (date, self.sent[&(name, replica as usize, date)].clone())
+    /// The scrapes that some samples of `source` stand for.
+    fn scrapes(&self, sources: Vec<(i64, f64)>) -> Vec<Made> {
+        let scrape = |(date_ms, replica): (i64, f64)| {
+            let read_ms = date_ms + noise(self.seed, date_ms, self.slowest_ms);
+            Made { replica: replica as usize, date_ms, read_ms }
         };
+        sources.into_iter().map(scrape).collect()
+    }
+
+    /// What the replicas sent of a series in some scrapes.
+    fn spliced(&self, name: &'static str, splice: &[Made]) -> Vec<(i64, Sample)> {
+        let sample = |it: &Made| (it.date_ms, self.sent[&(name, it.replica, it.date_ms)].clone());
         splice.iter().map(sample).collect()
     }
 
-    fn sizes(&self, name: &'static str, splice: &[(i64, f64)]) -> Vec<(i64, f64)> {
+    fn sizes(&self, name: &'static str, splice: &[Made]) -> Vec<(i64, f64)> {
         self.spliced(name, splice).iter().map(|(date, sample)| (*date, size(sample))).collect()
     }
 
     /// A server that was sent just that splice of each series.
-    async fn server(&self, splice: &[(i64, f64)]) -> Local {
+    async fn server(&self, splice: &[Made]) -> Local {
         let series = |name| (Labels::from_pairs([("__name__", name)]), self.spliced(name, splice));
         store(&SHAPES.map(series).into(), Layout::Head).await
     }
@@ -120,10 +138,6 @@ impl Case {
         };
         self.world.windows(self.seed).into_iter().chain(edges.map(around)).collect()
     }
-
-    fn is_gauge(name: &str) -> bool {
-        matches!(name, "noise_count" | "heap_sum")
-    }
 }
 
 fn cases(count: u64) -> impl Iterator<Item = Case> {
@@ -139,53 +153,58 @@ async fn copy(pair: &Local, name: &str, time: &Range<i64>, function: &str) -> Ve
 }
 
 #[tokio::test]
-async fn a_window_reads_one_replica_or_the_splice() {
+async fn a_window_reads_the_splice_less_only_readings_that_are_out_of_order() {
     let mut spliced = 0;
-    for case in cases(120) {
+    for case in cases(240) {
         let pair = store(&case.data, Layout::Head).await;
         for window in case.windows() {
-            let splice = over(&pair, "source$", &window).await;
-            let server = case.server(&splice).await;
-            spliced += usize::from(!splice.iter().map(|point| point.1).all_equal());
+            let place = format!("seed {}, {window:?}", case.seed);
+            let splice = case.scrapes(over(&pair, "source$", &window).await);
+            oracle::check_splice(&case.world, &window, &splice, &place);
+            spliced += usize::from(!splice.iter().map(|scrape| scrape.replica).all_equal());
+            let mut servers = Vec::new();
+            for readings in oracle::readings_of_a_counter(&splice) {
+                servers.push(case.server(&readings).await);
+            }
             for name in SHAPES {
-                let place = format!("seed {}, {window:?}", case.seed);
                 let listed = over(&pair, &format!("{name}$"), &window).await;
                 assert_eq!(listed, case.sizes(name, &splice), "{name}: {place}");
                 let texts: &[_] = match name.ends_with("native") {
                     true => &["increase(@$)", "histogram_count(increase(@$))", "resets(@$)"],
+                    false if case.can_pass_for_a_skew(name) => &["max_over_time(@$)"],
                     false => &["increase(@$)", "resets(@$)", "irate(@$)", "max_over_time(@$)"],
                 };
                 for text in texts {
-                    let shown = over(&pair, &text.replace('@', name), &window).await;
-                    let mut is_exact =
-                        shown == over(&server, &text.replace('@', name), &window).await;
-                    for replica in ["a", "b", "c"] {
-                        let text = text.replace('@', &format!("{name}{{__replica__='{replica}'}}"));
-                        is_exact = is_exact
-                            || !text.contains("_over_time")
-                                && shown == over(&pair, &text, &window).await;
+                    let query = text.replace('@', name);
+                    let mut allowed = Vec::new();
+                    for server in
+                        &servers[..if text.contains("_over_") { 1 } else { servers.len() }]
+                    {
+                        allowed.push(over(server, &query, &window).await);
                     }
-                    assert!(is_exact, "{text} of {name} is {shown:?}: {place}");
+                    // It takes the last two samples of one replica.
+                    if let Some(last) = splice.last().filter(|_| text.starts_with("irate")) {
+                        let of_last =
+                            format!("{name}{{__replica__='{}'}}", ["a", "b", "c"][last.replica]);
+                        allowed.push(over(&pair, &text.replace('@', &of_last), &window).await);
+                    }
+                    let shown = over(&pair, &query, &window).await;
+                    assert!(
+                        allowed.contains(&shown),
+                        "{query} is {shown:?} for {allowed:?}: {place}"
+                    );
                 }
             }
+            let increase = number(&pair, "increase(steady_total$)", &window).await;
+            let most_ms = 2 * (window.end - window.start + case.slowest_ms);
+            // The manual allows a scrape 200 s.
+            assert!(
+                increase <= most_ms as f64 || case.slowest_ms > 200_000,
+                "a false restart makes it {increase}: {place}"
+            );
         }
     }
-    assert!(spliced > 200, "{spliced}");
-}
-
-/// The check of a counter's switches may choose one replica. That must stay the rare case.
-#[tokio::test]
-async fn a_counter_that_is_read_promptly_and_seldom_restarts_always_reads_the_splice() {
-    for case in cases(240).filter(|case| case.seed % 4 != 1 && case.world.restarts.len() < 2) {
-        let pair = store(&case.data, Layout::Head).await;
-        for window in case.windows() {
-            let server = case.server(&over(&pair, "source$", &window).await).await;
-            for text in ["increase(steady_total$)", "resets(native$)"] {
-                let expected = over(&server, text, &window).await;
-                assert_eq!(over(&pair, text, &window).await, expected, "seed {}", case.seed);
-            }
-        }
-    }
+    assert!(spliced > 400, "{spliced}");
 }
 
 #[tokio::test]
@@ -231,7 +250,7 @@ async fn each_step_of_a_graph_shows_the_sample_that_the_dates_choose_in_any_rang
         let dates = ask(&pair, "timestamp(source)", steps).await;
         let chosen = dates.iter().zip_eq(&replicas);
         let splice = chosen.map(|(date, replica)| ((date.1 * 1e3).round() as i64, replica.1));
-        let splice = splice.collect_vec();
+        let splice = case.scrapes(splice.collect_vec());
         for name in SHAPES {
             let graph = ask(&pair, name, steps).await;
             let expected = replicas.iter().zip(case.sizes(name, &splice));
@@ -246,36 +265,26 @@ async fn each_step_of_a_graph_shows_the_sample_that_the_dates_choose_in_any_rang
 
 #[tokio::test]
 async fn a_remote_read_gets_the_splice_and_a_counters_subquery_reads_it() {
-    let mut left_out = 0;
-    let mut copied = 0;
     for case in cases(150) {
         let pair = store(&case.data, Layout::Head).await;
         let World { interval_ms, end_ms, .. } = case.world;
         let all = -MINUTE..end_ms + MINUTE;
-        let splice = copy(&pair, "source", &all, "").await;
+        let splice = case.scrapes(copy(&pair, "source", &all, "").await);
         for name in SHAPES.into_iter().filter(|name| !name.ends_with("native")) {
             let place = format!("{name}: seed {}", case.seed);
             let expected = case.sizes(name, &splice);
             assert_eq!(copy(&pair, name, &all, "").await, expected, "{place}");
-            if Case::is_gauge(name) {
-                continue;
-            }
 
-            // A slow scrape can read the target after one that is dated later. Such a step is no restart.
             let for_rate = copy(&pair, name, &all, "rate").await;
-            let is_in_order = |at: usize| {
-                let steps = expected[at.saturating_sub(2)..expected.len().min(at + 3)].windows(2);
-                steps.into_iter().all(|it| it[0].1 <= it[1].1 || it[1].0 - it[0].0 > interval_ms)
-            };
-            for (at, sample) in expected.iter().enumerate() {
-                assert!(for_rate.contains(sample) || !is_in_order(at), "{sample:?} {place}");
+            for (scrape, sample) in splice.iter().zip(&expected) {
+                let may_lack =
+                    oracle::is_out_of_order(&splice, scrape) || case.can_pass_for_a_skew(name);
+                assert!(for_rate.contains(sample) || may_lack, "{sample:?} is left out: {place}");
             }
             assert!(for_rate.iter().all(|sample| expected.contains(sample)), "{place}");
-            if case.world.restarts.is_empty() && interval_ms <= MINUTE {
+            if case.world.restarts.is_empty() && interval_ms <= MINUTE && name.ends_with("_total") {
                 assert!(for_rate.is_sorted_by_key(|sample| sample.1), "a false restart: {place}");
             }
-            left_out += expected.len() - for_rate.len();
-            copied += expected.len();
 
             if interval_ms > MINUTE {
                 continue;
@@ -289,7 +298,6 @@ async fn a_remote_read_gets_the_splice_and_a_counters_subquery_reads_it() {
             assert_eq!(ask(&pair, &text, steps).await, ask(&server, &text, steps).await, "{place}");
         }
     }
-    assert!(left_out * 1000 < copied, "{left_out} of {copied} samples were left out");
 }
 
 #[tokio::test]
@@ -386,4 +394,83 @@ async fn readings_that_are_hours_apart_deny_no_restart() {
         let pair = store(&data, Layout::Head).await;
         assert_eq!(number(&pair, "resets(hits_total$)", &(0..24 * HOUR)).await, 1.0, "{gap_ms}");
     }
+}
+
+/// The target dates its own samples, as cAdvisor does, so some steps are nearly half an interval too long.
+#[tokio::test]
+async fn uneven_dates_pass_for_no_missed_scrape_and_hide_none() {
+    const SCRAPES: i64 = 120;
+    for (seed, misses) in (0..40).cartesian_product([false, true]) {
+        let replica = |name, phase_ms: i64, missed: i64| {
+            let made = (0..SCRAPES).filter(|&scrape| !misses || scrape != missed);
+            let due = made.map(|scrape| phase_ms + scrape * 30_000);
+            let samples = due.map(|time| (time + noise(seed, time, 14_000), Sample::Float(1.0)));
+            (Labels::from_pairs([("__name__", "up"), ("__replica__", name)]), samples.collect())
+        };
+        let pair =
+            store(&vec![replica("a", 1000, 30), replica("b", 15_000, 70)], Layout::Head).await;
+        let window = 0..SCRAPES * 30_000;
+        let counted = number(&pair, "count_over_time(up$)", &window).await as i64;
+        let copied = copy(&pair, "up", &window, "").await.len() as i64;
+        // Both of the other replica's samples in a hole can lie too near its ends. A copy can also take both.
+        let slack = i64::from(misses);
+        assert!((SCRAPES - slack..=SCRAPES).contains(&counted), "{counted}: seed {seed}");
+        assert!((copied - SCRAPES).abs() <= slack, "{copied} in a copy: seed {seed}");
+    }
+}
+
+/// One replica follows the other with an hour of overlap, and its last scrape reads the target 9 s late.
+#[tokio::test]
+async fn a_slow_scrape_at_a_change_of_replica_costs_one_reading() {
+    const HOUR: i64 = 60 * MINUTE;
+    let replica = |name, dates: Range<i64>| {
+        let count = |date: i64| date + if date == 13 * HOUR - 59_000 { 9000 } else { 0 };
+        let samples = dates.step_by(60_000).map(|date| (date, Sample::Float(count(date) as f64)));
+        (Labels::from_pairs([("__name__", "hits"), ("__replica__", name)]), samples.collect())
+    };
+    for second_begins_ms in [12 * HOUR + 9000, 13 * HOUR - 51_000] {
+        let data = vec![replica("a", 1000..13 * HOUR), replica("b", second_begins_ms..24 * HOUR)];
+        let pair = store(&data, Layout::Head).await;
+        let increase = number(&pair, "increase(hits$)", &(0..24 * HOUR)).await;
+        assert!((increase - 24.0 * HOUR as f64).abs() < 1000.0, "{increase}");
+    }
+}
+
+/// The first replica leaves as the target restarts, and the second counts as many events before as after.
+#[tokio::test]
+async fn a_young_counters_restart_at_a_switch_counts_although_no_replica_saw_it() {
+    let replica = |name, first_ms: i64, counts: &[f64]| {
+        let dates = (first_ms..).step_by(15_000);
+        let samples = dates.zip(counts.iter().copied().map(Sample::Float));
+        (Labels::from_pairs([("__name__", "hits"), ("__replica__", name)]), samples.collect())
+    };
+    let first = replica("a", -119_000, &[&[0.0; 12][..], &[1.0, 1.0, 2.0]].concat());
+    let second = replica("b", 38_000, &[0.0, 1.0, 1.0, 1.0, 1.0, 3.0, 3.0, 3.0, 3.0, 3.0, 3.0]);
+    let pair = store(&vec![first, second], Layout::Head).await;
+    let window = -120_000..190_000;
+    assert_eq!(copy(&pair, "hits", &window, "rate").await, copy(&pair, "hits", &window, "").await);
+    assert_eq!(number(&pair, "resets(hits$)", &window).await, 1.0);
+}
+
+/// In a target's first minute both replicas lose it, and it returns with the count that it makes as it starts.
+#[tokio::test]
+async fn a_restart_of_a_series_that_has_just_begun_counts_however_high_it_ends() {
+    check_that_no_reading_is_left_out(911).await;
+}
+
+async fn check_that_no_reading_is_left_out(seed: u64) {
+    let case = Case::generate(seed);
+    let pair = store(&case.data, Layout::Head).await;
+    let all = -MINUTE..case.world.end_ms;
+    let for_rate = copy(&pair, "warm_total", &all, "rate").await;
+    for sample in copy(&pair, "warm_total", &all, "").await {
+        assert!(for_rate.contains(&sample), "{sample:?} is left out");
+    }
+}
+
+/// Scrapes that are 10 minutes apart show little of a counter's pace, and nothing of what follows the switch.
+#[tokio::test]
+#[should_panic(expected = "is left out")]
+async fn known_issue_so_does_one_between_scrapes_that_are_slower_than_the_lookback() {
+    check_that_no_reading_is_left_out(2343).await;
 }

@@ -6,6 +6,7 @@ mod endings;
 mod exact;
 mod long;
 mod named;
+mod oracle;
 mod raw;
 mod undecidable;
 
@@ -90,37 +91,6 @@ impl World {
 
     fn has_right_clocks(&self) -> bool {
         self.replicas.iter().all(|replica| replica.skew_ms == 0)
-    }
-
-    /// Under wrong clocks, leaves out each trouble that comes so soon after another that the replicas
-    /// do not overlap between them. Without an overlap, [`undecidable`] histories send the same samples.
-    fn with_overlaps(mut self) -> Self {
-        if self.has_right_clocks() {
-            return self;
-        }
-        // A slow scrape can explain a smaller skew, so that is not corrected.
-        let mut clocks = self.replicas.iter().map(|replica| replica.skew_ms).tuple_combinations();
-        if clocks.any(|(one, other)| (one - other).abs() <= 2 * self.interval_ms) {
-            self.restarts.clear();
-        }
-        let overlap_ms = 3 * MINUTE + 8 * self.interval_ms;
-        let of_replicas =
-            self.replicas.iter_mut().flat_map(|it| [&mut it.outages, &mut it.failures]);
-        let mut lists = of_replicas.chain([&mut self.restarts]).collect_vec();
-        let troubles = lists
-            .iter_mut()
-            .enumerate()
-            .flat_map(|(list, troubles)| troubles.drain(..).map(move |trouble| (trouble, list)));
-        let mut calm_since_ms = 0;
-        for (trouble, list) in troubles.sorted_by_key(|(trouble, _)| trouble.start) {
-            if trouble.start - calm_since_ms >= overlap_ms
-                && self.end_ms - trouble.end >= overlap_ms
-            {
-                calm_since_ms = trouble.end;
-                lists[list].push(trouble);
-            }
-        }
-        self
     }
 
     /// A replica's scrapes, each with whether the one before it was made too.
@@ -245,9 +215,13 @@ fn worlds_with_right_clocks(count: u64) -> impl Iterator<Item = (u64, World)> {
     worlds(count).filter(|(_, world)| world.has_right_clocks())
 }
 
-/// All worlds, but under wrong clocks only with the troubles that [`World::with_overlaps`] leaves.
-fn overlapping_worlds(count: u64) -> impl Iterator<Item = (u64, World)> {
-    worlds(count).map(|(seed, world)| (seed, world.with_overlaps()))
+/// All but some seeds, whose skew leaves too little trace. [`undecidable`] has their kinds, and a known issue asks them.
+fn worlds_except(count: u64, seeds: &[u64]) -> impl Iterator<Item = (u64, World)> {
+    worlds(count).filter(|(seed, _)| !seeds.contains(seed))
+}
+
+fn skewed_worlds(seeds: &[u64]) -> impl Iterator<Item = (u64, World)> {
+    seeds.iter().map(|&seed| (seed, World::generate(seed, 90_000)))
 }
 
 #[tokio::test]
@@ -339,13 +313,13 @@ async fn no_hole_passes_a_minute_and_no_scrape_counts_twice() {
 
 #[tokio::test]
 async fn a_switch_is_never_taken_for_a_reset() {
-    check_switches_in_ranges(overlapping_worlds(400)).await;
+    check_switches_in_ranges(worlds_except(400, &[197])).await;
 }
 
 #[tokio::test]
-#[should_panic]
+#[should_panic(expected = "3 resets for 2")]
 async fn known_issue_under_any_skew_no_switch_is_a_reset() {
-    check_switches_in_ranges(worlds(400)).await;
+    check_switches_in_ranges(skewed_worlds(&[197])).await;
 }
 
 async fn check_switches_in_ranges(worlds: impl Iterator<Item = (u64, World)>) {
@@ -391,10 +365,7 @@ async fn check_switches_in_ranges(worlds: impl Iterator<Item = (u64, World)>) {
             }
             if world.restarts.is_empty() {
                 let sampled = (shown[shown.len() - 1].0 - shown[0].0) as f64;
-                // Under a skew that is too small to prove, a step back makes it read one replica.
-                let text = "count(increase(hits_total{__replica__!=''}$) == ignoring(__replica__) group_left increase(hits_total$))";
-                let is_own = excess > 0 && number(&local, text, &window).await > 0.0;
-                assert!(is_own || increase >= sampled - excess as f64 - 1.0, "{increase}: {case}");
+                assert!(increase >= sampled - excess as f64 - 1.0, "{increase}: {case}");
                 assert!(excess > 0 || increase <= width + 1.0, "{increase}: {case}");
                 let newest = &world.replicas[sources[sources.len() - 1].1 as usize];
                 let is_own = world.dates(newest, &window).len() > 1;
@@ -453,18 +424,8 @@ async fn nor_is_it_beside_a_restart_or_where_the_target_answers_for_less_than_th
 
 #[tokio::test]
 async fn nor_is_it_in_a_subquery_of_a_selector() {
-    check_switches_in_subqueries(overlapping_worlds(200)).await;
-}
-
-#[tokio::test]
-#[should_panic]
-async fn known_issue_under_any_skew_no_switch_is_a_reset_in_a_subquery() {
-    check_switches_in_subqueries(worlds(200)).await;
-}
-
-async fn check_switches_in_subqueries(worlds: impl Iterator<Item = (u64, World)>) {
     let mut stepped_back = 0;
-    for (_, world) in worlds {
+    for (_, world) in worlds(200) {
         let world = World { restarts: Vec::new(), ..world };
         let local = store(&world.data(), Layout::Head).await;
         let end = world.end_ms;
@@ -671,18 +632,8 @@ fn skewed(first_outages: Vec<Range<i64>>, deploys: Vec<i64>) -> World {
 
 #[tokio::test]
 async fn a_switch_is_no_reset_in_a_subquery_of_any_expression() {
-    check_switches_in_expressions(overlapping_worlds(120)).await;
-}
-
-#[tokio::test]
-#[should_panic]
-async fn known_issue_under_any_skew_no_switch_is_a_reset_in_any_expression() {
-    check_switches_in_expressions(worlds(120)).await;
-}
-
-async fn check_switches_in_expressions(worlds: impl Iterator<Item = (u64, World)>) {
     let given = (0, skewed(Vec::from([5 * MINUTE..10 * MINUTE; 1]), Vec::new()));
-    for (_, world) in [given].into_iter().chain(worlds) {
+    for (_, world) in [given].into_iter().chain(worlds(120)) {
         let world = World { restarts: Vec::new(), ..world };
         let local = store(&world.data(), Layout::Head).await;
         let step = world.interval_ms;

@@ -1,6 +1,6 @@
 //! Histories with wrong clocks that send the very samples of others with right ones.
 //!
-//! No reader can tell them apart, so each gets the answer that is true with right clocks.
+//! No reader can tell them apart. All but the last get the answer that is true with right clocks.
 
 use super::*;
 
@@ -23,6 +23,13 @@ fn sent(replicas: [Replica; 2], read: impl Fn(usize, i64) -> Option<f64>) -> Dat
         (Labels::from_pairs(labels), samples)
     };
     replicas.into_iter().enumerate().map(series).collect()
+}
+
+/// The model's jitter depends on the skew.
+fn drop_jitter(data: &mut Data) {
+    for (date, _) in data.iter_mut().flat_map(|series| &mut series.1) {
+        *date -= *date % 1000;
+    }
 }
 
 fn count(time: i64) -> Option<f64> {
@@ -108,13 +115,62 @@ async fn a_marker_that_no_replica_has_answered_yet_ends_the_series() {
     assert_eq!(ask(&local, "hits_total", Timing::instant(now_ms)).await, []);
 }
 
-/// The one history with right clocks that passes for a skew. Its target restarts once in every scrape interval,
-/// so that each replica meets it a little older each time, and no scrape fails.
+/// The second replica's clock is 20 s behind. Or else its scrapes take 14 s, and the first's own add to the count.
+#[tokio::test]
+async fn nor_does_one_of_under_two_intervals_where_the_replicas_hardly_overlap() {
+    let pair = |skew_ms: i64| {
+        [replica(0, 0, 0..10 * MINUTE), replica(2000 - skew_ms, skew_ms, 9 * MINUTE..END_MS)]
+    };
+    let uneven = |time: i64| time - time % 15_000 + if time % 15_000 < 1000 { 0 } else { 7000 };
+    let mut skewed = sent(pair(-20_000), |_, time| count(time - time % 1000));
+    let mut right = sent(pair(0), |replica, time| count(uneven(time + 14_000 * replica as i64)));
+    drop_jitter(&mut skewed);
+    drop_jitter(&mut right);
+    let local = store_both(skewed, right).await;
+    let window = 6 * MINUTE..11 * MINUTE;
+    let text = "increase(hits_total$)";
+    let expected = number(&server_of_listing(&local, &window).await, text, &window).await;
+    assert_eq!(number(&local, text, &window).await, expected);
+}
+
+/// The target begins to count, and the second replica's clock is 30 s ahead. Or else it counts a few events, and
+/// restarts before that replica's next scrape. So young a count is no more than a restart can give.
+#[tokio::test]
+async fn a_step_back_of_a_young_counter_is_a_restart() {
+    let pair =
+        |skew_ms| [replica(0, 0, 0..10 * MINUTE), replica(7000, skew_ms, 2 * MINUTE..END_MS)];
+    let since = |second: i64, time: i64| Some((time / 1000 - second).max(0) as f64);
+    let mut skewed = sent(pair(30_000), |_, time| since(580, time));
+    let mut right = sent(pair(0), |_, time| since(if time < 590_000 { 580 } else { 610 }, time));
+    drop_jitter(&mut skewed);
+    drop_jitter(&mut right);
+    let local = store_both(skewed, right).await;
+    assert_eq!(number(&local, "resets(hits_total[20m:5s])", &(0..END_MS)).await, 1.0);
+}
+
+/// A target restarts every 14.9 s, so that each replica meets it a little older each time, and no scrape fails.
+/// Or else it counts steadily, and the second replica's clock is behind.
+fn in_step_with_the_scrapes() -> [Data; 2] {
+    let pair = |skew_ms| [replica(0, 0, 0..10 * MINUTE), replica(700, skew_ms, 2 * MINUTE..END_MS)];
+    let skewed = sent(pair(-SKEW_MS), |_, time| Some((time / 15_000 % 149) as f64));
+    let right = sent(pair(0), |_, time| Some((time / 100 % 149) as f64));
+    [skewed, right]
+}
+
+/// This is where the history with wrong clocks wins. Every steady skew has such a twin.
+#[tokio::test]
+async fn a_target_that_restarts_in_step_with_its_scrapes_has_the_rate_that_each_replica_sees() {
+    let [skewed, right] = in_step_with_the_scrapes();
+    let local = store_both(skewed, right).await;
+    let rate = number(&local, "rate(hits_total$)", &(0..15 * MINUTE)).await;
+    assert!((rate * 15.0 - 1.0).abs() < 0.01, "{rate}");
+}
+
 #[tokio::test]
 #[should_panic(expected = "it is taken for a skew")]
 async fn known_issue_a_target_that_restarts_in_step_with_its_scrapes_is_read_by_its_dates() {
-    let pair = [replica(0, 0, 0..10 * MINUTE), replica(500, 0, 2 * MINUTE..END_MS)];
-    let local = store(&sent(pair, |_, time| Some((time % 14_900) as f64)), Layout::Head).await;
+    let [_, right] = in_step_with_the_scrapes();
+    let local = store(&right, Layout::Head).await;
     let window = 0..15 * MINUTE;
     let text = "increase(hits_total$)";
     let expected = number(&server_of_listing(&local, &window).await, text, &window).await;
