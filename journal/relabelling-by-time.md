@@ -48,7 +48,7 @@ Still stored under former rules: a late sample between the tenant's oldest and n
 
 - A change of labels takes two versions of the policy, and the affected requests get 503 between them. On three nodes with a store at 20 to 200 ms, in a development build, four changes took 7.2 to 8.2 s each.
   The longest wait was 4.4 to 4.6 s for affected senders, and 0.4 to 0.8 s for others. All 614 samples, each sent twice, counted once.
-- A series that gets other labels shows under both for five minutes, as it did before. Stale markers for the former labels were weighed and not built: under a rule against a flood they would go on making its series.
+- A series that gets other labels shows under both for five minutes, as it did before. Stale markers for the former labels were weighed and not built: under a rule against a flood they would go on making its series. [They came later](what-a-sample-is-stored-as.md), as markers that make none.
 - One sender with a fast clock delays the start for all tenants, by its lead.
 - Former rules stay in the policy for the retention, once for each named tenant. Their patterns are now compiled at first use.
 - An exemplar goes by its own time, so [the search covers lines too](bugs/resent-exemplar-shows-under-both-labels.md). In a cluster with no samples, an exemplar that may be a resend is refused.

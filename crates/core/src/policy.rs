@@ -59,6 +59,8 @@ pub struct Policy {
     /// The version that last loaded one which changed something.
     #[serde(default)]
     pub limits_changed_by: u64,
+    /// Whether a gateway has stored the translation that it had before an upgrade to cluster version 6.
+    pub has_learnt_translation: bool,
     /// The file of limits, as it was given.
     pub text: String,
     /// For the tenants that are not named.

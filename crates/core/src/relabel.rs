@@ -2,6 +2,7 @@
 
 mod given;
 mod history;
+mod translation;
 
 use std::sync::OnceLock;
 
@@ -10,6 +11,7 @@ use serde::{Deserialize, Serialize};
 pub use self::{
     given::GivenRule,
     history::{Ends, Provisional, Relabelling},
+    translation::Translation,
 };
 use crate::{
     Error, Labels, METRIC_NAME, Result,

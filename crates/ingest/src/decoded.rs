@@ -4,9 +4,10 @@ use std::sync::Arc;
 
 use treering_core::{
     Batch, Error, KeyScheme, Labels, LabelsRef, Reason, Refusals, Result, Selectors, Tenant,
-    Timestamp, relabel::Relabelling,
+    Timestamp,
+    relabel::{Relabelling, Translation},
 };
-use treering_metrics::hides_team;
+use treering_metrics::{SampleBatch, hides_team};
 
 use crate::{
     counts::Origins,
@@ -50,6 +51,8 @@ pub(crate) struct Context<'a> {
     /// See [`treering_core::Overrides::last_removal`].
     pub last_removal: u64,
     pub relabel: &'a Relabelling,
+    /// Whether that has rules for this request, at any time. Its translations apply even if not.
+    pub has_rules: bool,
     /// See [`treering_core::WritePolicy::map_time`].
     pub map_time: Timestamp,
     /// Whether `treering import` sent the request.
@@ -58,16 +61,12 @@ pub(crate) struct Context<'a> {
     pub allowed: Option<&'a Selectors>,
     /// Whether the import's source has applied `relabel` already.
     pub is_relabelled: bool,
-    pub otlp_suffixes: bool,
-    pub otlp_promoted: &'a [String],
     /// Whether the tenant has declared that no two of its senders share a resource.
     pub has_single_senders: bool,
     /// What came of the claims of an earlier decoding.
     pub moves: &'a Moves,
     /// See [`crate::spellings::Judge::compare`].
     pub compare: &'a dyn Fn(&Spelled, &mut Difference),
-    /// The names in `--replica-labels` that a series must list.
-    pub replica_labels: &'a [&'a str],
     /// The most that a request may grow to, where its records repeat shared labels.
     pub max_expanded_bytes: usize,
     pub memory: Memory<'a>,
@@ -75,6 +74,8 @@ pub(crate) struct Context<'a> {
 
 pub(crate) struct Decoded {
     pub records: Arc<dyn Batch>,
+    /// The same, if they are samples.
+    pub samples: Option<Arc<SampleBatch>>,
     pub exemplars: Option<Arc<dyn Batch>>,
     /// With the hashes to remember once it is stored.
     pub metadata: Option<(Arc<dyn Batch>, Vec<u64>)>,
@@ -87,10 +88,19 @@ pub(crate) struct Decoded {
 
 impl Decoded {
     pub fn new(records: impl Batch, refusals: Refusals, expanded_bytes: usize) -> Self {
-        let records = Arc::new(records);
+        Self::shared(Arc::new(records), refusals, expanded_bytes)
+    }
+
+    pub fn of_samples(samples: SampleBatch, refusals: Refusals, expanded_bytes: usize) -> Self {
+        let samples = Arc::new(samples);
+        Self { samples: Some(samples.clone()), ..Self::shared(samples, refusals, expanded_bytes) }
+    }
+
+    fn shared(records: Arc<dyn Batch>, refusals: Refusals, expanded_bytes: usize) -> Self {
         let origins = Origins::default();
         Self {
             records,
+            samples: None,
             exemplars: Default::default(),
             metadata: Default::default(),
             refusals,
@@ -101,18 +111,32 @@ impl Decoded {
     }
 }
 
-impl Context<'_> {
+impl<'a> Context<'a> {
     /// The labels that the tenant's rules give a series' sample of this time, unless they drop it.
     pub fn relabelled(&self, sent: Labels, time: Timestamp) -> Result<Option<Labels>> {
-        if self.is_relabelled {
+        if self.is_relabelled || !self.has_rules {
             return Ok(Some(sent));
         }
         if self.relabel.is_undecided(&sent, time, self.map_time) {
-            return Err(Error::Unavailable(
-                "the tenant's new relabelling is about to start".into(),
-            ));
+            return Err(about_to_start());
         }
         Ok(self.relabel.apply(sent, time))
+    }
+
+    /// The translation of this time. It fails while that may yet give way to one which, for the
+    /// caller's sample, is not `alike`.
+    pub fn translation_at(
+        &self,
+        time: Timestamp,
+        alike: impl Fn(&Translation, &Translation) -> bool,
+    ) -> Result<&'a Translation> {
+        let translation = self.relabel.translation_at(time);
+        if self.relabel.may_be_taken_over(time, self.map_time)
+            && !alike(translation, self.relabel.translation())
+        {
+            return Err(about_to_start());
+        }
+        Ok(translation)
     }
 
     /// Refuses a series or stream that its sender may not write, given its labels as they are stored.
@@ -134,6 +158,10 @@ impl Context<'_> {
             self.max_expanded_bytes
         )))
     }
+}
+
+fn about_to_start() -> Error {
+    Error::Unavailable("the tenant's new relabelling is about to start".into())
 }
 
 /// The start of a user's text, for a message.

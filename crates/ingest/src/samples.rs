@@ -42,14 +42,18 @@ pub(crate) fn length_bit(length: usize) -> u64 {
 
 /// The times whose samples of one series get the same labels and source as this time's.
 fn period_of(context: &Context<'_>, time: Timestamp) -> TimeRange {
-    if context.relabel.is_empty() {
-        return TimeRange::ALL;
-    }
     let side = match time < context.version_5_from {
         true => TimeRange::new(Timestamp::MIN, context.version_5_from),
         false => TimeRange::new(context.version_5_from, Timestamp::MAX),
     };
     context.relabel.period_of(time).intersect(side)
+}
+
+/// Whether two lists of replica labels name the same ones of a series.
+fn lists_alike(labels: &LabelsRef<'_>, first: &[String], second: &[String]) -> bool {
+    let mut differing =
+        first.iter().chain(second).filter(|it| first.contains(it) != second.contains(it));
+    differing.all(|name| labels.get(name).is_none())
 }
 
 pub(crate) struct Samples<'a> {
@@ -76,14 +80,18 @@ pub(crate) struct Samples<'a> {
     /// The times that are relabelled as the current series is.
     period: TimeRange,
     /// Whether the caller has chosen that period.
-    is_dated: bool,
+    is_period_chosen: bool,
     /// Whether the next series is of a kind whose samples stay right if relabelling merges it with
     /// others, and so is never refused as a collision.
     pub may_merge: bool,
     /// The current series' labels with the list of its replica labels, if it has any.
     listed: String,
-    /// The [`length_bit`] of each replica label.
+    /// The names that it must list.
+    replica_labels: &'a [String],
+    /// The [`length_bit`] of each replica label of any time.
     replica_lengths: u64,
+    /// The same of those that are replica labels only at some times.
+    dated_lengths: u64,
     /// The variant of the next series.
     pub variant: Variant,
 }
@@ -91,6 +99,15 @@ pub(crate) struct Samples<'a> {
 impl<'a> Samples<'a> {
     pub fn new(context: &'a Context<'a>) -> Self {
         let period = context.now.millis() / internal::METADATA_PERIOD.as_millis() as i64;
+        let lists = context.relabel.translations().map(|it| &it.replica_labels);
+        let mut replica_lengths = 0;
+        let mut dated_lengths = 0;
+        for name in lists.clone().flatten() {
+            replica_lengths |= length_bit(name.len());
+            if !lists.clone().all(|list| list.contains(name)) {
+                dated_lengths |= length_bit(name.len());
+            }
+        }
         Self {
             context,
             metadata_seed: context.seen_metadata.hasher.hash_one((
@@ -111,14 +128,13 @@ impl<'a> Samples<'a> {
             relabelled: None,
             sent: None,
             period: period_of(context, context.now),
-            is_dated: false,
+            is_period_chosen: false,
             may_merge: false,
             listed: String::new(),
             variant: Variant::NONE,
-            replica_lengths: context
-                .replica_labels
-                .iter()
-                .fold(0, |all, name| all | length_bit(name.len())),
+            replica_labels: &context.relabel.translation().replica_labels,
+            replica_lengths,
+            dated_lengths,
         }
     }
 
@@ -136,8 +152,9 @@ impl<'a> Samples<'a> {
     /// Zero in place of some labels' `lengths`, if no search would find anything. Many series may share them.
     pub fn lengths_that_matter(&self, labels: &LabelsRef<'_>, lengths: u64) -> u64 {
         let is_sought = |name| {
-            matches!(name, RECORDED_BY | REPLICA_LIST_LABEL)
-                || self.context.replica_labels.contains(&name)
+            let mut of_replicas =
+                self.context.relabel.translations().flat_map(|it| &it.replica_labels);
+            matches!(name, RECORDED_BY | REPLICA_LIST_LABEL) || of_replicas.any(|it| it == name)
         };
         let may_be_sought = lengths & self.unusual_lengths() != 0;
         if may_be_sought && labels.clone().any(|(name, _)| is_sought(name)) { lengths } else { 0 }
@@ -157,41 +174,54 @@ impl<'a> Samples<'a> {
         count: usize,
         lengths: u64,
     ) -> Result<()> {
-        if self.context.relabel.is_empty() {
-            self.start(labels, count, lengths)
-        } else {
-            self.start_relabelled(Labels::from_packed(labels.packed()))
+        if self.context.has_rules || lengths & self.dated_lengths != 0 && self.is_dated(labels) {
+            return self.start_dated(Labels::from_packed(labels.packed()));
         }
+        self.sent = None;
+        self.start(labels, count, lengths)
+    }
+
+    /// Whether a series has a label that is a replica's only at some times.
+    fn is_dated(&self, labels: &LabelsRef<'_>) -> bool {
+        let mut all = self.context.relabel.translations();
+        all.any(|other| !lists_alike(labels, self.replica_labels, &other.replica_labels))
     }
 
     /// Has the next series relabelled by the rules of this time, whatever their samples' times are.
     /// With none, each sample goes by its own.
     #[inline]
     pub fn date_series(&mut self, millis: Option<i64>) {
-        self.is_dated = millis.is_some();
-        if let Some(millis) = millis {
-            self.period = period_of(self.context, Timestamp::from_millis(millis));
+        self.is_period_chosen = millis.is_some();
+        if let Some(time) =
+            millis.map(Timestamp::from_millis).filter(|&it| !self.period.contains(it))
+        {
+            self.period = period_of(self.context, time);
         }
     }
 
     #[cold]
-    fn start_relabelled(&mut self, sent: Labels) -> Result<()> {
+    fn start_dated(&mut self, sent: Labels) -> Result<()> {
         if let Some(stored) = self.context.relabelled(sent.clone(), self.period.start)? {
+            let translation = self.context.translation_at(self.period.start, |then, now| {
+                lists_alike(&stored.iter(), &then.replica_labels, &now.replica_labels)
+            });
+            self.replica_labels = &translation?.replica_labels;
             self.variant.source = self.source_of(&sent, &stored);
             self.start(&stored.iter(), stored.iter().count(), u64::MAX)?;
-            self.relabelled = Some(stored);
+            self.relabelled = self.context.has_rules.then_some(stored);
         } else {
             self.refused = Some((Reason::Dropped, "it matches metric_relabel_configs".into()));
             self.expand(sent.packed().len())?;
         }
-        self.sent = (!self.is_dated).then_some(sent);
+        self.sent = (!self.is_period_chosen).then_some(sent);
         Ok(())
     }
 
     fn source_of(&self, sent: &Labels, stored: &Labels) -> Source {
-        let Context { relabel, version_5_from, is_import, .. } = self.context;
+        let Context { relabel, has_rules, version_5_from, is_import, .. } = self.context;
+        let may_differ = *has_rules && relabel.changes_labels();
         // Earlier versions stored no source, so one would turn their resends into collisions.
-        if self.may_merge || self.period.start < *version_5_from || !relabel.changes_labels() {
+        if self.may_merge || self.period.start < *version_5_from || !may_differ {
             return Source::AS_SENT;
         }
         let source = Source::of(sent, stored);
@@ -205,7 +235,7 @@ impl<'a> Samples<'a> {
             None => Ok(()),
             Some(sent) => {
                 self.period = period_of(self.context, Timestamp::from_millis(millis));
-                self.start_relabelled(sent)
+                self.start_dated(sent)
             }
         }
     }
@@ -262,7 +292,7 @@ impl<'a> Samples<'a> {
             }
             Ok(()) => {
                 self.refused = None;
-                let names = self.context.replica_labels;
+                let names = self.replica_labels;
                 if lengths & self.replica_lengths != 0
                     && list_replica_labels(labels, names, &mut self.listed)
                 {
@@ -457,7 +487,7 @@ impl<'a> Samples<'a> {
             exemplars: self.exemplars.map(shared),
             metadata: self.metadata.map(|lines| (shared(lines), self.new_metadata)),
             origins: self.origins,
-            ..Decoded::new(self.batch, self.refusals, self.expanded_bytes)
+            ..Decoded::of_samples(self.batch, self.refusals, self.expanded_bytes)
         }
     }
 }

@@ -17,7 +17,7 @@ use tokio::{
 };
 use treering_core::{
     Batch, Error, Headroom, LINE, LabelsRef, Overrides, Reason, Refusals, Result, Signal, Sink,
-    Timestamp, WritePolicy,
+    TimeRange, Timestamp, WritePolicy,
     budget::Turns,
     internal,
     relabel::Relabelling,
@@ -67,12 +67,6 @@ pub struct Config {
     pub overrides: Overrides,
     pub ledger: Ledger,
     pub setbacks: Setbacks,
-    /// Whether OTLP metric names gain their unit and `_total`.
-    pub otlp_suffixes: bool,
-    /// The OTLP resource attributes that become labels of every series.
-    pub otlp_promoted: Vec<String>,
-    /// The labels that tell the members of an HA pair apart.
-    pub replica_labels: Vec<String>,
     /// How many requests are decoded at once. The runtime needs two threads more, for parts and for sockets.
     pub cores: usize,
     /// The bucket, for the spellings that format 2 stored.
@@ -94,9 +88,6 @@ impl Config {
             overrides: Overrides::default(),
             ledger: Ledger::default(),
             setbacks: Setbacks::default(),
-            otlp_suffixes: true,
-            otlp_promoted: Vec::new(),
-            replica_labels: vec!["prometheus_replica".into()],
             cores: 1,
             store: Arc::new(InMemory::new()),
             databases: None,
@@ -140,6 +131,7 @@ pub(crate) struct Stored {
 /// What the decodings of one request share. Its deltas' claims hold only under the same limits.
 struct Decodings<'a> {
     by: &'a WritePolicy,
+    relabel: &'a Relabelling,
     has_single_senders: bool,
     moves: otlp::Moves,
 }
@@ -211,9 +203,19 @@ impl Ingest {
         if policy.version > known.version {
             self.config.overrides.set_policy(policy.clone());
         }
-        let decoded = self.decode_settled(format, encodings, body, &by, &mut permit, turn).await?;
-        let Decoded { records, exemplars, metadata, mut refusals, origins, expanded_bytes, deltas } =
-            decoded;
+        let decoded = self.decode_settled(format, encodings, &body, &by, &mut permit, turn).await?;
+        let (endings, ending_bytes) =
+            self.endings(format, (encodings, body), (&by, &decoded), &mut permit)?;
+        let Decoded {
+            records,
+            exemplars,
+            metadata,
+            mut refusals,
+            origins,
+            expanded_bytes,
+            deltas,
+            ..
+        } = decoded;
         let unnamed = deltas.into_unnamed();
         let rows = records.places().len();
         // Lines and spans are copied into parts, and a series' labels seldom are.
@@ -221,12 +223,12 @@ impl Ingest {
         let signal = permit.signal();
         let copies = if signal == Signal::Metrics { 1 } else { 2 };
         let sent = rows + refusals.count() as usize;
-        permit.decoded(expanded_bytes * copies + rows * ROW_BYTES);
+        permit.decoded(expanded_bytes * copies + rows * ROW_BYTES + ending_bytes);
         let side_batches = exemplars.iter().chain(metadata.iter().map(|(batch, _)| batch));
         let all_rows = rows + side_batches.map(|batch| batch.places().len()).sum::<usize>();
         let bytes_with = |records: usize| expanded_bytes + records * number_bytes(signal);
         permit.spend((sent, bytes_with(all_rows + refusals.count() as usize)), Instant::now())?;
-        let parts = PartsMemory::new(permit, expanded_bytes + rows * ROW_BYTES);
+        let parts = PartsMemory::new(permit, expanded_bytes + rows * ROW_BYTES + ending_bytes);
 
         let by_limits = [Reason::Dropped, Reason::NoSender, Reason::Unidentified];
         if by_limits.into_iter().any(|reason| refusals.has(reason)) {
@@ -240,6 +242,10 @@ impl Ingest {
         let (mut of_records, of_exemplars, of_metadata) =
             tokio::try_join!(write(Some(records.clone())), write(exemplars), write(metadata))
                 .map_err(|error| parts.refusal(error))?;
+        // They come after the samples, among which may be the first of the series that they end.
+        for markers in endings {
+            Box::pin(write(Some(markers))).await.map_err(|error| parts.refusal(error))?;
+        }
         if of_metadata.is_empty() {
             described
                 .into_iter()
@@ -267,21 +273,15 @@ impl Ingest {
         &self,
         format: (Format, Option<u64>),
         encodings: &[Encoding],
-        body: Bytes,
+        body: &Bytes,
         by: &WritePolicy,
         permit: &mut Permit,
         turn: &Mutex<Option<Turn>>,
     ) -> Result<Decoded> {
         let mut judge = Judge::new(&self.spellings, permit.tenant());
-        let mut shared = Decodings {
-            by,
-            has_single_senders: self.config.overrides.of(permit.tenant().seed()).single_senders,
-            moves: otlp::Moves::default(),
-        };
+        let mut shared = self.decodings(by, &by.policy.terms(permit.tenant()).relabel, permit);
         loop {
-            let plain = encodings.iter().try_fold(body.clone(), |body, encoding| {
-                encoding.decompress(body, self.config.max_request_bytes, permit)
-            })?;
+            let plain = self.decompress(encodings, body.clone(), permit)?;
             let is_large = plain.len() > LARGE_PLAIN_BYTES;
             if is_large && let Some(turn) = &mut *turn.lock() {
                 turn.limit();
@@ -318,6 +318,63 @@ impl Ingest {
             }
             permit.decoded(body.len());
         }
+    }
+
+    fn decodings<'a>(
+        &self,
+        by: &'a WritePolicy,
+        relabel: &'a Relabelling,
+        permit: &Permit,
+    ) -> Decodings<'a> {
+        let has_single_senders = self.config.overrides.of(permit.tenant().seed()).single_senders;
+        Decodings { by, relabel, has_single_senders, moves: otlp::Moves::default() }
+    }
+
+    fn decompress(
+        &self,
+        encodings: &[Encoding],
+        body: Bytes,
+        permit: &mut Permit,
+    ) -> Result<Bytes> {
+        encodings.iter().try_fold(body, |body, encoding| {
+            encoding.decompress(body, self.config.max_request_bytes, permit)
+        })
+    }
+
+    /// Stale markers for the series that a request's samples had before a recent change of labels, so that no
+    /// sum has both. The body is decoded once more for each such change. Also returns about how many bytes they take.
+    fn endings(
+        &self,
+        format: (Format, Option<u64>),
+        (encodings, body): (&[Encoding], Bytes),
+        (by, decoded): (&WritePolicy, &Decoded),
+        permit: &mut Permit,
+    ) -> Result<(Vec<Arc<dyn Batch>>, usize)> {
+        let relabel = &by.policy.terms(permit.tenant()).relabel;
+        let mut all = Vec::<Arc<dyn Batch>>::new();
+        let mut bytes = 0;
+        // An import's run sends only what the source has stored, with its markers.
+        let may_have_any = relabel.start() > Timestamp::MIN && permit.import.is_none();
+        let Some(samples) = decoded.samples.as_ref().filter(|_| may_have_any) else {
+            return Ok((all, bytes));
+        };
+        let times = TimeRange::around(samples.places().iter().map(|&(_, time)| time));
+        for (shown, former) in relabel.lately_replaced(times) {
+            let plain = self.decompress(encodings, body.clone(), permit)?;
+            let mut judge = Judge::new(&self.spellings, permit.tenant());
+            let shared = self.decodings(by, &former, permit);
+            let is_large = plain.len() > LARGE_PLAIN_BYTES;
+            match apart_if(is_large, || self.decode(format, plain, (&mut judge, &shared), permit)) {
+                Ok(Decoded { samples: Some(former), expanded_bytes, .. }) => {
+                    all.push(Arc::new(samples.ending_former(&former, shown)));
+                    bytes += expanded_bytes + former.len() * ROW_BYTES;
+                }
+                // No good sample is refused for the sake of a marker.
+                Err(error) if !is_final(&error) => return Err(error),
+                _ => {}
+            }
+        }
+        Ok((all, bytes))
     }
 
     async fn unclaimed(&self, decoded: &Decoded) -> Result<otlp::Unclaimed> {
@@ -406,7 +463,10 @@ impl Ingest {
         &self,
         (format, request_key): (Format, Option<u64>),
         body: Bytes,
-        (judge, Decodings { by, has_single_senders, moves }): (&mut Judge<'_>, &Decodings<'_>),
+        (judge, Decodings { by, relabel, has_single_senders, moves }): (
+            &mut Judge<'_>,
+            &Decodings<'_>,
+        ),
         permit: &mut Permit,
     ) -> Result<Decoded> {
         if matches!(format, Format::LokiJson | Format::OtlpJson) {
@@ -427,16 +487,13 @@ impl Ingest {
         if (is_as_stored || is_relabelled) && !has_run {
             return Err(Error::Invalid("only the run of an import may send this message".into()));
         }
-        let no_rules = Relabelling::default();
         let claims = (format == Format::ImportedClaims).then(|| tenant.internal(internal::DELTAS));
         let permit = RefCell::new(permit);
         let judge = RefCell::new(judge);
-        let replica_labels = self.config.replica_labels.iter().map(String::as_str);
-        let replica_labels: Vec<_> =
-            replica_labels.filter(|&name| name != treering_metrics::REPLICA_LABEL).collect();
         let take_memory = |bytes| permit.borrow_mut().grow(bytes);
         let context = Context {
-            relabel: if is_as_stored { &no_rules } else { &policy.terms(&tenant).relabel },
+            relabel,
+            has_rules: !is_as_stored && !relabel.is_empty(),
             map_time: *map_time,
             is_import,
             allowed: allowed.as_deref(),
@@ -454,12 +511,9 @@ impl Ingest {
                 && !has_run,
             seen_metadata: &self.seen_metadata,
             last_removal: self.config.overrides.last_removal(&tenant),
-            otlp_suffixes: self.config.otlp_suffixes,
-            otlp_promoted: &self.config.otlp_promoted,
             has_single_senders: *has_single_senders,
             moves,
             compare: &|spelled, difference| _ = judge.borrow_mut().compare(spelled, difference),
-            replica_labels: &replica_labels,
             max_expanded_bytes: self.config.max_request_bytes.saturating_mul(MAX_EXPANSION),
         };
         match format {

@@ -3,12 +3,15 @@
 use std::{borrow::Cow, ops::Range};
 
 use bytes::Bytes;
-use treering_core::{Batch, Fence, Key, KeyScheme, LabelsRef, Signal, Tenant, Timestamp};
+use foldhash::HashSet;
+use treering_core::{
+    Batch, Fence, Key, KeyScheme, LabelsRef, Signal, Tenant, TimeRange, Timestamp,
+};
 
 use crate::{
-    Histogram,
+    Histogram, STALE_NAN,
     identity::{Hasher, ShortHash, Variant},
-    part::{LABELLED_SERIES_BYTES, PartWriter},
+    part::{LABELLED_SERIES_BYTES, PartWriter, as_endings},
     siblings::Overlap,
     table::prefetch::prefetch,
 };
@@ -17,6 +20,8 @@ pub struct SampleBatch {
     pub fence: Option<Fence>,
     /// The rows of each OTLP delta, rising.
     pub deltas: Vec<Range<u32>>,
+    /// See [`Self::ending_former`].
+    ends_since_ms: Option<i64>,
     tenant: Tenant,
     hasher: Hasher,
     key_scheme: KeyScheme,
@@ -75,6 +80,7 @@ impl SampleBatch {
             key_scheme,
             fence: None,
             deltas: Vec::new(),
+            ends_since_ms: None,
             tenant: tenant.clone(),
             hasher: Hasher::new(tenant.as_str()),
             labels: String::new(),
@@ -142,6 +148,30 @@ impl SampleBatch {
         let start = self.flat_histograms.len();
         value.flatten(&mut self.flat_histograms);
         self.histograms.push(start..self.flat_histograms.len());
+    }
+
+    /// Stale markers for the series that these samples had before a change of labels at the start of
+    /// `time`. The same samples with the `former` labels say which those are.
+    ///
+    /// An owner stores such a marker only in a series that it has, and that has had no sample since.
+    pub fn ending_former(&self, former: &Self, time: TimeRange) -> Self {
+        let stored = HashSet::from_iter(self.identities().map(|(_, identity)| identity));
+        let mut markers = Self::keyed(&self.tenant, self.key_scheme);
+        markers.ends_since_ms = Some(time.start.plus_nanos(999_999).millis());
+        for (row, identity @ (_, at)) in former.identities() {
+            if time.contains(at) && !stored.contains(&identity) && !former.is_delta(row) {
+                let variant = former.series[former.rows[row as usize].series as usize].variant;
+                markers.variant(LabelsRef::from_packed(&former.labels(row)), variant);
+                markers.float(at.millis(), STALE_NAN);
+            }
+        }
+        markers
+    }
+
+    /// Each row, with the hash of its stored labels and its time.
+    fn identities(&self) -> impl Iterator<Item = (u32, (u64, Timestamp))> {
+        let hashes = self.rows.iter().map(|row| self.series[row.series as usize].hash().shared());
+        (0..).zip(hashes.zip(self.places.iter().map(|&(_, time)| time)))
     }
 
     pub fn len(&self) -> usize {
@@ -247,6 +277,10 @@ impl Batch for SampleBatch {
                 None => part.float(time_ms, row.value),
             }
         }
-        part.finish(&self.tenant)
+        let part = part.finish(&self.tenant);
+        match self.ends_since_ms {
+            Some(since_ms) => as_endings(&part, since_ms),
+            None => part,
+        }
     }
 }

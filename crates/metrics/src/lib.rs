@@ -41,7 +41,7 @@ pub use replica::{
 };
 pub use samples::Millis;
 pub use source::Source;
-pub use table::SeriesLimit;
+pub use table::{ACTIVE_MS, SeriesLimit};
 pub use treering_segments::{STALE_NAN, STALE_NAN_BITS, is_stale};
 use treering_segments::{
     codec, histogram, id, identity, life, recorded, replica, samples, segment, siblings, source,

@@ -21,9 +21,13 @@
 //!
 //! A [`Rivalry`] goes before the counts: a count of no series and one row, a byte that is 1 for a
 //! question, a varint count of taken rows, and each as a varint.
+//!
+//! After it, a count of no series and two rows, and a signed time, say that the rows are
+//! [endings](crate::SampleBatch::ending_former).
 
 use std::{
     cell::{Cell, RefCell},
+    num::NonZeroU64,
     ops::Range,
 };
 
@@ -38,6 +42,7 @@ use crate::{
     life::Tick,
     row::{Code, Decoded, Sample, checked_time, put_histogram},
     samples::Millis,
+    source::{Source, siblings_hash},
     symbols::{CodedLabels, SymbolReader, SymbolWriter, Symbols},
 };
 
@@ -51,6 +56,7 @@ const MAX_RESERVED_ROWS: usize = 4 << 10;
 
 /// No rows can come without a series.
 const RIVALRY: [u8; 2] = [0, 1];
+const ENDINGS: [u8; 2] = [0, 2];
 
 const MAX_SPARE_BYTES: usize = 64 << 10;
 
@@ -233,13 +239,23 @@ pub fn join(parts: &mut dyn Iterator<Item = &Bytes>) -> Option<Bytes> {
 }
 
 pub fn with_rivalry(part: &[u8], rivalry: &Rivalry) -> Bytes {
-    let mut cursor = Cursor(part);
-    let tenant = cursor.bytes().expect("the part was just encoded");
     let mut head = RIVALRY.to_vec();
     head.push(rivalry.is_question.into());
     head.put_varint(rivalry.taken.len() as u64);
     rivalry.taken.iter().for_each(|&row| head.put_varint(row.into()));
-    assemble(tenant, &[&head, &cursor.0[..cursor.0.len() - PADDING.len()]])
+    with_head(part, &head)
+}
+
+pub fn as_endings(part: &[u8], since_ms: i64) -> Bytes {
+    let mut head = ENDINGS.to_vec();
+    head.put_signed(since_ms);
+    with_head(part, &head)
+}
+
+fn with_head(part: &[u8], head: &[u8]) -> Bytes {
+    let mut cursor = Cursor(part);
+    let tenant = cursor.bytes().expect("the part was just encoded");
+    assemble(tenant, &[head, &cursor.0[..cursor.0.len() - PADDING.len()]])
 }
 
 fn assemble(tenant: &[u8], pieces: &[&[u8]]) -> Bytes {
@@ -277,6 +293,8 @@ pub struct Labelled {
     pub group: u32,
     /// See [`ShortHash::shown_for`].
     pub shown: Option<ShortHash>,
+    /// The [`siblings_hash`] of a series that relabelling has changed.
+    pub siblings: Option<NonZeroU64>,
 }
 
 impl Labelled {
@@ -309,6 +327,8 @@ pub struct ParsedPart<'a> {
     pub seeds: Vec<(usize, Seed)>,
     pub time: Millis,
     pub rivalry: Rivalry,
+    /// The rows that are endings, with the time at which their series got other labels.
+    pub endings: Vec<(Range<u32>, i64)>,
     /// The rows and bytes of each of the parts that were joined.
     pieces: Vec<(Range<u32>, &'a [u8])>,
 }
@@ -333,6 +353,7 @@ impl<'a> ParsedPart<'a> {
             seeds: Vec::new(),
             time: Millis::EMPTY,
             rivalry: Rivalry { is_question: false, taken: Vec::new() },
+            endings: Vec::new(),
             pieces: Vec::new(),
         };
         let mut labeller = None;
@@ -361,6 +382,11 @@ impl<'a> ParsedPart<'a> {
         if bytes.starts_with(&RIVALRY) {
             self.take_rivalry(cursor)?;
         }
+        let mut ends_since_ms = None;
+        if cursor.0.starts_with(&ENDINGS) {
+            cursor.take(ENDINGS.len())?;
+            ends_since_ms = Some(cursor.signed()?);
+        }
         let series_count = cursor.count()?;
         let row_count = cursor.count()?;
         let labelled_count = cursor.count()?;
@@ -387,8 +413,11 @@ impl<'a> ParsedPart<'a> {
             ));
         }
         self.take_rows(cursor, first_series, row_count)?;
-        self.pieces
-            .push((first_row..self.rows.len() as u32, &bytes[..bytes.len() - cursor.0.len()]));
+        let rows = first_row..self.rows.len() as u32;
+        if let Some(since_ms) = ends_since_ms {
+            self.endings.push((rows.clone(), since_ms));
+        }
+        self.pieces.push((rows, &bytes[..bytes.len() - cursor.0.len()]));
         Ok(())
     }
 
@@ -450,6 +479,9 @@ impl<'a> ParsedPart<'a> {
                 family: family_of(found.key.0),
                 group,
                 shown: ShortHash::shown_for(self.tenant, &labeller.packed),
+                siblings: (variant.source != Source::AS_SENT)
+                    .then(|| siblings_hash(self.tenant, &LabelsRef::from_packed(&labeller.packed)))
+                    .flatten(),
             });
         }
         Ok(())
@@ -491,6 +523,14 @@ impl<'a> ParsedPart<'a> {
         (1..self.pieces.len())
             .contains(&pieces.len())
             .then(|| assemble(self.tenant.as_bytes(), &pieces))
+    }
+
+    /// If a row is an ending, the time at which its series got other labels.
+    #[inline]
+    pub fn ends_since_ms(&self, row: u32) -> Option<i64> {
+        let (rows, since_ms) =
+            self.endings.get(self.endings.partition_point(|(rows, _)| rows.end <= row))?;
+        rows.contains(&row).then_some(*since_ms)
     }
 
     #[inline]

@@ -39,7 +39,7 @@ pub fn hides_team(labels: &LabelsRef<'_>, team: &Selectors) -> bool {
 
 /// Writes `labels` to `out` with a list of those `names` that it has. Returns false, and leaves
 /// `out` in no known state, if it has none or has a list already.
-pub fn list_replica_labels(labels: &LabelsRef<'_>, names: &[&str], out: &mut String) -> bool {
+pub fn list_replica_labels(labels: &LabelsRef<'_>, names: &[String], out: &mut String) -> bool {
     let mut list = String::new();
     let mut rest = labels.clone();
     let mut place = 0;
@@ -49,7 +49,7 @@ pub fn list_replica_labels(labels: &LabelsRef<'_>, names: &[&str], out: &mut Str
         } else if name < REPLICA_LIST_LABEL {
             place = labels.packed().len() - rest.packed().len();
         }
-        if name != REPLICA_LABEL && names.contains(&name) {
+        if name != REPLICA_LABEL && names.iter().any(|listed| listed == name) {
             list.extend([if list.is_empty() { "" } else { "," }, name]);
         }
     }

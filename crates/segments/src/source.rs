@@ -1,8 +1,13 @@
 //! Tells apart the series that relabelling has given the same labels.
 
-use treering_core::Labels;
+use std::num::NonZeroU64;
 
-use crate::identity::label_hash;
+use treering_core::{Labels, LabelsRef, METRIC_NAME};
+
+use crate::{
+    identity::label_hash,
+    replica::{REPLICA_LIST_LABEL, ReplicaLabels},
+};
 
 /// 31 bits of a hash of how a series differed as it was sent. With the stored labels, that stands for the sent
 /// ones. Series that lose the same label share it, so a file of labels has few. It is part of the
@@ -37,4 +42,27 @@ impl Source {
     pub fn collides_with(self, other: Self) -> bool {
         self != other && (self.0 ^ other.0) & Self::IMPORTED == 0
     }
+}
+
+/// What the series of one histogram or summary share, and the replicas of one series. Others have none.
+pub fn siblings_hash(tenant: &str, labels: &LabelsRef<'_>) -> Option<NonZeroU64> {
+    let replica_labels = ReplicaLabels::of(labels.get(REPLICA_LIST_LABEL).unwrap_or_default());
+    let mut has_siblings = false;
+    let mut hash = label_hash("", tenant);
+    for (name, mut value) in labels.clone() {
+        if matches!(name, "le" | "quantile") || replica_labels.contains(name) {
+            has_siblings = true;
+            continue;
+        }
+        let mut families =
+            ["_bucket", "_count", "_sum"].iter().filter_map(|it| value.strip_suffix(it));
+        if name == METRIC_NAME
+            && let Some(family) = families.next()
+        {
+            has_siblings = true;
+            value = family;
+        }
+        hash = hash.wrapping_add(label_hash(name, value));
+    }
+    NonZeroU64::new(hash).filter(|_| has_siblings)
 }

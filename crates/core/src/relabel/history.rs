@@ -6,18 +6,21 @@
 //! wait, the start is then brought forward to just after the newest stored one. They also take
 //! over the times before the oldest stored one, so that a backfill gets them.
 //!
-//! Rules that drop series change no identity, and hold at once for all times.
+//! The cluster's [`Translation`] shapes labels too, and so is dated with them. Rules that drop series
+//! change no identity, and hold at once for all times.
 
 use serde::{Deserialize, Serialize};
 
-use super::Relabel;
-use crate::{Labels, TimeRange, Timestamp};
+use super::{Relabel, SOURCE_HOLD, Translation};
+use crate::{Labels, TimeRange, Timestamp, nanos};
 
 /// A tenant's rules of all times.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(from = "Stored")]
 pub struct Relabelling {
     current: Vec<Relabel>,
+    #[serde(skip_serializing_if = "Translation::is_default")]
+    translation: Translation,
     /// In order of time.
     former: Vec<Former>,
     provisional: Option<Provisional>,
@@ -41,6 +44,8 @@ enum Stored {
     ForAllTimes(Vec<Relabel>),
     ByTime {
         current: Vec<Relabel>,
+        #[serde(default)]
+        translation: Translation,
         former: Vec<Former>,
         provisional: Option<Provisional>,
         #[serde(default)]
@@ -52,8 +57,8 @@ impl From<Stored> for Relabelling {
     fn from(stored: Stored) -> Self {
         match stored {
             Stored::ForAllTimes(current) => Self::for_all_times(current),
-            Stored::ByTime { current, former, provisional, without_samples } => {
-                Self { current, former, provisional, without_samples }
+            Stored::ByTime { current, translation, former, provisional, without_samples } => {
+                Self { current, translation, former, provisional, without_samples }
             }
         }
     }
@@ -65,6 +70,8 @@ struct Former {
     /// The rules hold for the samples before this time that no earlier rules hold for.
     until: Timestamp,
     rules: Vec<Relabel>,
+    #[serde(default, skip_serializing_if = "Translation::is_default")]
+    translation: Translation,
 }
 
 /// Says that the current rules may yet start earlier.
@@ -89,13 +96,41 @@ impl Relabelling {
         Self { current, ..Self::default() }
     }
 
+    /// Whether there are no rules, at any time.
     pub fn is_empty(&self) -> bool {
-        self.current.is_empty() && self.former.is_empty()
+        self.current.is_empty() && !self.changes_labels()
     }
 
     /// Whether the rules of any time change labels.
     pub fn changes_labels(&self) -> bool {
-        !self.former.is_empty() || self.current.iter().any(Relabel::changes_labels)
+        self.former.iter().any(|former| !former.rules.is_empty())
+            || self.current.iter().any(Relabel::changes_labels)
+    }
+
+    pub fn translation(&self) -> &Translation {
+        &self.translation
+    }
+
+    /// The translations of all times.
+    pub fn translations(&self) -> impl Iterator<Item = &Translation> + Clone {
+        self.former.iter().map(|former| &former.translation).chain([&self.translation])
+    }
+
+    pub fn translation_at(&self, time: Timestamp) -> &Translation {
+        self.former.get(self.ended_by(time)).map_or(&self.translation, |former| &former.translation)
+    }
+
+    /// For each change after which a query of these times would still show a series under its
+    /// former labels: all times for which that is so, and rules that give any sample those labels.
+    pub fn lately_replaced(&self, times: TimeRange) -> impl Iterator<Item = (TimeRange, Self)> {
+        self.former.iter().filter_map(move |former| {
+            let shown = TimeRange::new(former.until, former.until.plus_nanos(nanos(SOURCE_HOLD)));
+            let for_good = || Self {
+                former: vec![Former { until: Timestamp::MAX, ..former.clone() }],
+                ..Self::for_all_times(self.current.clone())
+            };
+            shown.overlaps(times).then(|| (shown, for_good()))
+        })
     }
 
     /// Whether the rules of any time may change this label.
@@ -163,9 +198,14 @@ impl Relabelling {
     /// Whether a sample must wait, because its labels depend on a start that may yet move.
     /// `map_time` is that of a map which names these rules or earlier ones.
     pub fn is_undecided(&self, sent: &Labels, time: Timestamp, map_time: Timestamp) -> bool {
+        self.may_be_taken_over(time, map_time)
+            && self.apply(sent.clone(), time) != apply_all(&self.current, sent.clone())
+    }
+
+    /// Whether the current rules and translation may yet come to hold at this time.
+    pub fn may_be_taken_over(&self, time: Timestamp, map_time: Timestamp) -> bool {
         self.provisional.is_some_and(|provisional| map_time <= provisional.lapses)
             && time < self.start()
-            && self.apply(sent.clone(), time) != apply_all(&self.current, sent.clone())
     }
 
     /// Whether an exemplar that would now get the labels `stored` may already be stored under others.
@@ -182,13 +222,47 @@ impl Relabelling {
 
     /// Replaces the rules. No map may have admitted a record from `horizon` on before one names them.
     pub fn replace(&mut self, next: &[Relabel], horizon: Timestamp, provisional: Provisional) {
-        let rules = changing_labels(&std::mem::replace(&mut self.current, next.to_vec()));
-        if rules != changing_labels(next) {
-            if self.start() < horizon {
-                self.former.push(Former { until: horizon, rules });
-            }
-            self.provisional = Some(provisional);
+        if changing_labels(&self.current) != changing_labels(next) {
+            self.end_current(horizon, provisional);
         }
+        self.current = next.to_vec();
+    }
+
+    /// As [`Self::replace`].
+    pub fn replace_translation(
+        &mut self,
+        next: &Translation,
+        horizon: Timestamp,
+        provisional: Provisional,
+    ) {
+        if self.translation != *next {
+            self.end_current(horizon, provisional);
+            self.translation.clone_from(next);
+        }
+    }
+
+    fn end_current(&mut self, horizon: Timestamp, provisional: Provisional) {
+        if self.start() < horizon {
+            self.former.push(self.current_until(horizon));
+        }
+        self.provisional = Some(provisional);
+    }
+
+    fn current_until(&self, until: Timestamp) -> Former {
+        let translation = self.translation.clone();
+        Former { until, rules: changing_labels(&self.current), translation }
+    }
+
+    /// Has these rules, and the current translation, hold for all times.
+    pub fn replace_for_all_times(&mut self, next: &[Relabel]) {
+        let translation = std::mem::take(&mut self.translation);
+        *self = Self { translation, ..Self::for_all_times(next.to_vec()) };
+    }
+
+    /// Notes the translation that gateways have always had, which earlier releases did not store.
+    pub fn learn_translation(&mut self, translation: &Translation) {
+        let former = self.former.iter_mut().map(|former| &mut former.translation);
+        former.chain([&mut self.translation]).for_each(|known| known.clone_from(translation));
     }
 
     /// Has the current rules take over what times they can, for a tenant that had the rules of all
@@ -225,9 +299,8 @@ impl Relabelling {
         let first = self.ended_by(time.start);
         let Some(cut) = self.former.get(first) else { return };
         let has_head = self.period_of(time.start).start < time.start;
-        let head = has_head.then(|| Former { until: time.start, rules: cut.rules.clone() });
-        let rules = changing_labels(&self.current);
-        let taken = (time.end < self.start()).then_some(Former { until: time.end, rules });
+        let head = has_head.then(|| Former { until: time.start, ..cut.clone() });
+        let taken = (time.end < self.start()).then(|| self.current_until(time.end));
         let replaced = first..self.ended_by(time.end);
         self.former.splice(replaced, head.into_iter().chain(taken));
     }

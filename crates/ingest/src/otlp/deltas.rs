@@ -242,8 +242,7 @@ impl Deltas {
     ) -> Result<(), Refused> {
         let name = marker.instrument.name_hash;
         let millis = marker.millis;
-        let may_merge =
-            !context.relabel.is_empty() && millis > context.finer_identity_from.millis();
+        let may_merge = context.has_rules && millis > context.finer_identity_from.millis();
         self.sent = may_merge.then(|| Claim {
             point: self.point,
             rows: (0, 0),
@@ -311,7 +310,7 @@ impl Delta<'_> {
     /// Tells whether relabelling drops all of its series.
     fn is_dropped(&self, context: &Context<'_>) -> Result<bool> {
         let Instrument { name, shape, .. } = self.instrument;
-        if context.relabel.is_empty() || *shape == Shape::Summary {
+        if !context.has_rules || *shape == Shape::Summary {
             return Ok(false);
         }
         let named =

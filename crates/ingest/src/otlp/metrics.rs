@@ -56,7 +56,7 @@ pub(super) fn decode(context: &Context<'_>, body: &[u8]) -> Result<Decoded> {
 
 fn translate<'a>(
     context: &'a Context<'a>,
-    body: &[u8],
+    body: &'a [u8],
     collisions: Collisions,
 ) -> Result<Points<'a>> {
     let mut points = Points::new(context, collisions);
@@ -70,15 +70,14 @@ fn translate<'a>(
     Ok(points)
 }
 
-fn push_resource(
+fn push_resource<'a>(
     context: &Context<'_>,
-    points: &mut Points<'_>,
-    resource_metrics: Fields<'_>,
+    points: &mut Points<'a>,
+    resource_metrics: Fields<'a>,
 ) -> Result<()> {
     let resource = resource_metrics.bytes(1)?;
-    let promote = context.otlp_promoted;
     context.memory.scratch(reading_bytes(resource))?;
-    let of_resource = isolated(points.source.read_resource(resource, promote))?;
+    let of_resource = isolated(points.start_resource(resource))?;
     points.times.clear();
     points.collisions.start_export();
     for scope_metrics in resource_metrics.repeated(2) {
@@ -87,16 +86,15 @@ fn push_resource(
         points.samples.expand(points.source.shared_bytes())?;
         points.source_fault = of_resource.clone().or(of_scope);
         for metric in scope_metrics.repeated(2) {
-            let read = metric
-                .map_err(Into::into)
-                .and_then(|metric| push_metric(points, metric, context.otlp_suffixes));
+            let read =
+                metric.map_err(Into::into).and_then(|metric| push_metric(context, points, metric));
             points.refuse_malformed(read)?;
         }
     }
     points.push_target_info()
 }
 
-fn push_metric(points: &mut Points<'_>, metric: &[u8], suffixes: bool) -> Result<()> {
+fn push_metric(context: &Context<'_>, points: &mut Points<'_>, metric: &[u8]) -> Result<()> {
     let [mut name, mut help, mut unit] = [&metric[..0]; 3];
     let mut data = None;
     for field in Fields(metric) {
@@ -130,7 +128,13 @@ fn push_metric(points: &mut Points<'_>, metric: &[u8], suffixes: bool) -> Result
         return Err(Error::TooLarge(cause));
     }
     points.samples.expand(name.len())?;
-    let instrument = &*translation(name, unit, (shape, kind, [is_delta, is_sum, suffixes]));
+    let named = |suffixes| translation(name, unit, (shape, kind, [is_delta, is_sum, suffixes]));
+    let suffixes = context.relabel.translation().otlp_suffixes;
+    let instrument = &*named(suffixes);
+    let was_other = context.relabel.translations().any(|it| it.otlp_suffixes != suffixes);
+    let other = was_other.then(|| named(!suffixes));
+    let mut by_suffixes = [instrument; 2];
+    by_suffixes[usize::from(!suffixes)] = other.as_deref().unwrap_or(instrument);
     let description = xxh3_64_with_seed(help, points.samples.metadata_seed);
     if instrument.described.get() != description && !instrument.name.is_empty() {
         let Instrument { name: metric, unit, .. } = instrument;
@@ -142,7 +146,7 @@ fn push_metric(points: &mut Points<'_>, metric: &[u8], suffixes: bool) -> Result
     }
     points.deltas.start_metric();
     for point in data.repeated(1) {
-        let read = points.push(instrument, Fields(point?));
+        let read = points.push(by_suffixes, Fields(point?));
         points.refuse_malformed(read)?;
     }
     Ok(())

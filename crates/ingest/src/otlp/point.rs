@@ -8,8 +8,9 @@ use std::{
 
 use quick_cache::unsync::Cache;
 use treering_core::{
-    Labels, LabelsRef, METRIC_NAME, Reason, Result,
+    Labels, LabelsRef, METRIC_NAME, Reason, Result, TimeRange, Timestamp,
     proto::{Fields, Malformed, Value},
+    relabel::Translation,
 };
 use treering_metrics::{LOOKBACK_MS, STALE_NAN, Variant};
 use xxhash_rust::xxh3::xxh3_64;
@@ -130,6 +131,11 @@ pub(super) struct Points<'a> {
     pub deltas: Deltas,
     pub collisions: Collisions,
     context: &'a Context<'a>,
+    /// The current resource as it was sent.
+    resource: &'a [u8],
+    /// That of the last point, and the times for which it holds.
+    translation: &'a Translation,
+    translated_times: TimeRange,
     /// The first millisecond that has the current rules.
     switch_ms: i64,
     /// The milliseconds of the current resource's points.
@@ -164,6 +170,9 @@ impl<'a> Points<'a> {
             deltas: Deltas::default(),
             collisions,
             context,
+            resource: &[],
+            translation: context.relabel.translation(),
+            translated_times: TimeRange::EMPTY,
             switch_ms: context.identity_switch.plus_nanos(999_999).millis(),
             times: Vec::new(),
             shape: Shape::Number,
@@ -183,10 +192,27 @@ impl<'a> Points<'a> {
         }
     }
 
+    pub fn start_resource(&mut self, resource: &'a [u8]) -> Result<()> {
+        self.resource = resource;
+        self.source.read_resource(resource, &self.translation.otlp_promote)
+    }
+
+    #[cold]
+    fn follow_translation(&mut self, time: Timestamp) -> Result<()> {
+        let next = self.context.translation_at(time, Translation::has_otlp_settings_of)?;
+        self.translated_times = self.context.relabel.period_of(time);
+        if std::mem::replace(&mut self.translation, next).otlp_promote == next.otlp_promote {
+            return Ok(());
+        }
+        self.samples.expand(self.resource.len())?;
+        self.start_resource(self.resource)
+    }
+
+    /// Takes the point's instrument as it is named without suffixes and with them.
     /// An error for malformed bytes comes before any sample is added.
-    pub fn push(&mut self, instrument: &Instrument, point: Fields<'_>) -> Result<()> {
+    pub fn push(&mut self, by_suffixes: [&Instrument; 2], point: Fields<'_>) -> Result<()> {
         self.deltas.start_point();
-        self.shape = instrument.shape;
+        self.shape = by_suffixes[0].shape;
         self.samples.make_room_to_read(point.0.len())?;
         let first_row = self.samples.start_point();
         if let Some(refused) = &self.source_fault {
@@ -194,7 +220,12 @@ impl<'a> Points<'a> {
             self.samples.end_point(first_row);
             return Ok(());
         }
-        self.read(instrument, point.clone())?;
+        self.read(by_suffixes[0], point.clone())?;
+        let time = Timestamp::from_millis(self.millis);
+        if !self.translated_times.contains(time) {
+            self.follow_translation(time)?;
+        }
+        let instrument = by_suffixes[usize::from(self.translation.otlp_suffixes)];
         // A delta that moves to an earlier millisecond keeps the rules of its own.
         self.samples.date_series(Some(self.millis));
         self.samples.may_merge = instrument.is_delta;
@@ -357,7 +388,10 @@ impl<'a> Points<'a> {
         self.name_lengths = lengths | length_bit(METRIC_NAME.len()) | length_bit(reserved.len());
         if rules == Rules::Current {
             // Values are left out where the labels have them whole, so that few variants are stored.
-            let is_lossy = self.attributes.has_clash() || !self.common.is_ascii();
+            // A delta's claim has them, and relabelling may merge any number of deltas.
+            let is_claimed =
+                instrument.is_delta && self.millis > self.context.version_6_from.millis();
+            let is_lossy = !is_claimed && (self.attributes.has_clash() || !self.common.is_ascii());
             let sent = if is_lossy { self.stream } else { self.spelling };
             let is_finer = self.millis > self.context.finer_identity_from.millis();
             self.samples.variant = Variant::of(sent ^ self.source.variant_hash(is_finer));

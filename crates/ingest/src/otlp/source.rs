@@ -97,6 +97,7 @@ impl Source {
         self.typed_hash = 0;
         self.attributes.clear();
         self.promoted.clear();
+        self.identities.iter_mut().for_each(|identity| identity.shared_count = None);
         for attribute in Fields(resource).repeated(1) {
             let attribute = attribute?;
             let (key, value) = Fields(attribute).pair()?;

@@ -151,12 +151,13 @@ impl Gateway {
         let runtime = Builder::new_current_thread().enable_time().start_paused(true).build();
         let runtime = runtime.unwrap();
         let kept = Arc::new(Kept::default());
-        let config = Config {
-            max_request_bytes: MAX_REQUEST_BYTES,
-            memory_bytes,
-            otlp_promoted: vec!["a".into()],
-            ..Config::unlimited(NOW)
-        };
+        let config =
+            Config { max_request_bytes: MAX_REQUEST_BYTES, memory_bytes, ..Config::unlimited(NOW) };
+        let mut policy = treering_core::policy::Policy::default();
+        let mut promoting = policy.defaults.relabel.translation().clone();
+        promoting.otlp_promote.push("a".into());
+        policy.defaults.relabel.learn_translation(&promoting);
+        config.overrides.set_policy(Arc::new(policy));
         Self { router: Ingest::router(kept.clone(), config), runtime, kept, _alone }
     }
 

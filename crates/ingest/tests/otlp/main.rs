@@ -3,6 +3,7 @@
 mod agents;
 mod deltas;
 mod format2;
+mod identity;
 mod names;
 mod relabelled;
 mod restored;

@@ -25,7 +25,7 @@ async fn totals<const N: usize>(gateway: &Gateway, names: [&str; N]) -> [f64; N]
     let stored = gateway.stored().await;
     names.map(|name| {
         let named = stored.iter().filter(|series| series.0.get("__name__") == Some(name));
-        named.flat_map(|series| series.1.values()).sum()
+        named.flat_map(|series| series.1.values()).filter(|value| !is_stale(**value)).sum()
     })
 }
 
@@ -308,4 +308,19 @@ async fn merged_deltas_whose_ids_share_32_bits_all_count() {
         let low_bits = BTreeSet::from_iter(values.map(|&value| value as u64 as u32));
         assert_eq!(low_bits.len(), 1, "these pods no longer show the case");
     }
+}
+
+#[tokio::test]
+async fn a_series_follows_the_marker_of_one_that_ended_while_the_rules_were_undone() {
+    let gateway = Gateway::new(Timestamp::MIN, 0.0, 0).await;
+    let at = |second| START.plus_nanos(second * SECOND);
+    let send = async |metric| gateway.export(&[export("cart", vec![metric])]).await.unwrap().0;
+    gateway.relabel(drop_users());
+    send(gauge("basket", at(0).0, 1)).await;
+    gateway.relabel_from(at(1), json!([]));
+    let mut marker = gauge("basket", at(1).0, 1);
+    marker["gauge"]["dataPoints"][0]["flags"] = json!(1);
+    send(marker).await;
+    gateway.relabel_from(at(2), drop_users());
+    assert_eq!(send(gauge("basket", at(2).0, 2)).await, 0);
 }

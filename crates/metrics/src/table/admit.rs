@@ -175,7 +175,8 @@ impl State {
         let is_usual = findings.stored.is_empty()
             && findings.unsure.is_empty()
             && out.taken.is_empty()
-            && part.rivalry.taken.is_empty();
+            && part.rivalry.taken.is_empty()
+            && part.endings.is_empty();
         let mut repeats = survey.repeats.into_iter().peekable();
         let mut late = Vec::new();
         for (row, &Row { series, time_ms, ref sample }) in (0..).zip(&part.rows) {
@@ -200,6 +201,12 @@ impl State {
                 continue;
             }
             if repeats.next_if_eq(&row).is_some() {
+                continue;
+            }
+            if let Some(since_ms) = part.ends_since_ms(row)
+                && !out.slots[series as usize].is_some_and(|it| self.lingers(it, since_ms, time_ms))
+            {
+                out.met_unflushed = true;
                 continue;
             }
             if !findings.stored.is_empty()
@@ -359,6 +366,8 @@ impl State {
             self.settle(&[late], (&part.rows, findings), all, out);
         } else if let Err(room) = self.advance(part.tenant, slot, time_ms, &sent.sample, out) {
             refuse_series(part, row, Some(room), &mut out.refusals);
+        } else if let Some(siblings) = sender.siblings {
+            self.note_sibling(siblings, slot, time_ms);
         }
     }
 
@@ -540,6 +549,9 @@ impl State {
         self.series.hot_mut(slot).set(Hot::TOUCHED | flags, true);
         if let Some(shown) = new.shown {
             self.series.note_recorded(slot, shown);
+        }
+        if let Some(siblings) = new.siblings {
+            self.note_sibling(siblings, slot, first_ms);
         }
         Some(slot)
     }

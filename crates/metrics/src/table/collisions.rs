@@ -7,13 +7,15 @@
 //! The holder's last sample may lie in [files that an opening did not read](super::unmet), or in an
 //! earlier epoch, whose verdicts come with the part as its [`treering_engine::Rivalry`].
 
-use std::cell::OnceCell;
+use std::{cell::OnceCell, num::NonZeroU64};
 
 use foldhash::HashSet;
 use treering_core::{Reason, Refusals, relabel::SOURCE_HOLD};
 
 use super::State;
-use crate::{LOOKBACK_MS, identity::ShortHash, part::ParsedPart, source::Source};
+use crate::{
+    LOOKBACK_MS, identity::ShortHash, part::ParsedPart, source::Source, stored::LastSample,
+};
 
 const _: () = assert!(SOURCE_HOLD.as_millis() as i64 == LOOKBACK_MS);
 
@@ -24,6 +26,8 @@ pub struct Sender {
     pub source: Source,
     /// Unless it is new to the table.
     pub slot: Option<u32>,
+    /// See [`super::eldest`]. It is known only if the series came with its labels.
+    pub siblings: Option<NonZeroU64>,
 }
 
 /// A part's stale markers, by series and time. They are collected only if one of its rows would collide.
@@ -36,11 +40,16 @@ impl State {
         let series = series as usize;
         let slot = slots[series];
         match (slot, part.labels_of(series)) {
-            (_, Some(sent)) => Sender { hash: sent.hash, source: sent.variant.source, slot },
+            (_, Some(sent)) => Sender {
+                hash: sent.hash,
+                source: sent.variant.source,
+                slot,
+                siblings: sent.siblings,
+            },
             (Some(known), None) => {
                 let check = self.series.hot(known).check;
                 let hash = ShortHash { prefix: part.series[series].prefix, check };
-                Sender { hash, source: self.series.source(known), slot }
+                Sender { hash, source: self.series.source(known), slot, siblings: None }
             }
             (None, None) => unreachable!("the series would be incomplete"),
         }
@@ -123,12 +132,11 @@ impl State {
         let has_succeeded =
             sender.slot.is_some_and(|slot| self.has_sample_after(slot, last.time_ms));
         let gives_way = self.series.source(rival) == Source::AS_SENT;
-        let has_ended = last.is_marker || time_ms >= last.time_ms + LOOKBACK_MS;
-        !(has_succeeded
-            || gives_way
-            || has_ended
-            || self.was_succeeded(rival)
-            || ends_then(ShortHash { check: hot.check, ..sender.hash }))
+        self.holds_at(rival, time_ms)
+            && !has_succeeded
+            && !gives_way
+            && !self.has_eldest_sibling(sender, time_ms)
+            && !ends_then(ShortHash { check: hot.check, ..sender.hash })
     }
 
     /// Whether another source has a later sample. That sample may have taken the place of this one's marker.
@@ -138,6 +146,20 @@ impl State {
         self.series.kin.relatives(slot).any(|other| {
             source.collides_with(self.series.source(other)) && self.has_sample_after(other, last_ms)
         })
+    }
+
+    /// Whether a query at `time_ms` may show a series by a sample from before `since_ms`, when it got other labels.
+    /// If it has had one in between, it is ended already, or some sender still has these labels.
+    pub fn lingers(&self, slot: u32, since_ms: i64, time_ms: i64) -> bool {
+        let variants = self.series.kin.relatives(slot).chain([slot]);
+        let mut lasts = variants.filter_map(|variant| self.last_sample(variant));
+        !lasts.any(|last| (since_ms..=time_ms).contains(&last.time_ms))
+    }
+
+    /// Whether a series' last sample gives it its stored labels at this time.
+    pub fn holds_at(&self, slot: u32, time_ms: i64) -> bool {
+        let is_shown = |last: LastSample| !last.is_marker && time_ms < last.time_ms + LOOKBACK_MS;
+        self.last_sample(slot).is_some_and(is_shown) && !self.was_succeeded(slot)
     }
 
     fn has_sample_after(&self, slot: u32, time_ms: i64) -> bool {

@@ -15,6 +15,7 @@ use crate::{
     id::Id,
     life::{Mark, Tick},
     part::ParsedPart,
+    source::Source,
 };
 
 /// A series is idle once the database has a sample this much later than the series' newest.
@@ -172,6 +173,7 @@ impl State {
             }
             self.ending.sweeps += 1;
             self.unmet.forget();
+            self.eldest.renumber(&moved);
             self.tenants.tell_all();
         }
         // A past lacks the other variants of its series that may just have ended.
@@ -181,12 +183,16 @@ impl State {
 
     /// Notes a sample that may be its series' earliest. If it is before the first time, that moves
     /// back twice as far as it must, so that a backfill that runs backwards does this seldom.
+    /// That of a relabelled series moves no further, or it would keep out the sources that it followed.
     pub fn note_late(&mut self, slot: u32, time_ms: i64) {
         let id = self.series.id(slot);
         let tick = Tick::of(time_ms);
         let first = self.series.cold(slot).first;
         if tick < first {
-            let distance = first.0.saturating_sub(tick.0).max(Tick::of(ACTIVE_MS).0);
+            let distance = match self.series.source(slot) {
+                Source::AS_SENT => first.0.saturating_sub(tick.0).max(Tick::of(ACTIVE_MS).0),
+                _ => 0,
+            };
             let first = Tick(tick.0.saturating_sub(distance));
             self.series.cold_mut(slot).first = first;
             self.ending.marks.push((id, first.first_ms(), Mark::Began));

@@ -9,6 +9,7 @@ mod collisions;
 mod definitions;
 mod deltas;
 mod directory;
+mod eldest;
 mod ending;
 mod findings;
 mod flush;
@@ -63,6 +64,7 @@ use treering_files::{FileWriter, Files};
 use crate::{samples::Millis, stored::FetchBudget};
 use chunks::Tail;
 use directory::Directory;
+pub use ending::ACTIVE_MS;
 use ending::Ending;
 pub use gap::GapTable;
 pub use generation::Among;
@@ -114,6 +116,7 @@ struct State {
     ending: Ending,
     pasts: Pasts,
     unmet: unmet::Unmet,
+    eldest: eldest::Eldest,
     losses: Losses,
     has_gap: bool,
     /// The times of each gap, with the error that names its lost slot.
@@ -180,7 +183,8 @@ impl SampleTable {
     }
 
     fn measure(&self, state: &State) {
-        let bytes = state.series.memory_bytes() + state.pasts.memory_bytes();
+        let bytes =
+            state.series.memory_bytes() + state.pasts.memory_bytes() + state.eldest.memory_bytes();
         self.series_bytes.store(bytes, Ordering::Relaxed);
     }
 

@@ -78,6 +78,7 @@ async fn state_without(
         ending: Ending::new(now_ms, forgotten_ms.unwrap_or(i64::MIN)),
         pasts: Pasts::default(),
         unmet: Unmet::new(i64::MIN),
+        eldest: Default::default(),
         losses,
         has_gap: false,
         gaps: Vec::new(),

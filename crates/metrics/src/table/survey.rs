@@ -204,8 +204,11 @@ impl State {
         let Row { series, time_ms, .. } = part.rows[row as usize];
         let sender = self.sender(part, series, &out.slots);
         self.want_last_samples(sender, time_ms, &mut out.unmet);
-        if self.may_have_lost_its_series(sender) && part.labels_of(series as usize).is_none() {
-            // The gateway then asks the earlier epochs too.
+        if part.labels_of(series as usize).is_none()
+            && (self.may_have_lost_its_series(sender)
+                || sender.slot.is_some_and(|slot| self.was_succeeded(slot)))
+        {
+            // The gateway then asks the earlier epochs too, and the labels say which its siblings are.
             out.incomplete.push(part.series[series as usize].first_row);
         }
         for slot in self.other_forms(sender, time_ms) {

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use futures::TryStreamExt;
+use rand::{SeedableRng, rngs::StdRng, seq::SliceRandom};
 use treering_core::{Batch, Reason, Sink, Tenant, TimeRange};
 use treering_engine::{Bounds, Engine, Phase, Rivalry, local::Local};
 use treering_metrics::{
@@ -334,5 +335,67 @@ async fn a_successor_is_not_held_up_by_a_cutover() {
             _ => scrape.push(marker),
         }
         assert!(!send_after(&[&old, &short], &new, &scrape).await.contains(&0), "{marker_ms}");
+    }
+}
+
+/// Sends a pod's number as its sample of a series, and returns whether that was stored.
+async fn send_as(local: &Local, series: &str, pod: u32, time_ms: i64) -> bool {
+    let mut batch = SampleBatch::new(&Tenant::default());
+    batch.variant(labels(series).iter(), of_user(pod));
+    batch.float(time_ms, pod.into());
+    local.write(Arc::new(batch)).await.unwrap().is_empty()
+}
+
+#[tokio::test]
+async fn one_pod_gets_all_buckets_and_replicas_whatever_their_order_and_so_does_the_next() {
+    let names = ["waits_bucket,le=1", "waits_bucket,le=+Inf", "waits_sum", "waits_count"];
+    let all = Vec::from_iter(itertools::iproduct!(names, ["a", "b"]));
+    for seed in 0..20 {
+        let random = &mut StdRng::seed_from_u64(seed);
+        let local = local().await;
+        let mut pods = vec![1, 2, 3];
+        let mut time_ms = START;
+        for _ in 0..2 {
+            let mut winners = Vec::new();
+            for _ in 0..2 {
+                let mut turns = Vec::from_iter(itertools::iproduct!(&all, pods.clone()));
+                turns.shuffle(random);
+                winners.clear();
+                for ((name, replica), pod) in turns {
+                    time_ms += 100;
+                    let series = format!("{name},__replica__={replica}");
+                    winners.extend(send_as(&local, &series, pod, time_ms).await.then_some(pod));
+                }
+            }
+            assert_eq!(winners, [winners[0]; 8], "seed {seed}");
+            pods.retain(|&pod| pod != winners[0]);
+            time_ms += LOOKBACK_MS;
+        }
+    }
+}
+
+/// As when a dropped label differs between replicas, or a rule rewrites `le`.
+#[tokio::test]
+async fn siblings_that_collide_with_nothing_may_have_different_sources() {
+    let local = local().await;
+    for time_ms in [START, START + MINUTE] {
+        for (pod, series) in (1..).zip(["up,__replica__=a", "up,__replica__=b", "x,le=1", "x,le=2"])
+        {
+            assert!(send_as(&local, series, pod, time_ms).await, "{series}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_backlog_is_stored_although_its_successors_first_samples_came_out_of_order() {
+    for stage in [Stage::InMemory, Stage::Replayed, Stage::Reopened] {
+        let local = local().await;
+        local.promote().await.unwrap();
+        for (user, minutes) in [(2, 5..10), (2, 0..5), (1, -75..-15)] {
+            let samples =
+                Vec::from_iter(minutes.map(|it| (of_user(user), START + it * MINUTE, 1.0)));
+            assert!(send(&local, &samples).await.is_empty(), "{stage:?}");
+            stage.reach(&local).await;
+        }
     }
 }

@@ -26,7 +26,11 @@ async fn a_listed_label_is_a_replica_label_only_of_the_series_that_list_it() {
     for (replica, job) in ["a", "b"].into_iter().flat_map(|r| (0..20).map(move |job| (r, job))) {
         let plain = labels(&format!("up,job={job},twin={replica}"));
         let mut listed = String::new();
-        assert!(treering_metrics::list_replica_labels(&plain.iter(), &["twin"], &mut listed));
+        assert!(treering_metrics::list_replica_labels(
+            &plain.iter(),
+            &["twin".into()],
+            &mut listed
+        ));
         let series = if job < 15 { treering_core::Labels::from_packed(&listed) } else { plain };
         rows.push((series, 1000, float(1.0)));
     }

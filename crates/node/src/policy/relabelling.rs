@@ -11,9 +11,12 @@ use treering_core::{
     imports::DELTA_REACH_MS,
     nanos,
     policy::{Policy, Terms},
-    relabel::{Ends, Provisional},
+    relabel::{Ends, Provisional, Translation},
 };
-use treering_map::{Map, Placement, version::FENCED_UPGRADE};
+use treering_map::{
+    Map, Placement,
+    version::{FENCED_UPGRADE, RELEASE_0_7_0},
+};
 
 use super::{Draft, LAPSES_AFTER};
 use crate::Node;
@@ -53,7 +56,11 @@ pub(super) fn differs(base: &Policy, next: &Policy) -> bool {
     let tenants = base.tenants.keys().chain(next.tenants.keys());
     let named = tenants.map(|tenant| (base.terms(tenant), next.terms(tenant)));
     named.chain([(&base.defaults, &next.defaults)]).any(|(old, new)| {
-        old.relabel != new.relabel && (old.relabel.changes_labels() || new.relabel.changes_labels())
+        let [old, new] = [&old.relabel, &new.relabel];
+        old != new
+            && (old.changes_labels()
+                || new.changes_labels()
+                || !old.translations().eq(new.translations()))
     })
 }
 
@@ -124,7 +131,45 @@ async fn narrow_to_oldest(
     Ok(())
 }
 
+/// Whether the samples that are stored came through gateways whose translation no policy has.
+fn lacks_translation(policy: &Policy, map: &Map) -> bool {
+    !policy.has_learnt_translation && map.start_of(RELEASE_0_7_0) > Timestamp::MIN
+}
+
 impl Node {
+    /// Changes the cluster's translation, from the earliest time that the stored samples allow.
+    /// The first call after an upgrade says what it has always been.
+    pub async fn change_translation(
+        &self,
+        may_have: &MayHaveSamples,
+        change: impl Fn(&Translation) -> Translation + Send + Sync + 'static,
+    ) -> Result<()> {
+        let known = self.policy().await?;
+        let current = known.defaults.relabel.translation();
+        if change(current) == *current && !lacks_translation(&known, &self.map()) {
+            return Ok(());
+        }
+        self.change_policy(move |draft| {
+            let provisional = draft.provisional();
+            let Draft { policy, map, .. } = draft;
+            let next = change(policy.defaults.relabel.translation());
+            let is_first = lacks_translation(policy, map);
+            policy.has_learnt_translation |= is_first;
+            for terms in policy.tenants.values_mut().chain([&mut policy.defaults]) {
+                match is_first {
+                    true => terms.relabel.learn_translation(&next),
+                    false => terms.relabel.replace_translation(&next, map.horizon, provisional),
+                }
+            }
+            Ok(())
+        })
+        .await?;
+        match self.policy().await?.defaults.relabel.provisional() {
+            Some(_) => self.start_rules(known.version, may_have).await,
+            None => Ok(()),
+        }
+    }
+
     /// Waits until no owner takes records by rules that have changed since the policy of version `before`.
     /// So does the repeat of a load that failed here. New rules for labels then start as early as the stored samples allow.
     pub(super) async fn start_rules(&self, before: u64, may_have: &MayHaveSamples) -> Result<()> {

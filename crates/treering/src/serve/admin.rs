@@ -43,11 +43,15 @@ impl Admin {
         Arc::new(Self { node, env, budget, telemetry, fsck_bytes: fsck_bytes.into() })
     }
 
-    /// The routes that probes and scrapers call without credentials.
+    /// These need no credentials.
+    pub fn ready_routes(self: &Arc<Self>) -> Router {
+        let routes = Router::new().route("/ready", get(ready)).route("/-/ready", get(ready));
+        routes.with_state(self.clone())
+    }
+
+    /// The other routes that probes and scrapers call without credentials.
     pub fn open_routes(self: &Arc<Self>) -> Router {
         Router::new()
-            .route("/ready", get(ready))
-            .route("/-/ready", get(ready))
             .route("/-/healthy", get("healthy\n"))
             .route("/metrics", get(metrics))
             .with_state(self.clone())

@@ -4,8 +4,8 @@ use std::{net::SocketAddr, num::NonZero, path::PathBuf, time::Duration};
 
 use anyhow::{Context, Result};
 use bytesize::ByteSize;
+use clap::ValueEnum;
 use clap::builder::NonEmptyStringValueParser;
-use clap::{ArgAction, ValueEnum};
 use humantime::parse_duration;
 use treering_core::{Headroom, JOB_LABEL, KeyScheme, QueryLimits, Workspace};
 use treering_map::Roles;
@@ -122,22 +122,8 @@ pub struct Args {
     /// Once all three have, a database of an ended epoch becomes dormant.
     #[arg(long, env = "TREERING_QUIET_AFTER", value_parser = parse_duration, default_value = "2m", help_heading = "Storage")]
     pub quiet_after: Duration,
-    /// Whether OTLP metric names gain their unit and _total, as in Prometheus. Mimir adds none.
-    #[arg(long, env = "TREERING_OTLP_SUFFIXES", default_value_t = true, action = ArgAction::Set, help_heading = "Storage")]
-    pub otlp_suffixes: bool,
-    /// The OTLP resource attributes, such as k8s.pod.name, that become labels of every series, or
-    /// * for all [default: none; they are on target_info].
-    #[arg(long, env = "TREERING_OTLP_PROMOTE", value_delimiter = ',', help_heading = "Storage")]
-    pub otlp_promote: Vec<String>,
-    /// The labels that tell the members of a Prometheus HA pair apart. __replica__ always does.
-    #[arg(
-        long,
-        env = "TREERING_REPLICA_LABELS",
-        value_delimiter = ',',
-        default_value = "__replica__,prometheus_replica",
-        help_heading = "Storage"
-    )]
-    pub replica_labels: Vec<String>,
+    #[command(flatten)]
+    pub translation: super::translation::Flags,
 
     /// The memory that this node may use [default: its cgroup's limit, or half the machine's].
     #[arg(long, env = "TREERING_MEMORY", help_heading = "Limits")]
@@ -283,7 +269,8 @@ impl Args {
 
     /// Replicas that differ in a label of the key would lie in two shards, and so be counted twice.
     pub fn check_replica_labels(&self, key_scheme: KeyScheme) -> Result<()> {
-        let names_job = self.replica_labels.iter().any(|name| name == JOB_LABEL);
+        let names_job =
+            self.translation.replica_labels.iter().flatten().any(|name| name == JOB_LABEL);
         anyhow::ensure!(
             !names_job || key_scheme == KeyScheme::ByName,
             "--replica-labels may name {JOB_LABEL} only in a bucket that was founded with --keys by-name"

@@ -34,6 +34,7 @@ mod starting;
 mod telemetry;
 pub mod tenants;
 mod threads;
+mod translation;
 mod unknown_paths;
 mod unused_cores;
 mod zones;
@@ -193,7 +194,11 @@ async fn run_node(args: &Args, shares: &Shares, threads: &Threads, port: Port) -
     let admin =
         Admin::new(node.clone(), env.clone(), threads.budget.clone(), telemetry, shares.fsck);
     let incoming = Incoming { node: node.clone(), worker };
-    let mut routes = peers.routes(incoming).merge(admin.open_routes());
+    let translation = overrides.policy().defaults.relabel.translation().clone();
+    let proposal =
+        args.roles().gateway.then(|| translation::Proposal::new(&args.translation, &translation));
+    let readiness = proposal.iter().fold(admin.ready_routes(), |routes, it| it.hold(routes));
+    let mut routes = peers.routes(incoming).merge(admin.open_routes()).merge(readiness);
     let usage = page::usage(node.clone(), peer_tls::client(args)?)?;
     routes = routes.merge(access.require_admin_of_all(admin.routes().merge(usage)));
     routes = routes.merge(access.require_admin_of_all(caches.routes()));
@@ -215,15 +220,10 @@ async fn run_node(args: &Args, shares: &Shares, threads: &Threads, port: Port) -
     // A fence has the tenant's senders refused for good, as a deletion does.
     let fencing = imports::fencing_routes(node.clone());
     routes = routes.merge(access.require(&[Right::Write, Right::Read, Right::Delete], fencing));
-    if args.roles().gateway {
-        routes = routes.merge(access.require_for_writes(write_routes(
-            args,
-            shares,
-            &node,
-            env.store.clone(),
-            overrides.clone(),
-            ledger,
-        )));
+    if let Some(proposal) = &proposal {
+        let writes =
+            write_routes(args, shares, &node, env.store.clone(), overrides.clone(), ledger);
+        routes = routes.merge(proposal.hold(access.require_for_writes(writes)));
     }
     let queries = Frontend {
         limits: args.query_limits(shares),
@@ -234,7 +234,7 @@ async fn run_node(args: &Args, shares: &Shares, threads: &Threads, port: Port) -
         patience: scatter.0.patience.clone(),
     };
     let may_have_samples = any_samples::by_queries(scatter.clone(), queries.clone());
-    let limits = limits::routes(node.clone(), may_have_samples);
+    let limits = limits::routes(node.clone(), may_have_samples.clone());
     routes = routes.merge(access.require_admin_of_all(limits));
     let tails = treering_logql::Tails::default();
     if args.roles().querier {
@@ -248,8 +248,8 @@ async fn run_node(args: &Args, shares: &Shares, threads: &Threads, port: Port) -
             shares,
         )?;
         threads.rules.spawn(ruler.clone().run());
-        let prometheus =
-            span_metrics.routes().layer(Extension(ReplicaNames::new(&args.replica_labels)));
+        let replica_names = ReplicaNames::new(&args.translation.over(&translation).replica_labels);
+        let prometheus = span_metrics.routes().layer(Extension(replica_names));
         let govern = |routes| queries.clone().govern(reusing_results(routes));
         let deletions =
             deletions::routes(node.clone(), scatter.clone(), queries.clone(), ruler.clone());
@@ -276,6 +276,10 @@ async fn run_node(args: &Args, shares: &Shares, threads: &Threads, port: Port) -
     let routes = unknown_paths::noting(routes);
     let served = node.clone();
     port.routes.open(routes, move || served.is_relieved());
+    if let Some(proposal) = proposal {
+        let making = proposal.make(node.clone(), may_have_samples);
+        threads.rules.spawn(stop.clone().run_until_cancelled_owned(making));
+    }
     stop.cancelled().await;
     tracing::info!("handing over and stopping");
     let ((), flushed) = tokio::join!(tails.close(), node.shutdown());
@@ -322,9 +326,6 @@ fn write_routes(
         overrides,
         ledger,
         setbacks: node.setbacks(),
-        otlp_suffixes: args.otlp_suffixes,
-        otlp_promoted: args.otlp_promote.clone(),
-        replica_labels: args.replica_labels.clone(),
         cores: args.cores(),
         store: treering_bucket::FileStore::new(&treering_bucket::Bucket::data(store)),
         databases: Some(Arc::new(node.clone())),

@@ -1,5 +1,7 @@
 //! When a tenant's relabelling starts, and what becomes of series that it makes equal.
 
+use std::process::Command;
+
 use serde_json::{Value, json};
 use treering_metrics::STALE_NAN;
 
@@ -7,8 +9,12 @@ use crate::{
     cutovers::cut_over,
     deletion_requests::{load_limits, shop},
     erasure::Team,
-    harness::{Cluster, HTTP, treering, write_file},
-    senders::{nanos, remote_write, series},
+    harness::{
+        Cluster, HTTP, Running, TREERING, await_ready, free_ports, now_millis, promql, treering,
+        write_file,
+    },
+    importing::export_deltas,
+    senders::{deliver, nanos, remote_write, series},
 };
 
 const DROP_USERS: &str = "limits: {drop_labels: [user]}";
@@ -241,4 +247,65 @@ fn rules_hold_for_all_times_in_a_cluster_that_has_lines_but_no_samples() {
     assert_eq!(load_limits(&shop, DROP_USERS).0, 204);
     assert_eq!(send(&shop, &[("ann", &[(60_000, 10.0)])]).0, 204);
     assert_eq!(sums(&shop), json!({"": "10"}));
+}
+
+#[test]
+fn a_gateway_with_other_flags_changes_labels_for_all_and_doubles_neither_a_resend_nor_a_sum() {
+    let cluster = Cluster::start(1, &[]);
+    let send = |url: &str, millis: i64| {
+        let text = |key, value| json!({"key": key, "value": {"stringValue": value}});
+        let points = json!([{"timeUnixNano": nanos(millis), "asInt": 1}]);
+        let metric = json!({"name": "heap", "unit": "By", "gauge": {"dataPoints": points}});
+        let resource = json!({"attributes": [text("k8s.pod.name", "cart-1")]});
+        let exports = json!([{"resource": resource, "scopeMetrics": [{"metrics": [metric]}]}]);
+        let labels = [("__name__", "queue"), ("twin", "a")];
+        for request in [
+            HTTP.post(format!("{url}/v1/metrics")).json(&json!({"resourceMetrics": exports})),
+            remote_write(url, vec![series(&labels, &[(millis, 1.0)])]),
+        ] {
+            let (status, reply) = deliver(request);
+            assert!(status < 300 && reply.len() <= 2, "{status} {reply}");
+        }
+    };
+    let before = now_millis();
+    send(cluster.url(0), before);
+
+    let address = format!("127.0.0.1:{}", free_ports(1));
+    let mut serve = Command::new(TREERING);
+    serve.args(["serve", "--store", "s3://treering/dev", "--roles=gateway", "--listen", &address]);
+    serve.args(["--otlp-promote=k8s.pod.name", "--otlp-suffixes=false", "--replica-labels=twin"]);
+    let _gateway = Running::start(serve.envs(&cluster.nodes[0].env));
+    let other = format!("http://{address}");
+    await_ready(&format!("{other}/ready"));
+    let after = now_millis();
+    for millis in [after, before] {
+        [cluster.url(0), &other].iter().for_each(|url| send(url, millis));
+    }
+    let shown = |selector: &str, millis| {
+        let query = format!("count by (__name__, twin, k8s_pod_name) ({selector})");
+        let result = promql(cluster.url(0), &query, millis);
+        Vec::from_iter(result.as_array().unwrap().iter().map(|it| it["metric"].clone()))
+    };
+    let heap = r#"{__name__=~"heap.*"}"#;
+    assert_eq!(shown(heap, before), [json!({"__name__": "heap_bytes"})]);
+    assert_eq!(shown(heap, after), [json!({"__name__": "heap", "k8s_pod_name": "cart-1"})]);
+    assert_eq!(shown("queue", before), [json!({"__name__": "queue", "twin": "a"})]);
+    assert_eq!(shown("queue", after), [json!({"__name__": "queue"})]);
+}
+
+#[test]
+fn deltas_that_lose_a_label_are_one_series_under_the_limit_whatever_their_letters() {
+    let cluster = Cluster::start(1, &[]);
+    let shop = shop(&cluster);
+    assert_eq!(load_limits(&shop, "limits: {drop_labels: [user], max_series_per_user: 20}").0, 204);
+    let point = |user: i64| {
+        let text = |key, value: &str| json!({"key": key, "value": {"stringValue": value}});
+        let attributes = [text("city", "Zürich"), text("user", &user.to_string())];
+        let nanos = (shop.now - 200_000 + user * 100) * 1_000_000 + 7;
+        json!({"timeUnixNano": nanos, "asInt": 1, "attributes": attributes})
+    };
+    let points = Vec::from_iter((0..1000).map(point));
+    let (status, reply) = shop.send(export_deltas(shop.url, ["hits_total", "sum"], &points));
+    assert!(status == 200 && reply.len() <= 2, "{status} {reply}");
+    assert_eq!(sums(&shop), json!({"": "1000"}));
 }

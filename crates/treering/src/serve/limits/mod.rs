@@ -322,7 +322,7 @@ impl Parsed {
             }
             terms.limits = next.limits;
             if tenant.is_some() && tenant == consent.relabel_older.as_ref() {
-                terms.relabel.clone_from(&next.relabel);
+                terms.relabel.replace_for_all_times(next.relabel.current());
             } else {
                 terms.relabel.replace(next.relabel.current(), map.horizon, provisional);
             }
