@@ -53,7 +53,7 @@ The search is apart from the test for erased records, which `fsck` uses. A bucke
 
 **The guard was weak at first.** With the check of step 4 taken out, all 16 seeds of the simulation passed. Each deletion reached the present, so no ended series that one matched had a sample left. Most now end within the backfill, and the first seed fails without the check. With it, 96 seeds passed.
 
-**Still left:** a seed in an epoch that the deletion's times do not reach, as when a series is deleted in the minutes before a cutover.
+A seed in an epoch that the deletion's times did not reach [stayed at first](bugs/later-epoch-keeps-deleted-labels.md).
 
 ## A filter once stalled all queries of lines
 

@@ -1,8 +1,11 @@
 //! What nodes remember of the tenants' limits and deletions, and of the records that those take.
 
+use std::path::PathBuf;
+
 use serde_json::{Value, json};
 
 use crate::{
+    cutovers::cut_over,
     deletion_requests::{load_limits, shop},
     erasure::Team,
     harness::{Cluster, HTTP, eventually, treering},
@@ -224,24 +227,38 @@ fn a_gateway_that_cannot_confirm_its_rules_acknowledges_no_drop() {
     assert_eq!(requests().map(|request| request.send().unwrap().status()), [503; 2]);
 }
 
+/// Whether a file of any database has a text.
+fn is_in_segments(cluster: &Cluster, text: &str) -> bool {
+    let within = |folder: PathBuf| std::fs::read_dir(folder).into_iter().flatten().flatten();
+    let databases = within(cluster.dir.path().join("store/treering/dev/db"));
+    let files = databases.flat_map(|database| within(database.path().join("segments")));
+    let mut contents = files.filter_map(|file| std::fs::read(file.path()).ok());
+    contents.any(|bytes| String::from_utf8_lossy(&bytes).contains(text))
+}
+
 #[test]
-fn the_labels_of_a_deleted_series_leave_the_bucket() {
-    // It only shortens the wait for `processed`.
-    let cluster = Cluster::start(1, &[("TREERING_QUERY_TIMEOUT", "5s")]);
+fn the_labels_of_a_deleted_series_leave_the_bucket_and_the_later_epoch_that_was_given_them() {
+    // These only shorten the waits for the cutover, its files and `processed`.
+    let hurried = [
+        ("TREERING_QUERY_TIMEOUT", "5s"),
+        ("TREERING_MAX_FUTURE", "2s"),
+        ("TREERING_FLUSH_INTERVAL", "2s"),
+    ];
+    let cluster = Cluster::start(1, &hurried);
     let shop = shop(&cluster);
     let secret = "qZ7xK2vW9pLm";
     let load = series(&[("__name__", "load"), ("user", secret)], &[(shop.now, 1.0)]);
     assert_eq!(shop.send(remote_write(shop.url, vec![load])).0, 204);
-    assert_eq!(shop.post("/api/v1/admin/tsdb/delete_series", &[("match[]", "load")]).0, 204);
+    cut_over(shop.url, "2");
+    await_flushed(shop.url);
+    assert!(is_in_segments(&cluster, secret));
+    let end = (shop.now / 1000 + 1).to_string();
+    let deletion = [("match[]", "load"), ("end", &end)];
+    assert_eq!(shop.post("/api/v1/admin/tsdb/delete_series", &deletion).0, 204);
     eventually("the purge", || {
         (shop.get("/api/v1/deletions", &[])[0]["status"] == "processed").then_some(())
     });
-    let files = std::fs::read_dir(cluster.dir.path().join(SEGMENTS)).unwrap();
-    let mut contents = files.filter_map(|entry| std::fs::read(entry.unwrap().path()).ok());
-    assert!(
-        !contents.any(|bytes| String::from_utf8_lossy(&bytes).contains(secret)),
-        "the bucket still has the labels"
-    );
+    assert!(!is_in_segments(&cluster, secret), "the bucket still has the labels");
 }
 
 fn fail_reads_of_the_map(cluster: &Cluster, fails: bool) {

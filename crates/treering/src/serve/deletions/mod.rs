@@ -25,7 +25,8 @@ use treering_eval::{
     http::{Change, Params},
     times::{LOKI_TIME, TEMPO_TIME},
 };
-use treering_map::timers::HORIZON_STEP;
+use treering_map::{Map, timers::HORIZON_STEP};
+use treering_metrics::ACTIVE_MS;
 use treering_node::{Draft, Node};
 use treering_promql::{Data, Timing};
 use treering_query::Frontend;
@@ -312,12 +313,14 @@ impl Api {
     async fn store(&self, tenant: Tenant, deletion: Deletion) -> Result<()> {
         let owner = tenant.clone();
         let id = deletion.id.clone();
-        let add = move |Draft { policy, erases, reach, .. }: Draft<'_>| {
+        let add = move |Draft { policy, map, erases, reach, .. }: Draft<'_>| {
             let version = policy.version;
             let terms = policy.terms_mut(&owner);
             if terms.deletions.iter().all(|stored| stored.id != deletion.id) {
-                *erases = deletion.time.intersect(reach);
-                terms.deletions.push(Deletion { version, time: *erases, ..deletion.clone() });
+                let time = deletion.time.intersect(reach);
+                let has_series = deletion.signal.is_none_or(|signal| signal == Signal::Metrics);
+                *erases = if has_series { with_seeded_epochs(time, map) } else { time };
+                terms.deletions.push(Deletion { version, time, ..deletion.clone() });
                 terms.erased_by = version;
             }
             // A whole tenant can always be deleted.
@@ -348,4 +351,13 @@ impl Api {
             .filter(|described| signal.is_none_or(|signal| described["signal"] == signal))
             .collect())
     }
+}
+
+/// Widens a time to the later epochs that were given the labels of its series: those that began while
+/// they were active, and the next, since a database with no later sample takes them for active still.
+fn with_seeded_epochs(time: TimeRange, map: &Map) -> TimeRange {
+    let active_until = time.end.plus_nanos(Timestamp::from_millis(ACTIVE_MS).0);
+    let mut starts = map.epochs.iter().map(|epoch| epoch.start);
+    let next_start = starts.find(|&start| start >= active_until).unwrap_or(active_until);
+    if time.is_empty() { time } else { TimeRange::new(time.start, next_start.plus_nanos(1)) }
 }
