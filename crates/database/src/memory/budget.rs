@@ -22,6 +22,8 @@ const PART_COPIES: u64 = 2;
 const BACKLOG_FACTOR: u64 = 8;
 /// Tenants that have gone quiet are forgotten this often.
 const FORGET_EVERY: Duration = Duration::from_secs(60);
+/// Tables flush early once they hold so many eighths of the limit.
+const FLUSH_AT_EIGHTHS: u64 = 5;
 /// Followers leave this part of the limit in the headroom.
 pub(crate) const KEPT_PART: u64 = 8;
 
@@ -33,6 +35,8 @@ pub struct Budget {
     /// How much of that is series. No flush frees them, so they have a share of their own, as large as the limit.
     series_bytes: AtomicU64,
     standbys: Lock<StandbyBytes>,
+    /// See [`Self::inherit`].
+    inherited_bytes: Lock<u64>,
     tenants: [Lock<Tenants>; 3],
 }
 
@@ -90,6 +94,7 @@ impl Budget {
             held_bytes: Lock::default(),
             series_bytes: 0.into(),
             standbys: Lock::default(),
+            inherited_bytes: Lock::default(),
             tenants: Default::default(),
         }
     }
@@ -111,7 +116,8 @@ impl Budget {
         let mut held = self.held_bytes.lock();
         let counted = self.counted(*held);
         let total = counted.iter().sum::<u64>();
-        let eighth = self.present_limit(total) / 8;
+        let limit = self.limit_bytes + self.settle_inherited(0, total);
+        let eighth = limit.min(total.saturating_add(self.headroom.bytes())) / 8;
         let ceiling =
             if signal == Signal::Metrics || is_internal { 8 * eighth } else { 6 * eighth };
         let extra = (eighth as f64 * leeway) as u64;
@@ -137,6 +143,21 @@ impl Budget {
             tenants.add(share.tenant, share.plain_bytes * PART_COPIES * factor, now);
         }
         Ok(Admitted { budget: self.clone(), signal, bytes, leeway })
+    }
+
+    /// Says that tables which now count as this writer's own were a standby's. They took no new memory, so
+    /// writes go on while they are flushed: the limit for refusals rises by up to as much, until then.
+    pub(crate) fn inherit(&self, bytes: u64) {
+        self.settle_inherited(bytes, self.counted_bytes());
+    }
+
+    /// What the limit is raised by. That is never more than would make early flushes needless, so it
+    /// falls with what is held, and does not rise with it again.
+    fn settle_inherited(&self, added_bytes: u64, held_bytes: u64) -> u64 {
+        let mut inherited = self.inherited_bytes.lock();
+        let useful = (held_bytes / FLUSH_AT_EIGHTHS * 8).saturating_sub(self.limit_bytes);
+        *inherited = useful.min(*inherited + added_bytes);
+        *inherited
     }
 
     /// The limit, or less if the process has no room to reach it.
@@ -179,7 +200,7 @@ impl Budget {
     /// How much tables should flush early, before anything has to be refused.
     pub fn excess_bytes(&self) -> u64 {
         let total = self.counted_bytes();
-        total.saturating_sub(self.present_limit(total) / 8 * 5)
+        total.saturating_sub(self.present_limit(total) / 8 * FLUSH_AT_EIGHTHS)
     }
 
     /// Whether it is halfway from the first early flush to the first refusal.
@@ -287,6 +308,18 @@ mod tests {
         assert_eq!(budget.fullness(2), 0.75);
         budget.headroom.set(1000);
         assert_eq!(budget.fullness(2), 1.0);
+    }
+
+    #[test]
+    fn inherited_tables_hold_up_no_write_and_leave_no_room_behind_once_flushed() {
+        let budget = Arc::new(Budget::new(8000, Headroom::default()));
+        budget.replace(Signal::Logs, 0, 9000);
+        budget.inherit(4000);
+        assert_eq!(budget.excess_bytes(), 4000);
+        budget.replace(Signal::Logs, 9000, 8000);
+        assert_eq!(fill(&budget, Signal::Logs, 0).len(), 10);
+        budget.replace(Signal::Logs, 8000, 5000);
+        assert_eq!(fill(&budget, Signal::Logs, 0).len(), 10);
     }
 
     #[test]

@@ -240,6 +240,9 @@ impl Opening {
             stream,
         });
         database.measure_memory();
+        if tables.iter().any(|table| table.deferred.is_some()) {
+            database.shared.budget.inherit(database.memory_bytes.lock().iter().sum());
+        }
         // Before any write, whose record a later replay could not tell from those left out.
         for (signal, mut replayed) in Signal::ALL.into_iter().zip(tables) {
             if !replayed.gaps.is_empty() {
