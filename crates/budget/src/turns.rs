@@ -15,7 +15,9 @@ use tokio::{sync::oneshot, time::Instant};
 
 use crate::Lock;
 
-const KINDS: usize = 3;
+/// By kind, how many times its time counts among its tenant's new work.
+const KIND_WEIGHTS: [u32; KINDS] = [1, 1, 1, 4];
+const KINDS: usize = 4;
 /// New work keeps one turn for so many cores.
 const CORES_PER_NEW_TURN: usize = 4;
 /// A tenant or kind saves up to this much of a share that it does not use, so its bursts go first too.
@@ -28,10 +30,15 @@ const MAX_IDLE_TENANTS: usize = 4096;
 #[derive(Clone, Copy, Debug)]
 pub struct Work {
     pub tenant: u64,
-    /// Less than three.
+    /// A signal's number, or [`Self::NEW_SERIES`].
     pub kind: usize,
     /// Other work has gone into it, and is wasted unless this is done.
     pub has_begun: bool,
+}
+
+impl Work {
+    /// A kind that few requests need much of. It gives way to the others, but keeps a share.
+    pub const NEW_SERIES: usize = 3;
 }
 
 /// Cheap to clone.
@@ -190,7 +197,7 @@ impl State {
         }
         self.with_tenant(work.tenant, |tenant| {
             tenant.used += time;
-            tenant.new[work.kind].0 += time;
+            tenant.new[work.kind].0 += time * KIND_WEIGHTS[work.kind];
         });
     }
 
@@ -261,6 +268,12 @@ mod tests {
     async fn tenants_share_by_time_and_so_do_the_kinds_of_each() {
         let flows = [(new(1, 0), 2), (new(2, 0), 50), (new(2, 1), 5)];
         assert_eq!(shares(1, flows).await, [6000, 3000, 3000]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn new_series_give_way_to_their_tenants_requests_and_to_no_other_tenant() {
+        let flows = [(new(1, Work::NEW_SERIES), 5), (new(1, 0), 5), (new(2, 0), 5)];
+        assert_eq!(shares(5, flows).await, [6000, 24_000, 30_000]);
     }
 
     #[tokio::test(start_paused = true)]

@@ -212,6 +212,9 @@ pub struct Waybill {
     /// Those of earlier messages, which saves a [`Request::Await`].
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub tickets: Vec<u64>,
+    /// The writer's time of day at which it arrives if nothing delays it.
+    #[serde(with = "compact")]
+    pub due_at: Option<Timestamp>,
 }
 
 /// What is in every write, or is long, goes without the names of its fields.
@@ -243,6 +246,8 @@ pub struct PartHead {
     pub shares: u32,
     pub length: u64,
     pub is_compressed: bool,
+    /// Most rows of each of its requests are new series, with their labels.
+    pub is_mostly_new: bool,
     pub fence: Option<treering_core::Fence>,
 }
 

@@ -61,6 +61,7 @@ mod settings;
 mod slow_nodes;
 mod slow_store;
 mod staging;
+mod stalls;
 mod standby_memory;
 mod standby_reads;
 mod stopped_rounds;

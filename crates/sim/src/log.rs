@@ -217,7 +217,7 @@ fn writes_that_miss_their_tick_get_a_slot_before_the_next() {
         let slots = slots as f64 / 6.0 / (cluster.world.elapsed() - began).as_secs_f64();
         let late = waits.iter().filter(|&&wait| wait > 500 * MILLISECOND).count();
         println!("{late} of {} writes are late, at {slots:.2} slots a second", waits.len());
-        assert!(late * 400 < waits.len() && slots < 5.15);
+        assert!(late * 4000 < waits.len() && slots < 5.15);
     });
 }
 

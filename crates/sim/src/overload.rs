@@ -127,6 +127,26 @@ fn parts_that_wait_for_cores_can_each_use_another() {
 }
 
 #[test]
+fn new_series_wait_with_new_requests_and_hold_up_no_known_ones() {
+    simulate(async {
+        let config = Config { cores: 1, ranges_per_writer: Some(1), ..Config::new("") };
+        let cluster = Cluster::start(0, 1, config).await;
+        let Cluster { world, clients } = &cluster;
+        let send = |keys| clients.send(Signal::Metrics, clients.records(100, keys, world.now()));
+        send(4).await;
+        let turns = cluster.node(0).turns().unwrap();
+        let decoding = turns.take(Work { tenant: 0, kind: 0, has_begun: false }).await;
+        let mut wave = Box::pin(send(1 << 30));
+        assert!(timeout(seconds(1), &mut wave).await.is_err());
+        timeout(Duration::from_millis(500), send(4)).await.expect("known series go first");
+        drop(decoding);
+        timeout(Duration::from_millis(500), wave).await.expect("new series have the next turn");
+        assert_eq!(cluster.client_errors(), 0);
+        assert_eq!(cluster.audit(0).await, 300);
+    });
+}
+
+#[test]
 fn a_flush_that_falls_behind_gets_cores_before_any_write_waits_for_it() {
     simulate(async {
         let config = Config { flush_bytes: 8 << 10, ranges_per_writer: Some(1), ..Config::new("") };

@@ -31,10 +31,10 @@ use super::{
 pub const MAX_SLOTS_IN_FLIGHT: usize = 8;
 /// Between slots that do not wait for a tick.
 const HURRIED_INTERVAL: Duration = Duration::from_millis(40);
-/// A write whose slot leaves this long after a usual interval is still acknowledged in time.
-const SLACK: Duration = Duration::from_millis(60);
-/// No slot leaves for a missed tick this soon after another has, or after a write that was late anyway.
-const CATCH_UP_GAP: Duration = Duration::from_secs(1);
+/// A write whose slot leaves so many tenths of a tick after `--log-interval` is still acknowledged in time.
+const SLACK_TENTHS: u32 = 3;
+/// A slot for a missed tick waits so many tenths of a tick for others that have missed it.
+const CATCH_UP_TENTHS: u32 = 2;
 /// No slot joins those in flight if the link needs longer for them.
 const LONGEST_QUEUE: Duration = Duration::from_secs(2);
 const TRIM_EVERY: Duration = Duration::from_secs(2);
@@ -108,37 +108,35 @@ impl Log {
     /// that spans many logs waits for one tick, not the latest of many. Only speed rests on this.
     async fn tick(&self) {
         let wait = self.time_to_tick(self.interval());
-        let is_hurried = |queue: &Queue| queue.is_catching_up || self.cx.now() < queue.hurry_until;
+        let gathers_for = |queue: &Queue| {
+            let is_full = (queue.bytes >= FULL_SLOT_BYTES).then_some(Duration::ZERO);
+            let has_missed = queue.is_catching_up.then(|| self.cx.tick() * CATCH_UP_TENTHS / 10);
+            let is_hurried = (self.cx.now() < queue.hurry_until).then_some(HURRIED_INTERVAL);
+            [is_full, has_missed, is_hurried].into_iter().flatten().min()
+        };
         let early = async {
-            self.queue.until(|queue| queue.bytes >= FULL_SLOT_BYTES || is_hurried(queue)).await;
-            if self.queue.read(|queue| queue.bytes < FULL_SLOT_BYTES) {
-                sleep(HURRIED_INTERVAL).await;
+            let time = self.queue.find(gathers_for).await;
+            if !time.is_zero() {
+                sleep(time).await;
             }
         };
         let _ = timeout(wait, early).await;
     }
 
     /// Has a slot leave between two ticks, for a record that has `waited` so long that the next would be
-    /// too late. That is worth a PUT only in the first half of the interval, and not in an overload, which
-    /// it would add to: `journal/one-departure.md`.
+    /// too late. That is worth a PUT only in the first half of the tick, and not for a record that is late
+    /// anyway, as all are in an overload: `journal/missed-ticks.md`.
     pub(super) fn catch_up(&self, waited: Duration) {
-        let longest_wait = self.cx.config.log_interval + SLACK;
         let tick = self.cx.tick();
+        let longest_wait = self.cx.config.log_interval + tick * SLACK_TENTHS / 10;
         let to_next = self.time_to_tick(tick);
-        let is_late_anyway = waited > 2 * longest_wait;
-        if !is_late_anyway && (to_next < tick / 2 || waited + to_next <= longest_wait) {
-            return;
+        let would_be_late = waited + to_next > longest_wait;
+        let can_be_helped = to_next >= tick / 2 && waited <= 2 * longest_wait;
+        if would_be_late && can_be_helped && self.cx.data.slowdown() == 1 {
+            self.queue.update_quietly_unless(|queue| {
+                queue.bytes > 0 && !std::mem::replace(&mut queue.is_catching_up, true)
+            });
         }
-        let is_worthwhile = !is_late_anyway && self.cx.data.slowdown() == 1;
-        let now = self.cx.now();
-        self.queue.update_quietly_unless(|queue| {
-            let is_due = is_worthwhile && queue.bytes > 0 && queue.catches_up_from <= now;
-            if is_due || is_late_anyway {
-                queue.catches_up_from = now + CATCH_UP_GAP;
-            }
-            queue.is_catching_up |= is_due;
-            is_due
-        });
     }
 
     fn time_to_tick(&self, interval: Duration) -> Duration {

@@ -121,8 +121,6 @@ pub(super) struct Queue {
     pub hurry_until: Duration,
     /// A record that has missed its tick waits, so the next slot does not wait for another.
     pub is_catching_up: bool,
-    /// No slot does so before this.
-    pub catches_up_from: Duration,
     /// The next tick sends a slot even if it is empty.
     pub has_news: bool,
 }

@@ -63,6 +63,7 @@ pub(super) struct Parcel {
     /// Rises with each doubling of the newest row's age. A record voids the cached results of all times
     /// that it spans, so late parcels stay apart.
     lateness: u32,
+    is_mostly_new: bool,
     pub waiter: Waiter,
 }
 
@@ -90,6 +91,7 @@ impl Parcel {
             piece: Piece { rows: part.rows.len() as u32, digest: part.digest },
             newest: part.newest,
             lateness: (age / nanos(LATE_AFTER) + 1).ilog2(),
+            is_mostly_new: part.complete.len() * 2 > part.rows.len(),
             waiter,
         }
     }
@@ -106,7 +108,7 @@ impl Parcel {
     /// What the parcels of one part have in common.
     fn kind(&self) -> impl Ord {
         let Sender { signal, fence, .. } = self.sender();
-        (self.target, *signal, self.is_loose(), self.lateness, fence)
+        (self.target, *signal, self.is_loose(), self.lateness, self.is_mostly_new, fence)
     }
 }
 
@@ -221,6 +223,7 @@ impl Bundle {
             shares: shares.len() as u32,
             length: packed.bytes.len() as u64,
             is_compressed: packed.is_compressed,
+            is_mostly_new: first.is_mostly_new,
             fence: first.sender().fence,
         });
         self.parts.push(packed.bytes);

@@ -66,6 +66,8 @@ struct Trip {
     writer: MemberId,
     address: Arc<str>,
     began_at: Timestamp,
+    /// See [`Waybill::due_at`].
+    arrival: Option<Timestamp>,
     earlier: Vec<Flight>,
 }
 
@@ -85,7 +87,9 @@ impl Queue {
         self.due_at = None;
         self.timetable.note_sent(now.monotonic);
         let earlier = take(&mut self.flights);
-        let trip = Trip { writer, address: self.address.clone(), began_at: now.wall, earlier };
+        let address = self.address.clone();
+        let arrival = self.timetable.arrival(now.wall);
+        let trip = Trip { writer, address, began_at: now.wall, arrival, earlier };
         (trip, take(&mut self.parcels))
     }
 }
@@ -215,7 +219,8 @@ impl Outbox {
         let deliveries = writers.into_iter().zip(bundles).map(|(writer, bundle)| {
             // The call fails if the writer has left the map.
             let address = map.address(writer).unwrap_or_default().into();
-            self.clone().deliver(Trip { writer, address, began_at, earlier: Vec::new() }, bundle)
+            let trip = Trip { writer, address, began_at, arrival: None, earlier: Vec::new() };
+            self.clone().deliver(trip, bundle)
         });
         join_all(Vec::from_iter(deliveries)).await;
         cx.data.delete(vec![layout::staged(object)]).await;
@@ -247,7 +252,11 @@ impl Outbox {
         let mut flights = take(&mut trip.earlier);
         let tickets =
             |flights: &[Flight]| flights.iter().filter_map(|flight| flight.ticket).collect();
-        let waybill = Waybill { tickets: tickets(&flights), ..take(&mut bundle.waybill) };
+        let waybill = Waybill {
+            tickets: tickets(&flights),
+            due_at: trip.arrival,
+            ..take(&mut bundle.waybill)
+        };
         let millis_left = waybill.heads.iter().map(|head| head.millis_left).max();
         let (request, parts) = match bundle.staged.take() {
             _ if waybill.heads.is_empty() => {

@@ -71,6 +71,11 @@ impl Timetable {
         now.monotonic + Duration::from_nanos(waits.min().unwrap_or_default())
     }
 
+    /// The writer's time of day at which a message that leaves now arrives, if nothing delays it.
+    pub fn arrival(&self, now: Timestamp) -> Option<Timestamp> {
+        self.lags_nanos.iter().min().map(|&lag| Timestamp(now.0.wrapping_add(lag)))
+    }
+
     pub fn is_idle_since(&self, moment: Duration) -> bool {
         self.last_sent.is_none_or(|sent| sent < moment)
     }
@@ -156,6 +161,12 @@ mod tests {
         let mut timetable = after_lags(&[]);
         timetable.note_receipt(Timestamp::MAX, wild);
         assert!((1001..1201).contains(&departure(&timetable, 1001, false)));
+    }
+
+    #[test]
+    fn a_message_is_due_when_the_quickest_of_the_last_would_arrive() {
+        assert_eq!(after_lags(&[]).arrival(at(1100).wall), None);
+        assert_eq!(after_lags(&[90_040, 90_005]).arrival(at(1100).wall), Some(at(91_105).wall));
     }
 
     #[test]

@@ -133,11 +133,14 @@ impl Writer {
     /// The parts are written to the end, even if this future is dropped.
     pub async fn write_parts(
         self: &Arc<Self>,
-        Waybill { heads, shares, pieces, tickets }: Waybill,
+        Waybill { heads, shares, pieces, tickets, due_at }: Waybill,
         parts: Vec<Bytes>,
     ) -> Result<Vec<Written>> {
         let unfinished = pieces.len();
         let arrived_at = self.cx.now();
+        let overdue_nanos =
+            due_at.map(|due_at| self.cx.env.clock.wall().0.saturating_sub(due_at.0));
+        let overdue_by = Duration::from_nanos(overdue_nanos.unwrap_or_default().max(0) as u64);
         let outcomes = Vec::with_capacity(unfinished);
         let millis_waited = heads.iter().map(|head| head.millis_waited).max();
         let pending = Arc::new(Watched::new(Progress {
@@ -162,6 +165,7 @@ impl Writer {
                 pieces,
                 deadline: now + Duration::from_millis(head.millis_left.into()),
                 arrived_at,
+                overdue_by,
                 pending: pending.clone(),
                 taken_at: arrived_at,
             })

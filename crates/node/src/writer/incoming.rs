@@ -21,6 +21,8 @@ pub(super) struct Incoming {
     pub numbers: Vec<u32>,
     pub deadline: Instant,
     pub arrived_at: Duration,
+    /// How much longer than usual its message took to arrive.
+    pub overdue_by: Duration,
     pub pending: Pending,
     /// When its table last had a look at it.
     pub taken_at: Duration,
@@ -60,6 +62,7 @@ impl Incoming {
             numbers: self.numbers[pieces].to_vec(),
             deadline: self.deadline,
             arrived_at: self.arrived_at,
+            overdue_by: self.overdue_by,
             pending: self.pending.clone(),
             taken_at: self.taken_at,
         }

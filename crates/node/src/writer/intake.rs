@@ -87,6 +87,7 @@ impl Intake {
             Err(cause @ Error::Overloaded(_)) if !part.is_mixed() => cause,
             found => return found,
         };
+        tracing::debug!(%cause, "a part waits for room");
         let wait = async {
             let length = part.head.length.try_into().ok()?;
             let _bytes = self.waiting_bytes.try_acquire_many(length).ok()?;
@@ -116,15 +117,19 @@ impl Intake {
 
     async fn turn(&self, part: &Incoming) -> Result<(Turn, Option<SemaphorePermit<'_>>)> {
         // No sender waits for seeds, so they queue apart, as if they were another tenant's requests.
-        let has_begun = part.head.newest > Timestamp::MIN;
+        let are_seeds = part.head.newest == Timestamp::MIN;
         let tenant = match part.shares[..] {
-            _ if !has_begun => SEEDS,
+            _ if are_seeds => SEEDS,
             [only] => only.tenant,
             _ => MIXED,
         };
-        let work = Work { tenant, kind: part.head.signal as usize, has_begun };
+        // A wave of new series would make every other write late, and starve this node's gateway.
+        let work = match are_seeds || part.head.is_mostly_new {
+            true => Work { tenant, kind: Work::NEW_SERIES, has_begun: false },
+            false => Work { tenant, kind: part.head.signal as usize, has_begun: true },
+        };
         let turn = async {
-            let place = if has_begun { None } else { self.seed_turns.acquire().await.ok() };
+            let place = if are_seeds { self.seed_turns.acquire().await.ok() } else { None };
             let mut turn = self.turns.take(work).await;
             turn.divide_among(part.shares.len());
             (turn, place)
@@ -244,8 +249,9 @@ impl Writer {
         drop(turn);
         part.taken_at = self.cx.now();
         let part = &*part;
-        let at_gateway = Duration::from_millis(part.head.millis_waited.into());
-        entry.database.note_waited(at_gateway + part.taken_at.saturating_sub(part.arrived_at));
+        let before_arrival =
+            Duration::from_millis(part.head.millis_waited.into()) + part.overdue_by;
+        entry.database.note_waited(before_arrival + part.taken_at.saturating_sub(part.arrived_at));
 
         let mut decided = Vec::new();
         let mut checked = Vec::new();
