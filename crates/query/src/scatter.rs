@@ -79,7 +79,8 @@ impl Job {
         .boxed()
     }
 
-    /// The operands of a join are scattered side by side, and none starts unless all have room.
+    /// The operands of a join are scattered side by side, and none starts unless all have room. They ask in
+    /// turn, so that a worker is asked once, and does not keep room for one operand while the other waits in its line.
     async fn admit_with_siblings(
         self: &Arc<Self>,
         keys: KeySet,
@@ -89,7 +90,7 @@ impl Job {
         if !admission.workers.lock().is_empty() {
             return self.admit_without_a_core(keys, tried).await;
         }
-        let asking = admission.asking.read().await;
+        let asking = admission.asking.write().await;
         tokio::task::yield_now().await;
         let shares = self.admit_without_a_core(keys, tried).await?;
         drop(asking);
