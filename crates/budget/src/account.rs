@@ -5,7 +5,7 @@ use std::{
     fmt,
     sync::{
         Arc, OnceLock,
-        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::Relaxed},
     },
     time::{Duration, Instant},
 };
@@ -23,6 +23,12 @@ pub const FIRST_LEVEL: Duration = Duration::from_millis(4);
 const RULE_DISCOUNT: u32 = 4;
 /// Fetching counts as work, so that 80 MB make a query heavy.
 const NANOS_PER_FETCHED_BYTE: u64 = 3;
+
+/// What a query costs that has so many workers, before it reads anything. Its tasks take their place by
+/// that, or in an overload the tiny tasks of broad queries would starve queries that cost far less in all.
+pub fn least_cost(workers: usize) -> Duration {
+    Duration::from_micros(100) * workers as u32
+}
 
 thread_local! {
     static CURRENT: RefCell<Option<Account>> = const { RefCell::new(None) };
@@ -78,6 +84,8 @@ pub(crate) struct Usage {
     used_nanos: AtomicU64,
     /// What the same work used when it last ran.
     expected_nanos: AtomicU64,
+    /// How many nodes run a task like its own here.
+    pub workers: AtomicU32,
     pub held_bytes: AtomicU64,
     /// Whether it has ever held much memory.
     pub was_large: AtomicBool,
@@ -111,6 +119,7 @@ impl Usage {
             born: now.checked_sub(rank.age).unwrap_or(now),
             used_nanos: AtomicU64::new(rank.used.as_nanos() as u64),
             expected_nanos: AtomicU64::new(0),
+            workers: AtomicU32::new(1),
             held_bytes: AtomicU64::new(0),
             was_large: AtomicBool::new(false),
             refusal: OnceLock::new(),
@@ -265,6 +274,12 @@ impl Account {
         if let Some(usage) = self.usage() {
             usage.expected_nanos.fetch_max(total.as_nanos() as u64, Relaxed);
         }
+    }
+
+    /// Says that this is one of so many tasks of a query.
+    pub fn set_workers(&self, workers: usize) {
+        self.usage().inspect(|usage| usage.workers.store(workers.max(1) as u32, Relaxed));
+        self.expect(least_cost(workers));
     }
 
     /// What a query has used, or is [expected](Self::expect) to use.

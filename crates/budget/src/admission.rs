@@ -1,6 +1,6 @@
 //! What a node's queries ask of its [room](crate::room).
 
-use crate::{Budget, Credit, Rank, Wait, room::Kind};
+use crate::{Budget, Credit, Rank, room::Kind};
 
 impl Budget {
     /// What queriers may send here without asking.
@@ -9,8 +9,8 @@ impl Budget {
     }
 
     /// Waits until this node has room for a query.
-    pub async fn room(&self, rank: Rank, wait: Wait) {
-        let Some((ticket, grant)) = self.with_room(|room, now| room.ask(&rank, wait, now)) else {
+    pub async fn room(&self, rank: Rank) {
+        let Some((ticket, grant)) = self.with_room(|room, now| room.ask(&rank, now)) else {
             return;
         };
         let waiting = scopeguard::guard((), |()| self.with_room(|room, _| room.give_up(ticket)));

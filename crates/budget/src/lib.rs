@@ -30,14 +30,14 @@ use std::{io, sync::Arc};
 use tokio::runtime::Handle;
 
 pub use self::{
-    account::{Account, FIRST_LEVEL, Rank, Refusal},
+    account::{Account, FIRST_LEVEL, Rank, Refusal, least_cost},
     cores::{CpuTime, MachineUse},
     crowd::Topic,
     headroom::Headroom,
     link::{download, upload},
     lock::Lock,
     memory::HeldReply,
-    room::{Credit, LATE, Wait},
+    room::{Credit, LATE},
     task::{Task, give_way, spawn},
     turns::{Turn, Turns, Work},
     writes::WriteThreads,

@@ -1,4 +1,4 @@
-//! The queries that wait for room at a node, in one ordered index.
+//! The queries of one standing that wait for room at a node, in one ordered index.
 //!
 //! The waiter with the smallest crowd is first, so if that does not fit, none does. A crowd is a sum over groups that
 //! lie inside each other. So each group is listed in the next larger one by its own first waiter, and a change of
@@ -8,7 +8,7 @@ use std::{cmp::Reverse, collections::BTreeSet, time::Instant};
 
 use foldhash::HashMap;
 
-use crate::crowd::{Crowds, Group, Kind, Pace};
+use crate::crowd::{Crowds, Group, Kind, Standing};
 
 /// Names a waiter. Tickets are ordered by age, oldest first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -35,13 +35,12 @@ impl Turn {
 /// A waiter, with its crowd in the groups that are smaller than the one in which it is listed.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct Entry {
-    crowd: Option<usize>,
+    crowd: usize,
     turn: Turn,
 }
 
 pub(crate) struct Line {
-    all: Group,
-    pace: Pace,
+    standing: Standing,
     /// Every waiter under its text, and each group's first under the next larger group.
     index: BTreeSet<(Group, Option<Entry>)>,
     /// How each group that has a waiter is listed under the next larger one.
@@ -49,8 +48,8 @@ pub(crate) struct Line {
 }
 
 impl Line {
-    pub fn new(all: Group, pace: Pace) -> Self {
-        Self { all, pace, index: BTreeSet::new(), listed: HashMap::default() }
+    pub fn new(standing: Standing) -> Self {
+        Self { standing, index: BTreeSet::new(), listed: HashMap::default() }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -77,15 +76,15 @@ impl Line {
 
     /// The first waiter, if it fits.
     pub fn next(&self, crowds: &Crowds) -> Option<Ticket> {
-        let first = self.first_of(self.all, crowds)?;
-        crowds.has_room_beside(first.crowd).then_some(first.turn.ticket())
+        let first = self.first_of(Group::all(self.standing == Standing::Rule), crowds)?;
+        (first.crowd < crowds.size()).then_some(first.turn.ticket())
     }
 
     /// A group's first waiter, with its crowd up to that group.
     fn first_of(&self, group: Group, crowds: &Crowds) -> Option<Entry> {
         let &(found, first) = self.index.range((group, None)..).next()?;
         let first = first.filter(|_| found == group)?;
-        Some(Entry { crowd: crowds.add(group, first.crowd, self.pace), ..first })
+        Some(Entry { crowd: first.crowd + crowds.part(group, self.standing), ..first })
     }
 
     fn relist(&mut self, kind: Kind, crowds: &Crowds) {
@@ -105,5 +104,5 @@ impl Line {
 
 fn under_text(kind: Kind, turn: Turn) -> (Group, Option<Entry>) {
     let [text, ..] = kind.groups();
-    (text, Some(Entry { crowd: Some(0), turn }))
+    (text, Some(Entry { crowd: 0, turn }))
 }

@@ -6,7 +6,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet, HashMap, VecDeque, btree_map},
-    sync::Arc,
+    sync::{Arc, atomic::Ordering::Relaxed},
     time::{Duration, Instant},
 };
 
@@ -15,7 +15,7 @@ use crate::{
     account::{Owner, Place, Usage},
     jobs::ReadyJobs,
     memory::Memory,
-    room::{Occupant, Room, Stay},
+    room::{Cost, Occupant, Room, Stay},
     task::{Runnable, TURN},
 };
 
@@ -58,6 +58,7 @@ struct Entry {
     place: Option<Place>,
     /// How it is counted in the room.
     occupant: Option<Occupant>,
+    came_late: bool,
     /// One that left before it had room has not, and says nothing of the node's pace.
     has_run: bool,
     /// How many of its tasks are being polled.
@@ -74,7 +75,8 @@ impl Entry {
     fn as_occupant(&self, class: Class) -> Occupant {
         let stay = match class {
             Class::Heavy => Stay::Heavy,
-            _ if self.computed < FIRST_LEVEL && self.usage.born.elapsed() < LATE => Stay::Brief,
+            _ if self.came_late => Stay::Late,
+            _ if self.computed < FIRST_LEVEL => Stay::Brief,
             _ => Stay::Long,
         };
         Occupant { kind: self.usage.kind(), stay }
@@ -97,6 +99,7 @@ impl Queue {
 
     pub fn open(&mut self, usage: Arc<Usage>) {
         let entry = Entry {
+            came_late: !usage.is_rule && usage.born.elapsed() >= LATE,
             usage,
             tasks: VecDeque::new(),
             place: None,
@@ -117,7 +120,9 @@ impl Queue {
             self.heavy.remove(&(entry.usage.born, id));
             entry.occupant.inspect(|&occupant| self.room.leave(occupant));
             if entry.has_run && entry.usage.refusal().is_none() {
-                self.room.finish(entry.usage.kind(), Instant::now());
+                let cost =
+                    Cost { here: entry.computed, workers: entry.usage.workers.load(Relaxed) };
+                self.room.finish(entry.usage.kind(), cost, Instant::now());
             }
         }
     }

@@ -22,11 +22,11 @@ use tokio::sync::oneshot;
 
 use crate::{
     Rank,
-    crowd::{Crowds, FULL_WEIGHT, Group, Pace, ShapeFilter},
+    crowd::{COSTS_KEPT, Crowds, FULL_WEIGHT, ShapeFilter, Standing},
     line::{Line, Turn},
 };
 pub use crate::{
-    crowd::{Kind, Occupant, Stay},
+    crowd::{Cost, Kind, Occupant, Stay},
     line::Ticket,
 };
 
@@ -39,14 +39,6 @@ pub const LATE: Duration = Duration::from_millis(500);
 const KEPT_WHILE_BUSY: Duration = Duration::from_millis(300);
 /// While a core has none, it is kept only for a round trip. So one slow worker makes no other stand idle.
 const KEPT_WHILE_IDLE: Duration = Duration::from_millis(5);
-
-/// Which of a query's waits for room this is.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Wait {
-    /// Another node has chosen this query, and may keep room for it. So it goes before those that have none.
-    Later,
-    First,
-}
 
 /// What a worker tells a querier with each reply.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -76,37 +68,6 @@ impl Grants {
     }
 }
 
-/// A waiter is let in only if none fits that has an earlier standing. Each standing has a [`Line`].
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Standing {
-    Rule,
-    Chosen,
-    New,
-    Late,
-}
-
-impl Standing {
-    const ALL: [Self; 4] = [Self::Rule, Self::Chosen, Self::New, Self::Late];
-
-    fn of(rank: &Rank, wait: Wait) -> Self {
-        match wait {
-            _ if rank.is_rule => Self::Rule,
-            _ if rank.age >= LATE => Self::Late,
-            Wait::Later => Self::Chosen,
-            Wait::First => Self::New,
-        }
-    }
-
-    /// A backlog that filled the room to the node's pace would be a queue before every new query.
-    fn pace(self) -> Pace {
-        if self == Self::Late { Pace::IsIgnored } else { Pace::Counts }
-    }
-
-    fn stay(self) -> Stay {
-        if self == Self::Late { Stay::Long } else { Stay::Brief }
-    }
-}
-
 struct Waiter {
     kind: Kind,
     standing: Standing,
@@ -122,9 +83,11 @@ pub struct Room {
     cheap: usize,
     /// The queries that have ended within the last [`PACE`], oldest first.
     finished: VecDeque<(Instant, Kind)>,
+    /// Likewise within the last [`COSTS_KEPT`], with their costs.
+    costs: VecDeque<(Instant, Kind, Cost)>,
     waiters: BTreeMap<Ticket, Waiter>,
     /// By standing.
-    lines: [Line; 4],
+    lines: [Line; 3],
     /// The waiters that are late once they are old enough.
     in_time: BTreeSet<Ticket>,
     /// The shapes with a waiter that is not late. Credit would let others pass it.
@@ -132,7 +95,7 @@ pub struct Room {
     /// Room that is granted and not yet used, by its kind and then oldest first.
     kept: BTreeMap<(Kind, u64), (Instant, Stay)>,
     last_number: u64,
-    /// Whether a query has left since the line was last served.
+    /// Whether a crowd may have shrunk since the line was last served.
     has_eased: bool,
     grants: Grants,
 }
@@ -140,15 +103,14 @@ pub struct Room {
 impl Room {
     /// Even queries of one text may be two for each core and two more, so that no core idles between them.
     pub fn new(cores: usize) -> Self {
-        let line =
-            |standing: Standing| Line::new(Group::all(standing == Standing::Rule), standing.pace());
         Self {
             cores,
             crowds: Crowds::new(FULL_WEIGHT * (2 * cores + 2)),
             cheap: 0,
             finished: VecDeque::new(),
+            costs: VecDeque::new(),
             waiters: BTreeMap::new(),
-            lines: Standing::ALL.map(line),
+            lines: Standing::ALL.map(Line::new),
             in_time: BTreeSet::new(),
             awaited_shapes: ShapeFilter::default(),
             kept: BTreeMap::new(),
@@ -172,9 +134,12 @@ impl Room {
     }
 
     /// Notes that a query has ended, and was not stopped.
-    pub fn finish(&mut self, kind: Kind, now: Instant) {
+    pub fn finish(&mut self, kind: Kind, cost: Cost, now: Instant) {
         self.finished.push_back((now, kind));
-        self.count_finished(kind, 1);
+        self.costs.push_back((now, kind, cost));
+        self.crowds.count_finished(kind, 1);
+        self.crowds.count_cost(kind, cost, 1);
+        self.recount(kind);
         self.has_eased = true;
     }
 
@@ -186,24 +151,17 @@ impl Room {
         self.recount(occupant.kind);
     }
 
-    fn count_finished(&mut self, kind: Kind, change: isize) {
-        self.crowds.count_finished(kind, change);
-        self.recount(kind);
-    }
-
     fn recount(&mut self, kind: Kind) {
         self.lines.iter_mut().for_each(|line| line.recount(kind, &self.crowds));
     }
 
     fn fits(&self, kind: Kind, standing: Standing) -> bool {
-        self.crowds.has_room_beside(self.crowds.of(kind, standing.pace()))
+        self.crowds.of(kind, standing) < self.size()
     }
 
-    /// What a query would find that has the tenant of all that are here, and the text of all of its shape.
     pub fn credit(&self) -> Credit {
-        let behind = [true, false].map(|is_rule| self.crowds.behind_in(Group::all(is_rule)));
         Credit {
-            tasks: self.size().saturating_sub(2 * behind.iter().sum::<usize>()) as u32,
+            tasks: self.crowds.left() as u32,
             crowded: self.crowds.full_shapes() | self.awaited_shapes.bits(),
             waiting: self.waiters.len() as u32,
         }
@@ -215,16 +173,13 @@ impl Room {
     }
 
     /// Grants room at once, or else gives the grant to come. A waiter that leaves before that must [say so](Self::give_up).
-    pub fn ask(
-        &mut self,
-        rank: &Rank,
-        wait: Wait,
-        now: Instant,
-    ) -> Option<(Ticket, oneshot::Receiver<()>)> {
+    pub fn ask(&mut self, rank: &Rank, now: Instant) -> Option<(Ticket, oneshot::Receiver<()>)> {
         let kind = Kind::of(rank);
-        let standing = Standing::of(rank, wait);
+        let standing = Standing::of(rank);
         self.serve_lines(now);
-        if self.fits(kind, standing) {
+        if self.fits(kind, standing)
+            || standing != Standing::Late && self.crowds.passes_the_long(kind)
+        {
             self.keep(Occupant { kind, stay: standing.stay() }, now);
             return None;
         }
@@ -246,7 +201,7 @@ impl Room {
         // A line that is served in order makes nobody wait long, until it is too long for anybody to be in time.
         let has_backlog = !self.lines[Standing::Late as usize].is_empty();
         let turn = match standing {
-            Standing::New if has_backlog => Turn::NewestFirst(Reverse(ticket)),
+            Standing::InTime if has_backlog => Turn::NewestFirst(Reverse(ticket)),
             // The oldest would be begun just as their clients leave.
             Standing::Late => Turn::NewestFirst(Reverse(ticket)),
             _ => Turn::OldestFirst(ticket),
@@ -254,7 +209,7 @@ impl Room {
         if standing != Standing::Late {
             self.awaited_shapes.count(kind, 1);
         }
-        if matches!(standing, Standing::Chosen | Standing::New) {
+        if standing == Standing::InTime {
             self.in_time.insert(ticket);
         }
         self.lines[standing as usize].join(kind, turn, &self.crowds);
@@ -315,7 +270,15 @@ impl Room {
     /// Takes back room that was not used, and notes who has become late. Call it some hundred times a second.
     pub fn review(&mut self, now: Instant) {
         while let Some((_, kind)) = self.finished.pop_front_if(|(at, _)| now >= *at + PACE) {
-            self.count_finished(kind, -1);
+            self.crowds.count_finished(kind, -1);
+            self.recount(kind);
+        }
+        while let Some((_, kind, cost)) =
+            self.costs.pop_front_if(|(at, ..)| now >= *at + COSTS_KEPT)
+        {
+            self.crowds.count_cost(kind, cost, -1);
+            self.recount(kind);
+            self.has_eased = true;
         }
         let is_busy = self.is_busy();
         let lapsed = self.kept.extract_if(.., |&(kind, _), &mut (since, _)| {

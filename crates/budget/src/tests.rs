@@ -209,7 +209,7 @@ async fn a_flood_waits_for_room_and_what_got_room_is_never_stopped() {
     let budget = budget(Config::default());
     let mut flood = Vec::new();
     for _ in 0..4 {
-        budget.room(alike(0), Wait::First).await;
+        budget.room(alike(0)).await;
         let account = budget.query(alike(100_000));
         flood.push(tokio::spawn(async move {
             let task = account.clone();
@@ -217,9 +217,9 @@ async fn a_flood_waits_for_room_and_what_got_room_is_never_stopped() {
         }));
         yield_now().await;
     }
-    let mut next = Box::pin(budget.room(alike(0), Wait::First));
+    let mut next = Box::pin(budget.room(alike(0)));
     assert_eq!((&mut next).now_or_never(), None);
-    budget.room(Rank::default(), Wait::First).await;
+    budget.room(Rank::default()).await;
     assert_eq!(query(&budget, 0).run(compute(5)).await, Ok(()));
     assert_eq!((&mut next).now_or_never(), None);
     assert!(flood.iter().all(|run| !run.is_finished()));
@@ -249,7 +249,7 @@ async fn tasks_that_begin_by_waiting_do_not_let_in_the_whole_line() {
     let budget = budget(Config::default());
     let _busy = block(&query(&budget, 1000)).await;
     let mut tasks = Vec::new();
-    while tasks.len() < 20 && budget.room(alike(0), Wait::First).now_or_never().is_some() {
+    while tasks.len() < 20 && budget.room(alike(0)).now_or_never().is_some() {
         let account = budget.query(alike(0));
         let mut task = Box::pin(async move { account.in_kept_room(pending::<()>()).await });
         assert_eq!((&mut task).now_or_never(), None);
@@ -257,7 +257,7 @@ async fn tasks_that_begin_by_waiting_do_not_let_in_the_whole_line() {
     }
     assert_eq!(tasks.len(), 4);
     drop(tasks);
-    assert!(budget.room(alike(0), Wait::First).now_or_never().is_some());
+    assert!(budget.room(alike(0)).now_or_never().is_some());
 }
 
 #[tokio::test]

@@ -140,8 +140,8 @@ struct Whole {
 pub struct Admission {
     /// The members' ids.
     pub workers: Mutex<BTreeSet<u64>>,
-    /// Each part of the query that is asking for room holds this shared, so that they start together.
-    pub asking: tokio::sync::RwLock<()>,
+    /// Each part of the query that is asking for room holds this, and then queues for it again so that they start together.
+    pub asking: tokio::sync::Mutex<()>,
 }
 
 impl Drop for Usage {

@@ -17,7 +17,7 @@ use metrics::histogram;
 use scopeguard::{ScopeGuard, guard};
 use treering_core::{
     Charge, Confinement, Error, KeyScheme, Overrides, Query, QueryLimits, Result, Tenant,
-    budget::{Budget, Rank, Refusal, Topic, Wait},
+    budget::{Budget, Rank, Refusal, Topic},
 };
 use treering_eval::{
     Unapplied,
@@ -102,7 +102,7 @@ impl Frontend {
         let rank = query.rank();
         let rank = Rank { topic: Topic { text: 0, ..rank.topic }, ..rank };
         let spare_bytes = || self.budget.spare_query_bytes();
-        let room = self.patience.wait(rank, spare_bytes, self.budget.room(rank, Wait::First));
+        let room = self.patience.wait(rank, spare_bytes, self.budget.room(rank));
         query.until_deadline(room).await?.ok_or(Refusal::Cores)?;
         self.budget.redeem_room(rank);
         let response = query.until_deadline(query.run(next.run(request))).await??;

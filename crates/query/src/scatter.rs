@@ -18,7 +18,7 @@ use futures::{
 };
 use treering_core::{
     Charge, Error, Key, KeySet, Query, Result,
-    budget::{Refusal, Wait, room::Kind},
+    budget::{Refusal, room::Kind},
 };
 use treering_engine::{Backend, Scope};
 use treering_node::Basis;
@@ -90,11 +90,11 @@ impl Job {
         if !admission.workers.lock().is_empty() {
             return self.admit_without_a_core(keys, tried).await;
         }
-        let asking = admission.asking.write().await;
+        let asking = admission.asking.lock().await;
         tokio::task::yield_now().await;
         let shares = self.admit_without_a_core(keys, tried).await?;
         drop(asking);
-        drop(admission.asking.write().await);
+        drop(admission.asking.lock().await);
         Ok(shares)
     }
 
@@ -149,26 +149,24 @@ impl Job {
         let is_new = |share: &mut Share| !workers.lock().contains(&share.worker.0);
         let new = Vec::from_iter(shares.extract_if(.., is_new));
         credits.note(node.id(), budget.credit());
-        let wait = if workers.lock().is_empty() { Wait::First } else { Wait::Later };
         let kind = Kind::of(&self.query.rank());
-        let ask = |share, wait| self.ask(share, wait);
-        shares.extend(credits.take_room(new, |share| share.worker, kind, wait, ask).await?);
+        let ask = |share| self.ask(share);
+        shares.extend(credits.take_room(new, |share| share.worker, kind, ask).await?);
         workers.lock().extend(shares.iter().map(|share| share.worker.0));
         Ok(shares)
     }
 
     /// Waits for room at each of a share's workers. Gives the share at the first that has any, or the shares that
     /// have replaced it.
-    async fn ask(&self, share: Share, wait: Wait) -> Result<Vec<Share>> {
+    async fn ask(&self, share: Share) -> Result<Vec<Share>> {
         let Worker { node, budget, patience, .. } = &self.here;
-        let others =
-            share.elsewhere().map(async |other| self.room(&other, wait).await.map(|()| other));
+        let others = share.elsewhere().map(async |other| self.room(&other).await.map(|()| other));
         let mut others =
             FuturesUnordered::from_iter(others).filter_map(|granted| ready(granted.ok()));
         let spare_bytes = || budget.spare_query_bytes();
         let granted = tokio::select! {
             biased;
-            waited = patience.wait(self.query.rank(), spare_bytes, self.room(&share, wait)) => waited,
+            waited = patience.wait(self.query.rank(), spare_bytes, self.room(&share)) => waited,
             Some(other) = others.next() => {
                 metrics::counter!("treering_query_tasks_declined_total").increment(1);
                 return Ok(vec![other]);
@@ -188,15 +186,15 @@ impl Job {
     }
 
     /// Waits in the line of a share's worker.
-    async fn room(&self, share: &Share, wait: Wait) -> Result<()> {
+    async fn room(&self, share: &Share) -> Result<()> {
         let Worker { node, budget, .. } = &self.here;
         let moved = if share.is_moved() { share.ranges.clone() } else { Vec::new() };
         if share.worker == node.id() {
             self.here.check_warm(&moved)?;
-            budget.room(self.query.rank(), wait).await;
+            budget.room(self.query.rank()).await;
             return Ok(());
         }
-        let request = Request::Room { wait, moved };
+        let request = Request::Room { moved };
         tokio::select! {
             biased;
             answer = self.here.call(share.worker, &share.keys, &request, &self.query) => answer.map(drop),

@@ -6,8 +6,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use treering_core::{
     Confinement, DatabaseId, Error, KeySet, Query, QueryLimits, Result, Signal, Stats, Tenant,
-    budget::{Credit, Wait},
-    wire,
+    budget::Credit, wire,
 };
 use treering_map::{MemberId, Placement};
 use treering_node::{Basis, Node};
@@ -45,7 +44,6 @@ pub enum Request {
     /// Asks for room, and waits in the worker's line. It declines if it is behind on one of the `moved` databases,
     /// whose tasks are usually another's.
     Room {
-        wait: Wait,
         moved: Vec<DatabaseId>,
     },
     Task(Box<Assignment>),

@@ -11,7 +11,7 @@ use scopeguard::{ScopeGuard, defer, guard};
 use tokio::time::timeout;
 use treering_core::{
     DatabaseId, Error, Query, Result, Selection, Signal, Stats, Survey,
-    budget::{Account, Budget, Rank, Refusal, Wait, room::PACE},
+    budget::{Account, Budget, Rank, Refusal, room::PACE},
     wire,
 };
 use treering_engine::{
@@ -23,7 +23,7 @@ use treering_node::{Node, Reading};
 use treering_rpc::Client;
 
 use super::{
-    admission::{Credits, LONGEST_WAIT, Patience, least_cost},
+    admission::{Credits, LONGEST_WAIT, Patience},
     registry::{count_cpu, cpu_seconds},
     task::{Addressed, Assignment, Request, encode_reply},
 };
@@ -73,14 +73,14 @@ impl Worker {
         let Addressed { addressee, request } = wire::decode(&request)?;
         self.node.check_addressee(Some(addressee))?;
         let has_room = match request {
-            Request::Room { wait, moved } => {
+            Request::Room { moved } => {
                 self.check_warm(&moved)?;
                 let began = Instant::now();
                 defer!(
                     metrics::histogram!("treering_query_room_wait_seconds").record(began.elapsed())
                 );
                 // Its querier ends the wait, unless that is cut off or paused.
-                let room = self.budget.room(rank, wait);
+                let room = self.budget.room(rank);
                 tokio::time::timeout(LONGEST_WAIT, room).await.is_ok()
             }
             Request::Task(assignment) => {
@@ -88,7 +88,7 @@ impl Worker {
                 let reading = self.reading(&assignment).await?;
                 let budget = self.budget.clone();
                 let account = budget.query(rank);
-                account.expect(least_cost(assignment.workers));
+                account.set_workers(assignment.workers);
                 let reply = account.run(self.serve(reading, *assignment)).await?;
                 return Ok(budget.hold_until_sent(reply));
             }
@@ -216,7 +216,7 @@ impl Helpers for Surroundings {
         let helper = assignment.helpers[helper];
         let keys = &assignment.keys;
         let unavailable = || Error::Unavailable("a helper is busy or silent".into());
-        let room = Request::Room { wait: Wait::First, moved: Vec::new() };
+        let room = Request::Room { moved: Vec::new() };
         timeout(PACE, worker.call(helper, keys, &room, query))
             .await
             .map_err(|_| unavailable())??;

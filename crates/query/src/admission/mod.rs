@@ -16,7 +16,7 @@ use tokio::time::Instant;
 use treering_core::{
     Result,
     budget::{
-        Credit, LATE, Wait,
+        Credit, LATE,
         room::{Kind, PACE},
     },
 };
@@ -29,12 +29,6 @@ pub use self::patience::{LONGEST_WAIT, Patience, QUERY_BYTES};
 const LAPSES_AFTER: Duration = PACE;
 /// A worker that has not replied for this long has probably left.
 const FORGOTTEN_AFTER: Duration = Duration::from_secs(600);
-
-/// What a query costs that has so many workers, before it reads anything. Its tasks take their place by
-/// that, or in an overload the tiny tasks of broad queries would starve queries that cost far less in all.
-pub fn least_cost(workers: usize) -> Duration {
-    Duration::from_micros(100) * workers as u32
-}
 
 /// Sleeps until a query that has waited `since` then should look again whether it waits in the right place.
 /// That is ever less often, or thousands of waiting queries would take the cores that they wait for.
@@ -77,15 +71,14 @@ impl Credits {
         mut shares: Vec<S>,
         worker_of: impl Fn(&S) -> MemberId,
         kind: Kind,
-        first_wait: Wait,
-        ask: impl Fn(S, Wait) -> F,
+        ask: impl Fn(S) -> F,
     ) -> Result<Vec<S>> {
         let mut admitted = match self.longest_line(shares.iter().map(&worker_of), kind) {
-            Some(position) => ask(shares.swap_remove(position), first_wait).await?,
+            Some(position) => ask(shares.swap_remove(position)).await?,
             None => Vec::new(),
         };
         let lacking = shares.extract_if(.., |share| !self.has_credit(worker_of(share), kind));
-        let asks = Vec::from_iter(lacking.map(|share| ask(share, Wait::Later)));
+        let asks = Vec::from_iter(lacking.map(ask));
         admitted.extend(try_join_all(asks).await?.into_iter().flatten());
         // Only now, or the credit of all the others would lapse while one worker is waited for.
         shares.iter().for_each(|share| self.spend(worker_of(share)));
@@ -134,15 +127,14 @@ mod tests {
         credits.note(full, Credit::default());
         let asked_of = async |workers: &[MemberId]| {
             let asked = RefCell::new(Vec::new());
-            let ask = |worker, _| {
+            let ask = |worker| {
                 asked.borrow_mut().push(worker);
                 async move {
                     tokio::time::sleep(2 * LAPSES_AFTER).await;
                     Ok(vec![worker])
                 }
             };
-            let room =
-                credits.take_room(workers.to_vec(), |&worker| worker, kind, Wait::Later, ask);
+            let room = credits.take_room(workers.to_vec(), |&worker| worker, kind, ask);
             assert_eq!(room.await.unwrap().len(), workers.len());
             asked.take()
         };

@@ -19,8 +19,8 @@ use tokio::{
 use treering_core::{
     Error,
     budget::{
-        FIRST_LEVEL, Rank, Topic,
-        room::{Kind, Occupant, Room, Stay},
+        FIRST_LEVEL, Rank, Topic, least_cost,
+        room::{Cost, Kind, Occupant, Room, Stay},
     },
 };
 
@@ -59,6 +59,8 @@ struct Shape {
     tenant: u64,
     /// Each query is of one of so many, from `tenant` on.
     tenants: u64,
+    /// Whether each query has a shape of its own.
+    is_unlike: bool,
     /// How often its client asks before it gives up.
     attempts: usize,
 }
@@ -71,6 +73,7 @@ const PANEL: Shape = Shape {
     is_rule: false,
     tenant: 0,
     tenants: 1,
+    is_unlike: false,
     attempts: 1,
 };
 const RULE: Shape = Shape { is_rule: true, ..PANEL };
@@ -85,19 +88,11 @@ const INCIDENT: [Shape; 4] = [
 
 struct Task {
     occupant: Occupant,
-    born: std::time::Instant,
     is_rule: bool,
     used_millis: f64,
-    least_millis: f64,
+    workers: usize,
     left_millis: f64,
     done: oneshot::Sender<Credit>,
-}
-
-impl Task {
-    fn stay(&self, now: std::time::Instant) -> Stay {
-        let is_brief = self.used_millis < FIRST_LEVEL.as_secs_f64() * 1000.0;
-        if is_brief && now < self.born + LATE { Stay::Brief } else { Stay::Long }
-    }
 }
 
 struct Node {
@@ -116,7 +111,8 @@ impl Node {
         let mut order = Vec::from_iter(0..self.tasks.len());
         order.sort_by_key(|&index| {
             let task = &self.tasks[index];
-            let level = ((task.used_millis.max(task.least_millis) / 4.0) as u32 + 1).ilog2();
+            let least_millis = least_cost(task.workers).as_secs_f64() * 1000.0;
+            let level = ((task.used_millis.max(least_millis) / 4.0) as u32 + 1).ilog2();
             (!task.is_rule, (number % 10 >= 3).then_some(level))
         });
         for index in order {
@@ -125,7 +121,8 @@ impl Node {
             left -= used;
             task.left_millis -= used;
             task.used_millis += used;
-            if task.occupant.stay == Stay::Brief && used > 0.0 && task.stay(now) == Stay::Long {
+            let is_long = task.used_millis >= FIRST_LEVEL.as_secs_f64() * 1000.0;
+            if task.occupant.stay == Stay::Brief && is_long {
                 self.room.leave(task.occupant);
                 task.occupant.stay = Stay::Long;
                 self.room.enter(task.occupant);
@@ -136,7 +133,12 @@ impl Node {
             let credit = self.room.credit();
             self.room.leave(task.occupant);
             if !task.done.is_closed() {
-                self.room.finish(task.occupant.kind, now);
+                let here = Duration::from_secs_f64(task.used_millis / 1000.0);
+                self.room.finish(
+                    task.occupant.kind,
+                    Cost { here, workers: task.workers as u32 },
+                    now,
+                );
             }
             _ = task.done.send(credit);
         }
@@ -181,17 +183,11 @@ struct Cluster {
 }
 
 impl Cluster {
-    async fn ask(
-        &self,
-        querier: usize,
-        worker: usize,
-        rank: Rank,
-        wait: Wait,
-    ) -> Result<Vec<usize>> {
+    async fn ask(&self, querier: usize, worker: usize, rank: Rank) -> Result<Vec<usize>> {
         sleep(TICK).await;
         let node = &self.nodes[worker];
         node.borrow_mut().owed_millis += ASK_MILLIS;
-        let grant = node.borrow_mut().room.ask(&rank, wait, Instant::now().into_std());
+        let grant = node.borrow_mut().room.ask(&rank, Instant::now().into_std());
         if let Some((ticket, grant)) = grant {
             defer!(node.borrow_mut().room.give_up(ticket));
             let waited = self.patience[querier].wait(rank, || u64::MAX, grant);
@@ -209,26 +205,23 @@ impl Cluster {
         workers: usize,
         millis: f64,
     ) {
-        let least_millis = least_cost(workers).as_secs_f64() * 1000.0;
         let kind = Kind::of(&rank);
         sleep(TICK).await;
         let (done, credit) = oneshot::channel();
         {
             let node = &mut *self.nodes[worker].borrow_mut();
-            let now = Instant::now().into_std();
-            let mut task = Task {
-                occupant: Occupant { kind, stay: Stay::Brief },
-                born: now - rank.age,
+            let stay = if rank.age >= LATE && !rank.is_rule { Stay::Late } else { Stay::Brief };
+            let occupant = Occupant { kind, stay };
+            node.room.enter(occupant);
+            node.room.redeem(kind);
+            node.tasks.push(Task {
+                occupant,
                 is_rule: rank.is_rule,
                 used_millis: 0.0,
-                least_millis,
+                workers,
                 left_millis: millis,
                 done,
-            };
-            task.occupant.stay = task.stay(now);
-            node.room.enter(task.occupant);
-            node.room.redeem(kind);
-            node.tasks.push(task);
+            });
         }
         self.credits[querier].note(MemberId(worker as u64), credit.await.unwrap());
     }
@@ -256,18 +249,18 @@ impl Cluster {
         if tenants > 1 {
             tenant += self.random.borrow_mut().random_range(0..tenants);
         }
-        let topic = Topic { shape: number as u32, text: text as u32 };
+        let hash = if shape.is_unlike { self.random.borrow_mut().random() } else { number as u32 };
+        let topic = Topic { shape: hash, text: text as u32 };
         let rank = Rank { tenant, is_rule, topic, ..Rank::default() };
         let asks = std::cell::Cell::new(0);
         let mut tasks = 0;
         let work = async {
-            let ask = |worker, wait| {
+            let ask = |worker| {
                 asks.set(asks.get() + 1);
-                self.ask(querier, worker, Rank { age: born.elapsed(), ..rank }, wait)
+                self.ask(querier, worker, Rank { age: born.elapsed(), ..rank })
             };
             let id = |&worker: &usize| MemberId(worker as u64);
-            let room =
-                self.credits[querier].take_room(workers, id, Kind::of(&rank), Wait::First, ask);
+            let room = self.credits[querier].take_room(workers, id, Kind::of(&rank), ask);
             let workers = room.await?;
             for _ in 0..shape.rounds {
                 tasks += workers.len();
@@ -370,6 +363,10 @@ impl<'a> Figures<'a> {
 
     fn answered_share(&self) -> f64 {
         self.count(Ending::Answered) / self.0.len() as f64
+    }
+
+    fn missed_share(&self) -> f64 {
+        self.0.iter().filter(|outcome| outcome.has_missed()).count() as f64 / self.0.len() as f64
     }
 
     fn millis(&self, is_answered: bool) -> f64 {
@@ -563,5 +560,37 @@ fn nor_does_the_backlog_of_a_thousand_tenants() {
         let missed = outcomes.iter().filter(|outcome| outcome.has_missed()).count() as f64 / excess;
         println!("1,000 tenants: {missed:.2} times the excess missed");
         assert!(missed < 1.3);
+    }
+}
+
+#[test]
+fn a_flood_of_unlike_queries_delays_no_cheap_shape_of_its_tenant() {
+    for seed in seeds() {
+        let mix = [Shape { is_unlike: true, ..PARSER }, Shape { share: 2.0, millis: 1.0, ..PANEL }];
+        let outcomes = simulate(seed, 8, 1.0, &mix, &[(0.3, 1), (2.0, 8), (0.0, 10)]);
+        let panels = Figures::of(&outcomes, 0..u64::MAX).shape(1);
+        println!(
+            "beside unlike queries: {:.4} missed, p99 {:?}",
+            panels.missed_share(),
+            panels.p99()
+        );
+        assert!(panels.missed_share() < 0.01);
+    }
+}
+
+/// As in the benchmark, a few cheap shapes are most of the queries, and many rare ones half of the work.
+#[test]
+fn in_a_surge_few_dear_queries_are_late_in_place_of_many_cheap_ones_and_no_shape_starves() {
+    let cheap = Shape { share: 0.15, workers: Some(3), millis: 2.0, ..PANEL };
+    let dear = Shape { share: 0.01, workers: None, millis: 5.0, ..PANEL };
+    let mix = [[cheap; 6].as_slice(), &[dear; 10]].concat();
+    for seed in seeds() {
+        let outcomes = simulate(seed, 12, 1.0, &mix, &[(0.3, 1), (1.3, 8), (0.0, 10)]);
+        let missed = Figures::of(&outcomes, 0..u64::MAX).missed_share();
+        println!("cheap and dear: {missed:.3} missed");
+        // If all were as likely to be late, the excess would be 0.23 of them.
+        assert!(missed < 0.115);
+        let surge = Figures::of(&outcomes, 4..9);
+        assert!((0..mix.len()).all(|shape| surge.shape(shape).count(Ending::Answered) >= 5.0));
     }
 }
