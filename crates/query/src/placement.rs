@@ -59,12 +59,6 @@ impl Share {
     pub fn is_moved(&self) -> bool {
         self.worker != self.usual
     }
-
-    /// The share as it would be at each of its other workers.
-    pub fn elsewhere(&self) -> impl Iterator<Item = Self> {
-        let others = [&self.usual].into_iter().chain(&self.seconds);
-        others.filter(|&&other| other != self.worker).map(|&worker| Self { worker, ..self.clone() })
-    }
 }
 
 /// The ranges of a scope's newest epoch, and the nodes that could read them.

@@ -1,8 +1,9 @@
 //! Spreads a query's task over the queriers: one call for each share of its keys.
 //! None is sent until all of them have room, and from then on none is refused for want of a core.
 //!
-//! A share whose worker has given no credit waits in the lines of all who hold its ranges, and goes to the first
-//! that has room. So no line's length is guessed, and a holder that is slow or has stopped gets no more.
+//! A share whose worker has given no credit waits in its usual worker's line, and is meanwhile offered to the other
+//! holders of its ranges. One takes it if it has room and no line. So a holder that is slow or has stopped gets no
+//! more, and where all are full nothing moves, since it would cost more there: `journal/both-holders.md`.
 //!
 //! The map here only chooses boundaries and workers. Each worker takes its snapshots on a map of
 //! its own, no older than the query's basis, so a stale choice costs time and never an answer.
@@ -16,19 +17,25 @@ use futures::{
     future::{BoxFuture, OptionFuture, poll_immediate, ready, try_join, try_join_all},
     stream::FuturesUnordered,
 };
+use tokio::time::Instant;
 use treering_core::{
     Charge, Error, Key, KeySet, Query, Result,
-    budget::{Refusal, room::Kind},
+    budget::{
+        Refusal,
+        room::{Kind, PACE},
+    },
 };
 use treering_engine::{Backend, Scope};
+use treering_map::MemberId;
 use treering_node::Basis;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{
+    admission::until_next_look,
     placement::{self, Share, Tried},
     redeal::following_owners,
     reuse::may_reuse_results,
-    task::{Assignment, Request},
+    task::{Assignment, Request, silent},
     worker::Worker,
 };
 
@@ -146,59 +153,71 @@ impl Job {
     async fn take_room(&self, mut shares: Vec<Share>) -> Result<Vec<Share>> {
         let Worker { node, credits, budget, .. } = &self.here;
         let workers = &self.query.admission().workers;
+        let kind = Kind::of(&self.query.rank());
+        credits.note(node.id(), budget.credit());
+        for share in shares.iter_mut().filter(|share| share.is_moved()) {
+            if credits.has_line(share.worker, kind) {
+                share.worker = share.usual;
+            }
+        }
         let is_new = |share: &mut Share| !workers.lock().contains(&share.worker.0);
         let new = Vec::from_iter(shares.extract_if(.., is_new));
-        credits.note(node.id(), budget.credit());
-        let kind = Kind::of(&self.query.rank());
         let ask = |share| self.ask(share);
         shares.extend(credits.take_room(new, |share| share.worker, kind, ask).await?);
         workers.lock().extend(shares.iter().map(|share| share.worker.0));
         Ok(shares)
     }
 
-    /// Waits for room at each of a share's workers. Gives the share at the first that has any, or the shares that
-    /// have replaced it.
+    /// Waits for room at a share's usual worker, or any of its seconds. Gives the share at the first that has
+    /// some, or the shares that have replaced it.
     async fn ask(&self, share: Share) -> Result<Vec<Share>> {
         let Worker { node, budget, patience, .. } = &self.here;
-        let others = share.elsewhere().map(async |other| self.room(&other).await.map(|()| other));
-        let mut others =
-            FuturesUnordered::from_iter(others).filter_map(|granted| ready(granted.ok()));
-        let spare_bytes = || budget.spare_query_bytes();
+        let share = Share { worker: share.usual, ..share };
+        let worker = share.worker;
+        let rank = self.query.rank();
+        let granted = async {
+            if worker == node.id() {
+                budget.room(rank).await;
+                return Ok(());
+            }
+            self.here.ask(worker, &share.keys, &Request::Room, &self.query).await
+        };
+        let offers = share.seconds.iter().map(|&second| self.keep_offering(&share, second));
+        let mut takers = FuturesUnordered::from_iter(offers).filter_map(ready);
         let granted = tokio::select! {
             biased;
-            waited = patience.wait(self.query.rank(), spare_bytes, self.room(&share)) => waited,
-            Some(other) = others.next() => {
+            waited = patience.wait(rank, || budget.spare_query_bytes(), granted) => waited,
+            Some(worker) = takers.next() => {
                 metrics::counter!("treering_query_tasks_declined_total").increment(1);
-                return Ok(vec![other]);
+                return Ok(vec![Share { worker, ..share.clone() }]);
             }
         };
-        drop(others);
+        drop(takers);
         match granted {
             Some(Ok(())) => Ok(vec![share]),
             Some(Err(refusal @ Error::Overloaded(_))) => Err(refusal),
             Some(Err(error)) => self.admit(share.keys.clone(), after(&error, &share)).await,
             None => {
                 let map = node.map();
-                let address = map.address(share.worker).unwrap_or_default();
+                let address = map.address(worker).unwrap_or_default();
                 Err(Error::Overloaded(format!("{} (a task on {address})", Refusal::Cores)))
             }
         }
     }
 
-    /// Waits in the line of a share's worker.
-    async fn room(&self, share: &Share) -> Result<()> {
-        let Worker { node, budget, .. } = &self.here;
-        let moved = if share.is_moved() { share.ranges.clone() } else { Vec::new() };
-        if share.worker == node.id() {
-            self.here.check_warm(&moved)?;
-            budget.room(self.query.rank()).await;
-            return Ok(());
-        }
-        let request = Request::Room { moved };
-        tokio::select! {
-            biased;
-            answer = self.here.call(share.worker, &share.keys, &request, &self.query) => answer.map(drop),
-            () = node.until_silent(share.worker) => Err(silent()),
+    /// Gives `second` once it has granted room for a share, and `None` if it cannot be reached.
+    async fn keep_offering(&self, share: &Share, second: MemberId) -> Option<MemberId> {
+        let began = Instant::now();
+        let offer = Request::Offer(share.ranges.clone());
+        loop {
+            if !self.here.credits.has_line(second, Kind::of(&self.query.rank())) {
+                match self.here.ask(second, &share.keys, &offer, &self.query).await {
+                    Ok(()) => return Some(second),
+                    Err(Error::Overloaded(_) | Error::Stale(_)) => {}
+                    Err(_) => return None,
+                }
+            }
+            until_next_look(began, PACE).await;
         }
     }
 
@@ -263,10 +282,6 @@ impl Job {
         let first_key = keys.ranges().first().map(|range| range.first);
         Ok(Reply { first_key, output, _charge: charge })
     }
-}
-
-fn silent() -> Error {
-    Error::Unavailable("it is silent".into())
 }
 
 /// Whether a follower has left a share to its usual worker. That may need less memory for it, since

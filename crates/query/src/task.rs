@@ -41,11 +41,11 @@ pub struct Assignment {
 
 #[derive(Serialize, Deserialize)]
 pub enum Request {
-    /// Asks for room, and waits in the worker's line. It declines if it is behind on one of the `moved` databases,
-    /// whose tasks are usually another's.
-    Room {
-        moved: Vec<DatabaseId>,
-    },
+    /// Asks for room, and waits in the worker's line.
+    Room,
+    /// Asks for room for a task that is usually another's. The worker declines at once if it has a line, or is
+    /// behind on one of these databases.
+    Offer(Vec<DatabaseId>),
     Task(Box<Assignment>),
 }
 
@@ -84,7 +84,26 @@ fn is_put_aside(node: &Node, worker: MemberId, keys: &KeySet) -> bool {
             .all(|range| node.owner(range.id).is_none_or(|lease| lease.member != worker))
 }
 
+pub fn silent() -> Error {
+    Error::Unavailable("it is silent".into())
+}
+
 impl Worker {
+    /// Ends once a worker has granted a request for room, and fails if it falls silent.
+    pub(super) async fn ask(
+        &self,
+        worker: MemberId,
+        keys: &KeySet,
+        request: &Request,
+        query: &Query,
+    ) -> Result<()> {
+        tokio::select! {
+            biased;
+            answer = self.call(worker, keys, request, query) => answer.map(drop),
+            () = self.node.until_silent(worker) => Err(silent()),
+        }
+    }
+
     /// Sends a request about some `keys` to a worker, and notes its credit.
     pub(super) async fn call(
         &self,
@@ -100,7 +119,7 @@ impl Worker {
         let is_lost = async {
             loop {
                 match request {
-                    Request::Room { .. } => until_next_look(began, MEMBERSHIP_CHECK).await,
+                    Request::Room => until_next_look(began, MEMBERSHIP_CHECK).await,
                     _ => tokio::time::sleep(MEMBERSHIP_CHECK).await,
                 }
                 if node.direct_address(worker).is_none() || is_put_aside(node, worker, keys) {
@@ -109,7 +128,8 @@ impl Worker {
             }
         };
         let kind = match request {
-            Request::Room { .. } => "Room",
+            Request::Room => "Room",
+            Request::Offer(_) => "Offer",
             Request::Task(_) => "Task",
         };
         let request = wire::encode(&Addressed { addressee: worker, request });

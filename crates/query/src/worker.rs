@@ -7,11 +7,11 @@ use std::{
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use futures::FutureExt;
 use scopeguard::{ScopeGuard, defer, guard};
-use tokio::time::timeout;
 use treering_core::{
-    DatabaseId, Error, Query, Result, Selection, Signal, Stats, Survey,
-    budget::{Account, Budget, Rank, Refusal, room::PACE},
+    Error, Query, Result, Selection, Signal, Stats, Survey,
+    budget::{Account, Budget, Rank, Refusal, room::Kind},
     wire,
 };
 use treering_engine::{
@@ -23,9 +23,9 @@ use treering_node::{Node, Reading};
 use treering_rpc::Client;
 
 use super::{
-    admission::{Credits, LONGEST_WAIT, Patience},
+    admission::{Credits, LONGEST_WAIT, Patience, takes_offers},
     registry::{count_cpu, cpu_seconds},
-    task::{Addressed, Assignment, Request, encode_reply},
+    task::{Addressed, Assignment, Request, encode_reply, silent},
 };
 
 /// How often a task starts over after meeting a deleted file or an outdated map.
@@ -62,19 +62,19 @@ fn behind() -> Error {
 }
 
 impl Worker {
-    /// Declines the tasks of databases whose followers here are loading, or far behind.
-    pub(super) fn check_warm(&self, databases: &[DatabaseId]) -> Result<()> {
-        let is_warm = self.node.followed(databases).iter().all(|&(_, is_warm)| is_warm);
-        if is_warm { Ok(()) } else { Err(behind()) }
-    }
-
     /// Answers another node's querier. Only a task waits for a core.
     pub async fn handle(self, rank: Rank, request: Bytes) -> Result<Bytes> {
         let Addressed { addressee, request } = wire::decode(&request)?;
         self.node.check_addressee(Some(addressee))?;
         let has_room = match request {
-            Request::Room { moved } => {
-                self.check_warm(&moved)?;
+            Request::Offer(databases) => {
+                if self.node.followed(&databases).iter().any(|&(_, is_warm)| !is_warm) {
+                    return Err(behind());
+                }
+                takes_offers(self.budget.credit(), Kind::of(&rank))
+                    && self.budget.room(rank).now_or_never().is_some()
+            }
+            Request::Room => {
                 let began = Instant::now();
                 defer!(
                     metrics::histogram!("treering_query_room_wait_seconds").record(began.elapsed())
@@ -215,11 +215,7 @@ impl Helpers for Surroundings {
         let Self { worker, reading, assignment } = self;
         let helper = assignment.helpers[helper];
         let keys = &assignment.keys;
-        let unavailable = || Error::Unavailable("a helper is busy or silent".into());
-        let room = Request::Room { moved: Vec::new() };
-        timeout(PACE, worker.call(helper, keys, &room, query))
-            .await
-            .map_err(|_| unavailable())??;
+        worker.ask(helper, keys, &Request::Offer(Vec::new()), query).await?;
         metrics::counter!("treering_query_tasks_shared_total").increment(1);
         // The whole reply is kept here. So is the newest piece, and a helper reads files.
         let piece = Request::Task(Box::new(Assignment {
@@ -234,7 +230,7 @@ impl Helpers for Surroundings {
         tokio::select! {
             biased;
             reply = worker.call(helper, keys, &piece, query) => reply,
-            () = worker.node.until_silent(helper) => Err(unavailable()),
+            () = worker.node.until_silent(helper) => Err(silent()),
         }
     }
 }

@@ -36,6 +36,11 @@ pub async fn until_next_look(since: Instant, least: Duration) {
     tokio::time::sleep((since.elapsed() / 4).clamp(least, 2 * LATE)).await;
 }
 
+/// Whether a worker with this credit takes a task that is usually another's.
+pub fn takes_offers(credit: Credit, kind: Kind) -> bool {
+    credit.waiting == 0 && credit.covers(kind)
+}
+
 /// What each worker has granted this querier.
 #[derive(Default)]
 pub struct Credits(Mutex<BTreeMap<MemberId, Granted>>);
@@ -59,6 +64,14 @@ impl Credits {
         if all.insert(worker, Granted { credit, heard_at: now, first_used_at: None }).is_none() {
             all.retain(|_, granted| now < granted.heard_at + FORGOTTEN_AFTER);
         }
+    }
+
+    /// Whether a worker has just told of a line. Older news says nothing, since a line may be gone in one pace.
+    pub fn has_line(&self, worker: MemberId, kind: Kind) -> bool {
+        let has_line = |granted: &Granted| {
+            !takes_offers(granted.credit, kind) && granted.heard_at.elapsed() < PACE
+        };
+        self.0.lock().get(&worker).is_some_and(has_line)
     }
 
     /// Ends once all `shares` have room. `ask` waits for it at one share's worker, and gives that

@@ -55,7 +55,7 @@ const RECORDED_ELSEWHERE: &[(&str, &str)] = &[
     ("treering_store_failures_total", "Requests to the object store that failed, were throttled or denied, or became overdue."),
     ("treering_store_overdue_requests", "Requests to the object store that still have no reply after 2 s, and 1 s for each MB sent, or whose reply has stalled for 2 s."),
     ("treering_query_task_retries_total", "Query tasks sent elsewhere because their worker failed or fell silent."),
-    ("treering_query_tasks_declined_total", "Query tasks that this node gave to another worker, because that had room first."),
+    ("treering_query_tasks_declined_total", "Query tasks that this node gave to another worker, because their usual one had no room."),
     ("treering_query_followers_behind_total", "Query tasks that this node left to a database's owner, because its follower was loading or behind."),
     ("treering_query_build_seconds", "CPU time of building what later queries reuse: the view of a selector that is asked often, or the sums of an aggregate."),
     ("treering_query_tasks_shared_total", "Pieces of heavy tasks that this node gave to others."),
