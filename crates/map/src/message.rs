@@ -305,7 +305,7 @@ impl WriterTimes {
     }
 }
 
-/// Of the messages of writes that an owner has answered in the last second.
+/// Of the messages of writes that an owner has answered in the last second, but for seeds and waves of new series.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Lateness {
     pub answered: u32,

@@ -141,6 +141,7 @@ fn new_series_wait_with_new_requests_and_hold_up_no_known_ones() {
         timeout(Duration::from_millis(500), send(4)).await.expect("known series go first");
         drop(decoding);
         timeout(Duration::from_millis(500), wave).await.expect("new series have the next turn");
+        assert_eq!(cluster.node(0).lateness().late, 0, "a wave is not its owner's fault");
         assert_eq!(cluster.client_errors(), 0);
         assert_eq!(cluster.audit(0).await, 300);
     });

@@ -39,6 +39,8 @@ pub(super) struct Progress {
     queued_at: Duration,
     /// Of the slot of the part that was queued last, among those that have ended.
     flight: Range<Duration>,
+    /// That part gave way to others, so its time says nothing about this writer's speed.
+    has_given_way: bool,
     /// When each part that waits for its record to be applied joined the log's queue.
     logged: Vec<Duration>,
 }
@@ -223,6 +225,7 @@ impl Writer {
             if had_none || is_stored && queued_at >= progress.queued_at {
                 progress.flight = flight;
                 progress.queued_at = queued_at;
+                progress.has_given_way = part.gives_way();
             }
             had_none || progress.unfinished == 0
         });
@@ -261,7 +264,7 @@ impl Writer {
             let outcomes = std::mem::take(&mut progress.outcomes);
             let now = self.cx.now();
             let times = progress.times(now);
-            if !outcomes.is_empty() && !times.store.is_zero() {
+            if !outcomes.is_empty() && !times.store.is_zero() && !progress.has_given_way {
                 self.replies.lock().note(progress.waited.min(tick) + times.total(), now);
             }
             (outcomes, progress.receipt.take(), times, progress.unfinished)

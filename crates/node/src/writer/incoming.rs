@@ -4,7 +4,7 @@ use std::{mem::replace, ops::Range, time::Duration};
 
 use bytes::Bytes;
 use tokio::time::Instant;
-use treering_core::Result;
+use treering_core::{Result, Timestamp};
 use treering_engine::{Outcome, mixed};
 use treering_map::message::{PartHead, Piece, Share};
 use treering_wal::Packed;
@@ -42,6 +42,16 @@ impl Incoming {
     /// Whether it has the rows of several tenants.
     pub fn is_mixed(&self) -> bool {
         self.shares.len() > 1
+    }
+
+    /// No sender waits for seeds.
+    pub fn is_of_seeds(&self) -> bool {
+        self.head.newest == Timestamp::MIN
+    }
+
+    /// Whether it waits for other writes, all of which a wave of new series would otherwise make late.
+    pub fn gives_way(&self) -> bool {
+        self.is_of_seeds() || self.head.is_mostly_new
     }
 
     /// Each share, with the positions of its pieces.

@@ -27,7 +27,7 @@ use tokio::{
 };
 use treering_context::{Config, Lane};
 use treering_core::{
-    DatabaseId, Error, Result, Signal, Timestamp,
+    DatabaseId, Error, Result, Signal,
     budget::{Lock, Turn, Turns, Work},
 };
 use treering_database::{Admitted, Database, Offered};
@@ -116,15 +116,14 @@ impl Intake {
     }
 
     async fn turn(&self, part: &Incoming) -> Result<(Turn, Option<SemaphorePermit<'_>>)> {
-        // No sender waits for seeds, so they queue apart, as if they were another tenant's requests.
-        let are_seeds = part.head.newest == Timestamp::MIN;
+        // Seeds queue apart, as if they were another tenant's requests.
+        let are_seeds = part.is_of_seeds();
         let tenant = match part.shares[..] {
             _ if are_seeds => SEEDS,
             [only] => only.tenant,
             _ => MIXED,
         };
-        // A wave of new series would make every other write late, and starve this node's gateway.
-        let work = match are_seeds || part.head.is_mostly_new {
+        let work = match part.gives_way() {
             true => Work { tenant, kind: Work::NEW_SERIES, has_begun: false },
             false => Work { tenant, kind: part.head.signal as usize, has_begun: true },
         };
