@@ -84,7 +84,11 @@ pub struct Database {
     opened_at: Duration,
     /// Ends this database's tasks.
     stop: CancellationToken,
+    /// Each task shares it until it has ended, which is some time after `stop`.
+    tasks: Arc<tokio::sync::RwLock<()>>,
     tables: Vec<Arc<dyn Table>>,
+    /// Those of `tables` again that were inherited with their records deferred.
+    deferred: Vec<Option<follow::deferred::Deferred>>,
     changes: [Lock<Changes>; 3],
     stream: Stream,
     /// Held while any table applies or freezes.
@@ -233,12 +237,25 @@ impl Database {
     ) {
         // Unboxed, it would take room twice: as a capture, and while it is awaited.
         let database = self.clone();
-        let task = Box::pin(task);
+        let task = Box::pin(self.counted(task));
         self.cx.spawn_until(&self.stop, lane, async move {
             if let Err(error) = task.await {
                 database.fail(error);
             }
         });
+    }
+
+    /// Has [`Self::step_down`] wait for `task`, which does nothing if it is too late for that.
+    fn counted<T, F: Future<Output = Result<T>>>(
+        &self,
+        task: F,
+    ) -> impl Future<Output = Result<T>> + use<T, F> {
+        let share = self.tasks.clone().try_read_owned().ok().filter(|_| !self.stop.is_cancelled());
+        let moved = self.target.moved();
+        async move {
+            let _share = share.ok_or(moved)?;
+            task.await
+        }
     }
 
     fn measure_memory(&self) {

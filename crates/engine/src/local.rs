@@ -304,6 +304,22 @@ impl Local {
         Ok(())
     }
 
+    /// Like [`Self::promote`], but the table that was replaced is the new follower if it can be.
+    pub async fn swap(&self) -> Result<()> {
+        for (database, _) in self.databases() {
+            let mut next = self.replayed(&database).await?;
+            let mut follower = database.follower.lock();
+            if let Some(heir) = follower.take() {
+                let former = std::mem::replace(&mut *database.table.write(), heir);
+                if former.turn_follower() {
+                    next = former;
+                }
+            }
+            *follower = Some(next);
+        }
+        Ok(())
+    }
+
     async fn replayed(&self, database: &Database) -> Result<Arc<dyn Table>> {
         let list = database.list.read().clone();
         let table = self.engine.open(self.files(database.id), list).await?;

@@ -317,6 +317,10 @@ pub trait Table: Send + Sync + 'static {
         Ok(())
     }
 
+    /// Makes an owner's table a follower's, once all its records are applied and its other calls have ended.
+    /// A freeze stays. Returns false if it knows something that no replay of the log would, and is of no more use.
+    fn turn_follower(&self) -> bool;
+
     /// Writes the frozen records as files. `sequence` rises with each flush of the database.
     /// Called again after a failure. Besides new files it may return changed entries of listed
     /// ones: see [`with_flushed`].

@@ -45,6 +45,13 @@ struct Wave {
 #[derive(Debug, Default)]
 pub(crate) struct Tenure(Mutex<Stage>);
 
+impl Tenure {
+    /// If the table takes writes again, its streams arrive anew.
+    pub fn end(&self) {
+        *self.0.lock() = Stage::Unused;
+    }
+}
+
 #[derive(Debug, Default)]
 enum Stage {
     #[default]

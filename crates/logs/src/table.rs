@@ -218,6 +218,11 @@ impl Table for LogTable {
         self.stored.lock().0.freeze();
     }
 
+    fn turn_follower(&self) -> bool {
+        self.tenure.end();
+        true
+    }
+
     async fn tidy(&self) -> Result<()> {
         self.pack(false, Purpose::Keep(&self.plain_room)).await.map(drop)
     }

@@ -165,6 +165,24 @@ pub enum Standing {
     /// The owner has lost the database, as when another's standby has sealed its log.
     Needed,
     Dismissed,
+    /// The owner would swap roles with the standby.
+    Offered(Offer),
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Offer {
+    /// None if the owner is well, and only offers back what it has borrowed.
+    pub trouble: Option<Trouble>,
+    /// The owner has the database by a swap with this standby.
+    pub is_borrowed: bool,
+}
+
+/// What an owner's machine does to make its writes late.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Trouble {
+    /// The machine keeps this share of its time from the process.
+    Withheld(f32),
+    SlowStore,
 }
 
 /// What a member finds when it calls an owner that a standby misses.

@@ -138,6 +138,10 @@ pub struct Counters {
     /// Databases opened without a direct handoff: new, woken or taken from a lost owner.
     pub takeovers: u64,
     pub handoffs: u64,
+    /// Those handoffs that this node began as a standby, at its owner's offer.
+    pub swaps: u64,
+    /// Databases that it went on to follow after handing them over, with no loading.
+    pub handed_over_warm: u64,
     /// Takeovers that this node began as a standby, before the map made it the owner.
     pub promotions: u64,
     /// Databases given up because of a fence or a failure.

@@ -37,6 +37,8 @@ pub enum Safeguard {
     ApplyAnnounced,
     /// Only a replay that began with the claimed manifest takes an object that it cannot find for lost.
     LossByClaim,
+    /// An owner that turns follower remembers which of its records it has frozen.
+    FreezeOutlastsRelease,
     /// An epoch that leaves the archive gets owners only once a backup has that.
     OwnerAwaitsBackup,
     /// Readers drop repeats. It belongs to the engines, so only the test engine asks.

@@ -58,6 +58,8 @@ pub const MOST_STRETCH: f32 = 5.0;
 pub const READ_DEADLINE: Duration = millis(12_000);
 /// For requests between nodes that only look something up.
 pub const CALL_TIMEOUT: Duration = millis(2000);
+/// From an owner's offer to its release. After that, an owner whose manifest has been claimed gives up.
+pub const SWAP_WITHIN: Duration = millis(4000);
 /// A standby that is being handed a database takes it by force if it needs longer than this to catch
 /// up. The owner serves meanwhile, so waiting is cheap.
 pub const HANDOFF_STEP: Duration = millis(45_000);

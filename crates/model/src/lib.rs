@@ -14,6 +14,7 @@ mod files;
 mod followed_freeze;
 mod followed_table;
 mod followers;
+mod former_owner;
 mod fresh_reads;
 mod horizon;
 mod imports;

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 use treering_context::{view::Seen, watched::Watched};
 use treering_core::{DatabaseId, wire};
-use treering_database::{Announcement, Follower, Quiet, Shared};
+use treering_database::{Announcement, Database, Follower, Quiet, Shared};
 use treering_map::{
     Map, MemberId, Token,
     message::{Request, Target},
@@ -187,12 +187,22 @@ impl Followers {
         });
         self.changes.update(|changes| *changes += (before - followed.len()) as u64);
         for id in map.awake().map(|database| database.id).filter(|&id| is_named(id)) {
-            followed.entry(id).or_insert_with(|| self.start(id, token_in(id)));
+            followed.entry(id).or_insert_with(|| {
+                self.add(Follower::start(self.shared.clone(), id), token_in(id))
+            });
         }
     }
 
-    fn start(&self, id: DatabaseId, token: Option<Token>) -> Followed {
-        let follower = Follower::start(self.shared.clone(), id);
+    /// Follows a database that this node has just handed over, until a map gives it no part in that.
+    pub fn succeed(&self, Target { database: id, token }: Target, former: Arc<Database>) {
+        let mut followed = self.followed.lock();
+        // A map that has overtaken the handoff may have started one, which a lease then holds.
+        if followed.get(&id).is_none_or(|known| known.follower.is_stopped()) {
+            followed.insert(id, self.add(Follower::succeed(former), Some(token)));
+        }
+    }
+
+    fn add(&self, follower: Arc<Follower>, token: Option<Token>) -> Followed {
         self.changes.update(|changes| *changes += 1);
         Followed { follower, token }
     }

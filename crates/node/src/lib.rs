@@ -151,6 +151,7 @@ impl Node {
         cx.spawn(Lane::Control, setbacks::keep_telling(cx.clone(), parts.setbacks.clone()));
         cx.spawn(Lane::Control, commands::keep_warning_of_ignored_flags(cx.clone()));
         cx.spawn(Lane::Control, writer.clone().keep_following_map());
+        cx.spawn(Lane::Control, writer.clone().keep_reading_fitness(membership.capacity.clone()));
         cx.spawn(Lane::Ingest, writer.followers.clone().keep_listening());
         cx.spawn(Lane::Ingest, writer.followers.clone().keep_within_memory());
         cx.spawn(Lane::Compaction, writer.followers.clone().keep_preheating());

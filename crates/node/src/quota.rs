@@ -4,22 +4,16 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    sync::Arc,
     time::Duration,
 };
 
 use itertools::Itertools;
 use serde::de::DeserializeOwned;
 use treering_core::{
-    Error, Overrides, Result, Signal,
+    Error, Overrides, Result,
     quota::{Grant, Others, Quota, Report, Use, ceiling},
 };
-use treering_database::Database;
-use treering_map::{
-    Holding, Map, MemberId,
-    message::{Request, Target},
-    timers::CALL_TIMEOUT,
-};
+use treering_map::{Holding, Map, MemberId, message::Request, timers::CALL_TIMEOUT};
 
 use super::Node;
 
@@ -206,14 +200,10 @@ impl Round<'_> {
     }
 }
 
-fn count_series((target, database): &(Target, Arc<Database>)) {
-    database.table(Signal::Metrics).count_series(target.database);
-}
-
 impl Node {
     /// Counts the series of the databases that this writer has taken over and not yet written to.
     pub fn count_series(&self) {
-        self.0.writer.open_databases().iter().for_each(count_series);
+        self.0.writer.open_databases().iter().for_each(|(_, database)| database.count_series());
     }
 
     /// `uses` gives all that this writer's tables have counted.
@@ -222,7 +212,7 @@ impl Node {
         uses: impl FnOnce() -> Report,
     ) -> Result<BTreeMap<Quota, Grant>> {
         let open = self.0.writer.open_databases();
-        open.iter().for_each(count_series);
+        open.iter().for_each(|(_, database)| database.count_series());
         let mut report = uses();
         // A damaged table counts nothing, and takes no series either.
         for id in open.into_iter().map(|opened| opened.0.database) {

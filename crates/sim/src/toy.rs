@@ -443,6 +443,12 @@ impl Table for ToyTable {
         Ok(())
     }
 
+    fn turn_follower(&self) -> bool {
+        let mut head = self.0.lock();
+        head.is_frozen_as_owner = (!head.frozen.is_empty()).then_some(true);
+        true
+    }
+
     fn freeze(&self) {
         let mut head = self.0.lock();
         assert!(head.frozen.is_empty(), "the last flush is committed before the next freeze");

@@ -189,6 +189,10 @@ impl Table for Head {
         drop(chunks);
     }
 
+    fn turn_follower(&self) -> bool {
+        true
+    }
+
     async fn flush(&self, sequence: u64, out: &FileWriter) -> Result<Vec<FileMeta>> {
         let frozen = self.chunks.lock().frozen.clone();
         flush(Chunk::lend(&frozen).await?, sequence, out).await

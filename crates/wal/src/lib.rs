@@ -25,7 +25,7 @@ use log::Log;
 pub use log::MAX_SLOTS_IN_FLIGHT;
 use object_store::path::Path;
 pub use packed::{Packed, is_text};
-pub use queue::Landing;
+pub use queue::{Landing, Pass};
 pub use replayers::Replayers;
 pub use scan::{Owners, Scanner, Slot, close_log, is_seal, mark_collected, owners_in};
 use serde::{Deserialize, Serialize};

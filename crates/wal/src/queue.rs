@@ -66,14 +66,24 @@ enum Stage {
     Open,
     /// The database takes records until the next slot leaves.
     Closing,
+    /// A slot has left while passes were out. The database takes only their records.
+    AwaitingPasses,
     /// The database's release is on its way.
     Closed,
     Released,
 }
 
+/// Keeps a database's release out of the log. It is held only while computing, and never across a wait.
+#[must_use]
+pub struct Pass {
+    _counted: Arc<()>,
+}
+
 /// A database under one token, for as long as any manifest may list this log for it.
 struct Attached {
     stage: Stage,
+    /// Each [`Pass`] has a clone.
+    passes: Arc<()>,
     landings: UnboundedSender<Result<Landing>>,
     /// By signal, the slots from the first that may be unflushed to the last that has a section.
     unflushed: [std::ops::Range<u64>; 3],
@@ -130,6 +140,7 @@ impl Queue {
         let unflushed = [(); 3].map(|()| self.stored_below..0);
         let attached = Attached {
             stage: Stage::Open,
+            passes: Arc::default(),
             landings,
             unflushed,
             release_slot: None,
@@ -161,6 +172,11 @@ impl Queue {
 
     pub fn takes_records(&self, target: Target) -> bool {
         self.databases.get(&target).is_some_and(|database| database.stage < Stage::Closed)
+    }
+
+    pub fn pass(&self, target: Target) -> Option<Pass> {
+        let database = self.databases.get(&target)?;
+        (database.stage <= Stage::Closing).then(|| Pass { _counted: database.passes.clone() })
     }
 
     /// Whether a database would still apply and acknowledge a slot.
@@ -276,8 +292,15 @@ impl Queue {
     /// Takes the next slot's number and contents from the front.
     pub fn take_slot(&mut self, now: Duration) -> (u64, BTreeMap<Target, Landing>) {
         let slot = self.stored_below + self.in_flight.len() as u64;
+        let mut awaits_passes = false;
         for (&target, database) in &mut self.databases {
-            if database.stage == Stage::Closing {
+            if !matches!(database.stage, Stage::Closing | Stage::AwaitingPasses) {
+                continue;
+            }
+            if Arc::strong_count(&database.passes) > 1 {
+                database.stage = Stage::AwaitingPasses;
+                awaits_passes = true;
+            } else {
                 database.stage = Stage::Closed;
                 self.entries.push_back((target, Entry::Release));
             }
@@ -304,8 +327,8 @@ impl Queue {
             }
         }
         self.bytes -= taken;
-        self.has_news = false;
-        self.is_catching_up = false;
+        self.has_news = awaits_passes;
+        self.is_catching_up = awaits_passes;
         self.in_flight.push_back((now, taken));
         self.needed_from = self.first_needed();
         (slot, landings)

@@ -13,7 +13,7 @@ use treering_map::{Token, message::Target};
 
 use super::{
     Landing, Log, Packed, Source,
-    queue::{FULL_SLOT_BYTES, Queued},
+    queue::{FULL_SLOT_BYTES, Pass, Queued},
     recent::Recent,
 };
 
@@ -66,6 +66,11 @@ impl Stream {
             }
             Ok(())
         })
+    }
+
+    /// A record that is appended while this is held comes before the release.
+    pub fn pass(&self) -> Result<Pass> {
+        self.log.queue.read(|queue| queue.pass(self.target)).ok_or_else(|| self.target.moved())
     }
 
     /// Gives a record its place. It is compressed unless it is given `packed`. The future ends when

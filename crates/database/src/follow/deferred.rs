@@ -197,6 +197,11 @@ impl Table for Deferred {
         (self.0.run)(Lane::Takeover, Box::pin(unpack)).await
     }
 
+    fn turn_follower(&self) -> bool {
+        self.0.uncounted_bytes.store(0, Relaxed);
+        self.0.table.turn_follower()
+    }
+
     fn freeze(&self) {
         assert!(self.0.is_unpacked(), "a flush unpacks its table first");
         self.0.table.freeze();

@@ -27,7 +27,7 @@ use treering_map::{
 };
 
 use crate::{
-    Announcement, Heard, Quiet, Replay, Shared,
+    Announcement, Database, Heard, Quiet, Replay, Shared,
     follow::announce::Watermark,
     follow::showing::{Reached, Showing, Shown},
     manifest::{Manifest, Stored},
@@ -67,6 +67,15 @@ pub struct Follower {
 impl Follower {
     /// Starts a follower, which loads nothing until it hears from an owner, and runs until [`Self::stop`].
     pub fn start(shared: Arc<Shared>, id: DatabaseId) -> Arc<Self> {
+        Self::spawn(shared, id, None)
+    }
+
+    /// Starts one that goes on with the tables of a database which this node has just handed over, if it can.
+    pub fn succeed(former: Arc<Database>) -> Arc<Self> {
+        Self::spawn(former.shared.clone(), former.target.database, Some(former))
+    }
+
+    fn spawn(shared: Arc<Shared>, id: DatabaseId, former: Option<Arc<Database>>) -> Arc<Self> {
         let cx = shared.cx.clone();
         let (latest, showing, replay, is_queued, tidying, quiet, shed, has_declined) =
             Default::default();
@@ -85,7 +94,7 @@ impl Follower {
             told_bytes: Mutex::default(),
             stop,
         });
-        cx.spawn_until(&follower.stop, Lane::Takeover, follower.clone().keep_following());
+        cx.spawn_until(&follower.stop, Lane::Takeover, follower.clone().keep_following(former));
         follower
     }
 
@@ -266,7 +275,7 @@ impl Follower {
         });
     }
 
-    async fn keep_following(self: Arc<Self>) {
+    async fn keep_following(self: Arc<Self>, mut former: Option<Arc<Database>>) {
         let mut replay = self.replay.lock().await;
         let mut shed_for = SHED_FOR;
         loop {
@@ -274,7 +283,7 @@ impl Follower {
                 biased;
                 () = self.shed.notified() => true,
                 never = self.keep_hurrying() => never,
-                Err(error) = self.follow(&mut replay) => {
+                Err(error) = self.follow(former.take(), &mut replay) => {
                     tracing::info!(database = %self.id, %error, "a follower starts over");
                     false
                 }
@@ -356,13 +365,13 @@ impl Follower {
         }
     }
 
-    /// A promotion may cancel this at any point, and go on with `replay`.
-    async fn follow(&self, replay: &mut Option<Replay>) -> Result<std::convert::Infallible> {
+    /// Gives a replay, with the announcement that it is to reach first and that one's count.
+    async fn load(&self) -> Result<(Replay, u64, Arc<Announcement>)> {
         let bytes = self.after(0).await.1.bytes;
         self.is_queued.update(|is_queued| *is_queued = true);
         let turn = self.take_turn(bytes).await;
         self.is_queued.update(|is_queued| *is_queued = false);
-        let (mut count, mut news) = self.after(0).await;
+        let (count, news) = self.after(0).await;
         let stored = self.load_manifest(&news).await?;
         let Shared { cx, admission, .. } = &*self.shared;
         let file_bytes = stored.manifest.opening_bytes(cx);
@@ -374,8 +383,32 @@ impl Follower {
             room.await.inspect_err(|_| self.decline())?;
             return Err(Error::Stale("it has waited for memory".into()));
         }
-        let replay = replay.insert(Replay::new(&self.shared, self.id, stored, Origin::Followed));
+        let replay = Replay::new(&self.shared, self.id, stored, Origin::Followed);
         replay.showing.hold_while_loading(turn);
+        Ok((replay, count, news))
+    }
+
+    /// Like [`Self::load`], with the tables of the `former` owner. Its last announcement has the count of zero,
+    /// so that any of the next owner's comes after it.
+    async fn keep(&self, former: Arc<Database>) -> Result<(Replay, u64, Arc<Announcement>)> {
+        let former = former.step_down().await?;
+        let last = Arc::new(former.last.clone());
+        self.shared.cx.count(|counters| counters.handed_over_warm += 1);
+        Ok((Replay::after_release(&self.shared, self.id, former), 0, last))
+    }
+
+    /// A promotion may cancel this at any point, and go on with `replay`.
+    async fn follow(
+        &self,
+        former: Option<Arc<Database>>,
+        replay: &mut Option<Replay>,
+    ) -> Result<std::convert::Infallible> {
+        let cx = &self.shared.cx;
+        let (begun, mut count, mut news) = match former {
+            Some(former) => self.keep(former).await?,
+            None => self.load().await?,
+        };
+        let replay = replay.insert(begun);
         self.showing.update(|showing| *showing = replay.showing.clone());
         let mut before = news.watermark;
         let mut least_version = 0;

@@ -6,3 +6,4 @@ pub mod deferred;
 pub mod follower;
 pub mod refill;
 pub mod showing;
+pub mod step_down;

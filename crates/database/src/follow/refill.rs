@@ -46,7 +46,7 @@ pub(crate) struct Refill {
 }
 
 impl Running {
-    fn start(fill: Fill) -> Self {
+    fn start(fill: Fill, kept: Option<Replayed>) -> Self {
         // Unbounded, so that the link works while a table loads. What waits here is packed,
         // and so no larger than it will be in the table.
         let (feed, feeds) = unbounded_channel();
@@ -58,7 +58,7 @@ impl Running {
             tokio::select! {
                 biased;
                 () = showing.until_replaced(signal, opening) => Err(Error::Stale("it is flushed".into())),
-                outcome = run(fill, feeds) => outcome.inspect_err(|_| showing.end()),
+                outcome = run(fill, kept, feeds) => outcome.inspect_err(|_| showing.end()),
             }
         });
         Self { feed, done: done.boxed() }
@@ -71,12 +71,16 @@ impl Running {
 }
 
 /// Lends the work to the background's lane for as long as it belongs there.
-async fn run(fill: Fill, feeds: UnboundedReceiver<Feed>) -> Result<Replayed> {
+async fn run(
+    fill: Fill,
+    kept: Option<Replayed>,
+    feeds: UnboundedReceiver<Feed>,
+) -> Result<Replayed> {
     let cx = fill.cx.clone();
     let showing = fill.showing.clone();
     let Fill { signal, opening, .. } = fill;
-    let lane = fill.lane();
-    let mut work = fill.run(feeds).boxed();
+    let lane = if kept.is_some() { Lane::Takeover } else { fill.lane() };
+    let mut work = fill.run(kept, feeds).boxed();
     if lane == Lane::Takeover {
         return work.await;
     }
@@ -91,8 +95,8 @@ async fn run(fill: Fill, feeds: UnboundedReceiver<Feed>) -> Result<Replayed> {
 }
 
 impl Refill {
-    pub fn start(fill: Fill) -> Self {
-        let newest = Running::start(fill.clone());
+    pub fn start(fill: Fill, kept_table: Option<Replayed>) -> Self {
+        let newest = Running::start(fill.clone(), kept_table);
         let (previous, kept, reached, freeze) = Default::default();
         Self { fill, newest, previous, keep_from: Position::END, kept, reached, freeze }
     }
@@ -124,7 +128,7 @@ impl Refill {
                 let has_same_owner = manifest.token == self.fill.manifest.token;
                 self.fill.manifest = manifest;
                 self.fill.opening += 1;
-                let newest = Running::start(self.fill.clone());
+                let newest = Running::start(self.fill.clone(), None);
                 // A freeze that is still to be committed is the new table's too.
                 let from = self.fill.manifest.table(self.fill.signal).replay_from;
                 let freeze = self

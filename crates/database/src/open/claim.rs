@@ -220,6 +220,8 @@ impl Opening {
         let database = Arc::new(Database {
             passes: Default::default(),
             tables: tables.iter().map(|replayed| replayed.table.clone()).collect(),
+            deferred: tables.iter().map(|replayed| replayed.deferred.clone()).collect(),
+            tasks: Arc::default(),
             changes: changes.map(Into::into),
             state: Watched::new(state),
             stored: stored.into(),

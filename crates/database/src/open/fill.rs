@@ -91,7 +91,7 @@ pub(crate) struct Replayed {
 }
 
 impl Replayed {
-    fn new(table: Arc<dyn Table>, now: Duration) -> Self {
+    pub fn new(table: Arc<dyn Table>, now: Duration) -> Self {
         let (bytes, times, frozen, next_freeze, gaps, lost, damage) = Default::default();
         Self {
             table,
@@ -258,8 +258,16 @@ impl Fill {
         }
     }
 
-    pub async fn run(self, mut feeds: UnboundedReceiver<Feed>) -> Result<Replayed> {
-        let mut replayed = self.open().await?;
+    /// Opens a table, unless this node has `kept` the one that it owned.
+    pub async fn run(
+        self,
+        kept: Option<Replayed>,
+        mut feeds: UnboundedReceiver<Feed>,
+    ) -> Result<Replayed> {
+        let mut replayed = match kept {
+            Some(kept) => kept,
+            None => self.open().await?,
+        };
         let cx = self.cx.clone();
         let signal = self.signal;
         let table = replayed.table.clone();

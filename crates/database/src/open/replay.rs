@@ -30,6 +30,7 @@ use crate::{
     follow::announce::{Freeze, Handed, Sections, Watermark},
     follow::refill::{Refill, Step},
     follow::showing::{Reached, Showing},
+    follow::step_down::FormerOwner,
     manifest::{LogEntry, Manifest, Position, Stored, out_of_date},
     memory::admission::Allowance,
     open::at_work::while_at_work,
@@ -106,6 +107,37 @@ impl Replay {
     }
 
     pub fn new(shared: &Arc<Shared>, id: DatabaseId, stored: Stored, origin: Origin) -> Self {
+        Self::with_tables(shared, id, stored, origin, Vec::new())
+    }
+
+    /// A follower's replay that has come to the end of this node's own log.
+    pub fn after_release(shared: &Arc<Shared>, id: DatabaseId, former: FormerOwner) -> Self {
+        let FormerOwner { stored, last, tables } = former;
+        let freezes = Signal::ALL.map(|signal| {
+            let (freeze, _) = tables[signal as usize].frozen.as_ref()?;
+            is_sequential(signal).then(|| freeze.clone())
+        });
+        let mut replay = Self::with_tables(shared, id, stored, Origin::Followed, tables);
+        replay.freezes = freezes;
+        replay.announced = last.watermark.position;
+        for Reading { log, scanner, .. } in &mut replay.logs {
+            scanner.has_ended = true;
+            if log.token == replay.announced.token {
+                scanner.skip_to(replay.announced.slot);
+            }
+        }
+        replay
+    }
+
+    /// It opens its tables unless they are `kept`.
+    fn with_tables(
+        shared: &Arc<Shared>,
+        id: DatabaseId,
+        stored: Stored,
+        origin: Origin,
+        kept: Vec<Replayed>,
+    ) -> Self {
+        let mut kept = kept.into_iter();
         let is_follower = origin == Origin::Followed;
         let left_out = origin.claimant();
         let cx = shared.cx.clone();
@@ -128,7 +160,7 @@ impl Replay {
             let manifest = manifest.clone();
             let showing = showing.clone();
             let stuck = stuck.clone();
-            Refill::start(Fill {
+            let fill = Fill {
                 cx,
                 id,
                 signal,
@@ -138,7 +170,8 @@ impl Replay {
                 showing,
                 stuck,
                 allowance: allowance.clone(),
-            })
+            };
+            Refill::start(fill, kept.next())
         });
         let (planned, mut plan) = unbounded_channel();
         let ends = guard(showing.clone(), |showing| showing.end());

@@ -29,6 +29,10 @@ impl Table for Closed {
         Err(self.0.clone())
     }
 
+    fn turn_follower(&self) -> bool {
+        false
+    }
+
     fn freeze(&self) {}
 
     async fn flush(&self, _: u64, _: &FileWriter) -> Result<Vec<FileMeta>> {

@@ -8,7 +8,7 @@ use treering_map::{
     Holding, Map, layout,
     message::{BackedUp, Target},
     safeguard::{self, Safeguard},
-    timers::HANDOFF_STEP,
+    timers::{HANDOFF_STEP, SWAP_WITHIN},
 };
 
 use crate::{
@@ -25,11 +25,24 @@ impl Database {
         holding.and_then(Holding::lease).is_some_and(|lease| lease.token == self.target.token)
     }
 
+    /// Says that the standby is being offered the database, and so may claim it.
+    pub fn expect_swap(&self) {
+        let until = self.cx.now() + SWAP_WITHIN;
+        self.state.update_quietly_unless(|state| {
+            state.offered_until = until;
+            false
+        });
+    }
+
     /// A successor claims the manifest before it asks for the release, and the owner serves until then.
     async fn wait_for_successor(&self) {
+        let is_unexpected = async {
+            self.cx.sleep_until(self.state.read(|state| state.offered_until)).await;
+            self.cx.view.until(|map| !self.is_moving(map)).await;
+        };
         tokio::select! {
             biased;
-            _ = self.cx.view.until(|map| !self.is_moving(map)) => {}
+            () = is_unexpected => {}
             () = self.state.until(|state| state.is_closing) => {}
             () = tokio::time::sleep(HANDOFF_STEP) => {}
         }

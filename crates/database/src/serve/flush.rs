@@ -245,7 +245,7 @@ impl Database {
             let stem = self.take_stem();
             let table = table.clone();
             let out = self.cx.files(self.target.database).writer(stem.clone());
-            let flush = async move { table.flush(sequence, &out).await };
+            let flush = self.counted(async move { table.flush(sequence, &out).await });
             let is_late = self.state.until(|state| self.is_flush_late(state));
             let flushed = escalating(flush, is_late, |lane, work| self.cx.run(lane, work)).await;
             match flushed {

@@ -6,13 +6,13 @@ use std::{
     time::Duration,
 };
 
-use treering_core::{Error, Result};
+use treering_core::{Error, Result, Signal};
 use treering_engine::Phase;
 
 use crate::{
     follow::announce::Freeze,
     manifest::{Delta, Manifest, Position},
-    open::fill::Replayed,
+    open::fill::{Replayed, is_sequential},
 };
 
 #[derive(Default)]
@@ -31,6 +31,8 @@ pub(crate) struct State {
     /// The database's release is stored, and every record before it applied.
     pub is_drained: bool,
     pub is_abandoned: bool,
+    /// Until then its standby may claim the manifest for a swap, of which no map tells.
+    pub offered_until: Duration,
     /// The database's epoch has ended, and every table has gone quiet.
     pub is_closed: bool,
     pub next_stem: u64,
@@ -89,7 +91,7 @@ impl State {
             TableState {
                 frozen_at: last_freeze.as_ref().map(|freeze| freeze.to).unwrap_or_default(),
                 frozen_bytes: frozen_bytes.unwrap_or_default(),
-                last_freeze,
+                last_freeze: last_freeze.filter(|_| is_sequential(Signal::ALL[index])),
                 has_inherited_freeze: frozen.is_some(),
                 is_inherited: *bytes > 0 && !flush_at.is_zero(),
                 applied_bytes: *bytes,

@@ -1,6 +1,8 @@
 //! A part's way through a database: checked by its table, logged, and then applied.
 
 use std::{
+    future::poll_fn,
+    pin::pin,
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering},
@@ -47,6 +49,20 @@ pub struct Offered<'a> {
     pub fates: Vec<Fate<'a>>,
     /// Ends when the fates that wait for the record hold.
     pub durable: BoxFuture<'a, Result<()>>,
+}
+
+impl Appender<'_> {
+    /// Runs a table's write so that the table changes only by records that precede the release. It can
+    /// then go on as a follower's.
+    async fn before_release<T>(&self, write: impl Future<Output = Result<T>>) -> Result<T> {
+        let mut write = pin!(write);
+        poll_fn(|context| {
+            let needs_pass = !self.has_logged.load(Ordering::Relaxed);
+            let _pass = needs_pass.then(|| self.database.stream.pass()).transpose()?;
+            write.as_mut().poll(context)
+        })
+        .await
+    }
 }
 
 impl Log for Appender<'_> {
@@ -178,8 +194,10 @@ impl Database {
             return Err(Error::Corrupt("a part has other shares than its message lists".into()));
         }
         let salt = self.salt(signal);
+        let pass = self.stream.pass()?;
         let Together { applied, fates } =
             self.tables[signal as usize].write_together(&parts, bounds, &log);
+        drop(pass);
         let mut is_awaited = applied.is_some();
         let mut stored_whole = Vec::new();
         for (share, fate) in shares.iter().zip(&fates) {
@@ -215,7 +233,8 @@ impl Database {
     ) -> Result<Outcome> {
         let log = self.appender(signal, packed, pieces)?;
         let salt = self.salt(signal);
-        let outcome = self.tables[signal as usize].write(log.part.clone(), bounds, &log).await?;
+        let write = self.tables[signal as usize].write(log.part.clone(), bounds, &log);
+        let outcome = log.before_release(write).await?;
         if outcome.incomplete.is_empty() {
             self.confirm_write(log.has_logged.into_inner()).await?;
             if is_sequential(signal) && outcome.refusals.is_empty() {
@@ -228,7 +247,14 @@ impl Database {
     /// See [`treering_engine::Table::end_emptied`].
     pub(crate) async fn end_emptied(&self, signal: Signal, deleted: &ErasedOf<'_>) -> Result<bool> {
         let log = self.appender(signal, Packed::plain(Bytes::new()), &[])?;
-        self.tables[signal as usize].end_emptied(deleted, &log).await
+        log.before_release(self.tables[signal as usize].end_emptied(deleted, &log)).await
+    }
+
+    /// See [`treering_engine::Table::count_series`]. After the release they are the next owner's to count.
+    pub fn count_series(&self) {
+        if let Ok(_pass) = self.stream.pass() {
+            self.tables[Signal::Metrics as usize].count_series(self.target.database);
+        }
     }
 
     /// Ends when a write whose record, if any, is applied may be acknowledged.

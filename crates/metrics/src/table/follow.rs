@@ -36,6 +36,16 @@ impl SampleTable {
 }
 
 impl State {
+    /// The next owner knows of no end that is in no freeze, and may log samples under that series' id.
+    pub(super) fn turn_follower(&mut self) -> bool {
+        self.tenants.leave();
+        self.pasts = Default::default();
+        self.unmet.forget();
+        let has_untold_end = self.ending.marks.iter().any(|&(.., mark)| mark == Mark::Ended);
+        let has_met_loss = self.has_gap || !self.losses.is_empty();
+        !has_untold_end && !has_met_loss
+    }
+
     pub(super) fn freeze_as(&mut self, notes: &[u8]) -> Result<()> {
         if !self.losses.is_empty() {
             return Err(Error::Stale("this node has missed a file that the owner has not".into()));

@@ -209,6 +209,10 @@ impl Table for GapTable {
         Ok((samples > 0).then(|| Unreadable { time: all.range(), description }))
     }
 
+    fn turn_follower(&self) -> bool {
+        false
+    }
+
     fn freeze(&self) {}
 
     async fn flush(&self, sequence: u64, out: &FileWriter) -> Result<Vec<FileMeta>> {

@@ -618,6 +618,15 @@ impl Tenants {
         self.database.inspect(|&id| self.limit.move_table(id, &self.all, 1));
     }
 
+    /// Takes the table's series out of the limit's count. Nothing is counted until it arrives again.
+    pub fn leave(&mut self) {
+        self.database.take().inspect(|&id| self.limit.move_table(id, &self.all, -1));
+        self.run = None;
+        for tenant in &mut self.all {
+            (tenant.told, tenant.untold, tenant.forgotten) = Default::default();
+        }
+    }
+
     #[inline]
     fn known(&mut self, name: &str) -> Option<u32> {
         if self.all.get(self.last as usize).is_none_or(|last| *last.name != *name) {
@@ -740,7 +749,7 @@ impl Tenants {
 
 impl Drop for Tenants {
     fn drop(&mut self) {
-        self.database.inspect(|&id| self.limit.move_table(id, &self.all, -1));
+        self.leave();
     }
 }
 

@@ -300,6 +300,12 @@ impl Table for SampleTable {
         Ok(())
     }
 
+    fn turn_follower(&self) -> bool {
+        let state = &mut *self.state.lock();
+        assert!(self.staged.lock().is_empty(), "a release follows every record that was staged");
+        state.turn_follower()
+    }
+
     async fn flush(&self, sequence: u64, out: &FileWriter) -> Result<Vec<FileMeta>> {
         let all = self.generations.load_full();
         let Some(frozen) = &all.frozen else { return Ok(Vec::new()) };

@@ -163,7 +163,7 @@ impl State {
         self.series.find(hash).into_iter().for_each(|slot| self.series.note_recorded(slot, shown));
     }
 
-    /// Ends recovery, once. A series of which it met no sample may only have been seeded. The files do
+    /// Ends recovery, once for each owner. A series of which it met no sample may only have been seeded. The files do
     /// not say when a series was idle, so each counts from its newest sample.
     pub fn enter_epoch(&mut self, database: DatabaseId) {
         if self.tenants.database.is_some() {
@@ -173,6 +173,7 @@ impl State {
         for slot in 0..self.series.count() as u32 {
             let hot = self.series.hot_mut(slot);
             hot.set(Hot::AWAITED, !hot.has(Hot::SAMPLED));
+            hot.set(Hot::SUPERSEDED, false);
             self.series.cold_mut(slot).since = self.series.life(slot).newest;
         }
         self.series.choose_holders();

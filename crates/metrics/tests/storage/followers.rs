@@ -119,6 +119,35 @@ async fn a_seed_that_ends_before_its_slot_is_stored_takes_no_later_samples_with_
     assert_eq!(count(&Stepped::open(files, list.into()).await, now_ms).await.unwrap(), (1, 1));
 }
 
+#[tokio::test]
+async fn a_former_owners_series_leave_its_writers_count_until_it_owns_them_again() {
+    let engine = MetricsEngine::new(SeriesLimit::new(u64::MAX, Some(4)));
+    let open = async || Stepped::of(&engine, Stepped::new().await.files.clone(), [].into()).await;
+    let (owner, neighbour) = (open().await, open().await);
+    let heir = Stepped::open(owner.files.clone(), FileList::default()).await;
+    heir.table.apply(send_of(&owner, 0..3, 1000).await).unwrap();
+    assert!(owner.table.turn_follower());
+    owner.table.apply(send_of(&heir, 0..4, 2000).await).unwrap();
+    send_of(&neighbour, 10..14, 2000).await;
+    assert_eq!(count(&neighbour, 0).await.unwrap(), (4, 4));
+
+    assert!(neighbour.table.turn_follower());
+    send_of(&owner, 0..5, 3000).await;
+    assert_eq!(count(&owner, 0).await.unwrap(), (4, 11));
+}
+
+#[tokio::test]
+async fn an_owner_that_has_ended_a_series_outside_a_freeze_cannot_follow() {
+    let engine = MetricsEngine::new(SeriesLimit::new(u64::MAX, Some(4)));
+    let owner = Stepped::of(&engine, Stepped::new().await.files.clone(), [].into()).await;
+    send_of(&owner, 0..4, START_MS).await;
+    crate::churn::flush(&owner, 1).await;
+    send_of(&owner, 4..8, START_MS + 2 * HOUR_MS).await;
+    assert!(!owner.table.turn_follower());
+    owner.table.freeze();
+    assert!(owner.table.turn_follower());
+}
+
 /// Releases up to 0.6.0 could flush a seed's end ahead of its record.
 #[tokio::test]
 async fn a_replay_does_not_revive_an_id_that_the_files_have_ended() {

@@ -25,6 +25,8 @@ const STEP_MS: i64 = 15_000;
 const FIRST_MOVED_SEED: u64 = 1000;
 /// With these, reads and writes go on during flushes.
 const BUSY_SEEDS: std::ops::Range<u64> = 800..1000;
+/// With these, owners and followers swap roles often.
+const SWAPPING_SEEDS: std::ops::Range<u64> = 400..480;
 
 /// Values of every kind that the codecs tell apart, with awkward ones mixed in.
 fn value(random: &mut StdRng, style: usize, tick: i64) -> Value {
@@ -248,6 +250,7 @@ async fn run(seed: u64, steps: usize, pods: usize, series: usize, ticks: i64, pa
                     }
                 }
             }
+            25..28 | 31..34 if SWAPPING_SEEDS.contains(&seed) => local.swap().await.unwrap(),
             21..29 => local.flush().await.unwrap(),
             29 => local.compact(Phase::Live).await.unwrap(),
             30 => local.compact(Phase::Closed).await.unwrap(),
@@ -298,6 +301,13 @@ async fn histories_that_go_on_during_flushes_match_the_model() {
         hot_reads += run(seed, 100, 5, 10, 2, seed as i64 % 2 * 199).await;
     }
     assert!(hot_reads > 4000, "{hot_reads}");
+}
+
+#[tokio::test]
+async fn histories_in_which_owners_and_followers_swap_match_the_model() {
+    for seed in SWAPPING_SEEDS {
+        run(seed, 200, 8, 10, 2, seed as i64 / 2 % 2 * 199).await;
+    }
 }
 
 #[tokio::test]

@@ -85,6 +85,6 @@ impl Writer {
     }
 
     pub async fn hand_over(self: &Arc<Self>, target: Target) -> Result<Bytes> {
-        Ok(wire::encode(&self.tenure(target).await?.hand_over().await?))
+        Ok(wire::encode(&self.tenure(target).await?.hand_over(self).await?))
     }
 }

@@ -2,6 +2,7 @@
 
 mod closing;
 mod feed;
+mod fitness;
 mod inbox;
 mod incoming;
 mod intake;
@@ -10,6 +11,7 @@ mod peers;
 mod proof;
 mod replies;
 mod requests;
+mod swaps;
 mod takeover;
 mod tenure;
 mod watch;
@@ -79,6 +81,9 @@ pub(crate) struct Writer {
     failures: Notify,
     /// How late signs of life, and this node's own timers, have been.
     delays: Lock<Lapses>,
+    fitness: Lock<fitness::Fitness>,
+    /// Held during a probe.
+    store_probed_at: tokio::sync::Mutex<Option<std::time::Duration>>,
     /// How many tasks and calls have come to read, from one. See [`Self::note_arrival`].
     arrivals: std::sync::atomic::AtomicU64,
     /// How many of those a read of any database needs a proof for.
@@ -107,6 +112,8 @@ impl Writer {
             closing: CancellationToken::new(),
             failures: Notify::new(),
             delays: Lock::default(),
+            fitness: Lock::default(),
+            store_probed_at: Default::default(),
             inbox: inbox::Inbox::default(),
             replies: Lock::default(),
             intake: intake::Intake::new(&cx.config),
@@ -233,7 +240,7 @@ impl Writer {
             is_idle: tenure.is_idle(),
             fenced: tenure.fenced(),
             is_loading: tenure.is_opening(),
-            lender: None,
+            lender: tenure.loan().map(|loan| loan.lender),
             cannot_sleep: tenure.database().is_some_and(|database| database.cannot_sleep()),
             resident_share: tenure.lasting_bytes() as f32 / self.cx.config.memory_bytes as f32,
             is_bloated,

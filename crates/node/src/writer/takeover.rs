@@ -88,14 +88,19 @@ impl Tenure {
         Some(how)
     }
 
-    /// Takes the database from an owner that is still serving, once the map says so.
+    /// Takes the database from an owner that is still serving, once the map says so or the two swap.
     async fn receive(&self, writer: &Writer, owner: Lease, opening: &mut Opening) -> Result<()> {
         let view = &writer.cx.view;
         let database = self.target.database;
         let is_coming = |holding: Holding| {
             holding.is_moving() && holding.standby().is_some_and(|to| to.token == self.target.token)
         };
-        let map = view.until(|map| map.holding(database).is_some_and(is_coming)).await;
+        let is_swap = tokio::select! {
+            biased;
+            _ = view.until(|map| map.holding(database).is_some_and(is_coming)) => false,
+            () = self.until_swapping() => true,
+        };
+        let map = view.map();
         let address = map.address(owner.member).ok_or_else(|| self.target.moved())?;
         let follower = writer.followers.get(database).ok_or_else(|| self.target.moved())?;
         let warm = follower.warm_within(HANDOFF_STEP).await;
@@ -104,10 +109,17 @@ impl Tenure {
             return std::future::pending().await;
         }
         warm?;
-        follower.unpack().await?;
+        if !is_swap {
+            follower.unpack().await?;
+        }
         self.begin_receiving();
         opening.resume(&follower).await;
-        opening.take_from(address, Target { database, token: owner.token }).await
+        // Writes are late until a swap has ended, and need nothing unpacked.
+        tokio::select! {
+            biased;
+            taken = opening.take_from(address, Target { database, token: owner.token }) => taken,
+            Err(error) = follower.unpack() => Err(error),
+        }
     }
 
     /// Databases that take the present's records need the cores first.

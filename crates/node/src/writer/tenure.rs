@@ -17,7 +17,7 @@ use treering_map::{
     message::{Progress, Target},
 };
 
-use super::{Writer, takeover::Opened};
+use super::{Writer, swaps::Loan, takeover::Opened};
 
 /// A damaged database is not tried again at once, and meanwhile its error can be read.
 const KEEP_DAMAGED_FOR: Duration = Duration::from_secs(10);
@@ -45,6 +45,8 @@ pub(super) struct Tenure {
     /// Records are waiting for it to open.
     pub is_awaited: AtomicBool,
     is_idle: AtomicBool,
+    /// Set once this standby has accepted a swap, with the loan that begins if none ends.
+    swap: Watched<Option<Option<Loan>>>,
     fenced: Watched<Option<Token>>,
     /// When its standby last gave its word.
     pub vouched_at: parking_lot::Mutex<Duration>,
@@ -71,6 +73,7 @@ impl Tenure {
             stage: Watched::new(follower.map_or(Stage::Opening(None), Stage::Following)),
             is_awaited: Default::default(),
             is_idle: Default::default(),
+            swap: Default::default(),
             fenced: Default::default(),
             vouched_at: Default::default(),
             word_awaited_since: Default::default(),
@@ -132,6 +135,19 @@ impl Tenure {
     /// Returns whether it was a standby that had not yet begun.
     pub fn begin_promotion(&self, how: Seal) -> bool {
         self.leave_following(Stage::Opening(Some(how)))
+    }
+
+    /// Returns whether it had not yet.
+    pub fn accept_swap(&self, loan: Option<Loan>) -> bool {
+        self.swap.update(|swap| swap.replace(loan).is_none())
+    }
+
+    pub async fn until_swapping(&self) {
+        self.swap.until(Option::is_some).await;
+    }
+
+    pub fn loan(&self) -> Option<Loan> {
+        self.swap.read(|swap| swap.flatten())
     }
 
     pub fn begin_receiving(&self) {
@@ -215,8 +231,8 @@ impl Tenure {
         self.stop.cancel();
     }
 
-    /// Stops at the next tick, and gives the standby the last records.
-    pub async fn hand_over(&self) -> Result<Release> {
+    /// Stops at the next tick, gives the standby the last records, and follows it.
+    pub async fn hand_over(&self, writer: &Writer) -> Result<Release> {
         let database = self.serving().await?;
         database.confirmed().await?;
         // Also if the standby hangs up, since the log then takes no more of the database.
@@ -226,7 +242,13 @@ impl Tenure {
             release = self.stop.run_until_cancelled(database.hand_over()) => release,
             error = database.failure() => return Err(error),
         };
-        release.ok_or_else(|| self.target.moved())
+        let release = release.ok_or_else(|| self.target.moved())?;
+        // Only once, if the request has been repeated.
+        if let Some(database) = self.end(self.target.moved()) {
+            database.abandon();
+            writer.followers.succeed(self.target, database);
+        }
+        Ok(release)
     }
 
     /// Stops for a successor. That may be lost before the map names it, so the coordinator must be told.

@@ -27,12 +27,13 @@ const SILENCE_PER_DELAY: u32 = 3;
 impl Writer {
     /// An owner's reply to a standby's call. It is held, so that the standby always has a call open,
     /// and learns at once of a seal or of a process that has ended.
-    pub async fn give_sign_of_life(&self, standbys: &[Target]) -> Vec<Standing> {
+    pub async fn give_sign_of_life(self: &Arc<Self>, standbys: &[Target]) -> Vec<Standing> {
         let _ = timeout(SIGN_OF_LIFE_EVERY, self.failures.notified()).await;
         let map = self.cx.view.map();
         let tenures = self.tenures.lock();
         let standing = |&Target { database, token }: &Target| {
-            let lease = map.holding(database).and_then(Holding::lease);
+            let holding = map.holding(database);
+            let lease = holding.and_then(Holding::lease);
             let current = lease
                 .and_then(|lease| tenures.by_target.get(&Target { database, token: lease.token }));
             if map.generation >= token.0 && !map.grants(database, token) {
@@ -40,7 +41,12 @@ impl Writer {
             } else if current.is_some_and(|tenure| tenure.progress() == Progress::Failed) {
                 Standing::Needed
             } else {
-                Standing::Waiting
+                let standby =
+                    holding.filter(|holding| !holding.is_moving()).and_then(Holding::standby);
+                let pair = current.zip(standby.filter(|standby| standby.token == token));
+                let offer =
+                    pair.and_then(|(tenure, standby)| self.offer_swap(tenure, standby.member));
+                offer.map_or(Standing::Waiting, Standing::Offered)
             }
         };
         standbys.iter().map(standing).collect()
@@ -101,7 +107,7 @@ impl Writer {
     }
 
     /// Calls the owner until it answers, and does what it says.
-    async fn hear_from(&self, owner: MemberId) {
+    async fn hear_from(self: &Arc<Self>, owner: MemberId) {
         loop {
             let map = self.cx.view.map();
             let tenures = self.followed(owner);
@@ -117,12 +123,17 @@ impl Writer {
                 continue;
             };
             let mut needed = Vec::new();
+            let mut offered = Vec::new();
             for (tenure, standing) in tenures.into_iter().zip(standings) {
                 match standing {
                     Standing::Waiting => {}
                     Standing::Needed => needed.push(tenure),
                     Standing::Dismissed => _ = self.dismiss(tenure.target),
+                    Standing::Offered(offer) => offered.push((tenure, offer)),
                 }
+            }
+            if !offered.is_empty() {
+                self.cx.spawn(Lane::Control, self.clone().consider(owner, offered));
             }
             return self.promote(&needed, Seal::UnlessReleased, "its owner has given it up");
         }

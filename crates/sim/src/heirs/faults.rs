@@ -29,7 +29,7 @@ pub async fn strike(ledger: &Ledger) {
 }
 
 /// The machines of some database's owner and standby.
-fn any_pair(world: &World) -> Option<(usize, usize)> {
+pub fn any_pair(world: &World) -> Option<(usize, usize)> {
     let map = world.store.map()?;
     let machine = |lease: Lease| map.address(lease.member)?.parse().ok();
     let pairs = Vec::from_iter(map.awake().filter_map(|database| {
@@ -38,7 +38,7 @@ fn any_pair(world: &World) -> Option<(usize, usize)> {
     (!pairs.is_empty()).then(|| pairs[world.pick(0..pairs.len() as u64) as usize])
 }
 
-fn stall(world: &World, machine: usize, of_writes: bool, text: &'static str) {
+pub fn stall(world: &World, machine: usize, of_writes: bool, text: &'static str) {
     world.store.faults.lock().stalls.push(Stall { machine, of_writes, text });
 }
 

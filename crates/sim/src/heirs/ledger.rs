@@ -47,6 +47,8 @@ pub struct Ledger {
 pub struct Checks {
     pub cold: u64,
     pub live: u64,
+    /// And how many swaps have begun.
+    pub swaps: u64,
 }
 
 struct ThroughNode {

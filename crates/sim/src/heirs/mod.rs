@@ -9,6 +9,7 @@ mod deletions;
 mod faults;
 mod ledger;
 mod records;
+mod swaps;
 
 use std::{ops::Range, sync::Arc, time::Duration};
 
@@ -41,6 +42,8 @@ const HOUR_MS: i64 = 3_600_000;
 const BACKFILL_MS: i64 = 20 * HOUR_MS;
 const BACKFILL_SPEED: i64 = 1000;
 const FIRST_SEED_THAT_DELETES: u64 = 1 << 32;
+/// From this on the faults are those of swaps, and one seed in four deletes.
+const FIRST_SEED_THAT_SWAPS: u64 = 1 << 33;
 
 /// Makes up what senders send: series that come, go and return, with records that are current, old and late.
 struct Senders {
@@ -148,16 +151,20 @@ async fn run(seed: u64) -> (Vec<String>, Checks) {
     let world = start(seed).await;
     let ledger = Ledger::new(&world);
     let mut requests = JoinSet::new();
+    let swaps = seed >= FIRST_SEED_THAT_SWAPS;
+    let deletes = seed >= FIRST_SEED_THAT_DELETES && (!swaps || seed % 16 >= 12);
     let faults = async {
-        while world.elapsed() < FAULTS_FOR && world.violations().is_empty() {
+        // A seed of swaps goes on until it has had one.
+        let length = || FAULTS_FOR * if swaps && ledger.checks.lock().swaps == 0 { 3 } else { 1 };
+        while world.elapsed() < length() && world.violations().is_empty() {
             sleep(world.millis(500..4000)).await;
-            faults::strike(&ledger).await;
+            if swaps { swaps::strike(&ledger).await } else { faults::strike(&ledger).await }
         }
     };
     tokio::select! {
         biased;
         () = faults => {}
-        () = deletions::keep_deleting(&ledger), if seed >= FIRST_SEED_THAT_DELETES => {}
+        () = deletions::keep_deleting(&ledger), if deletes => {}
         () = keep_sending(&ledger, seed, &mut requests) => {}
     }
     if world.violations().is_empty() {
@@ -209,7 +216,9 @@ fn first_failure(seeds: Range<u64>, removed: Option<Safeguard>) -> Option<(u64, 
             return Some("a panic".into());
         };
         println!("seed {seed}: {checks:?} {:?}", violations.first());
-        let is_idle = checks.cold < 40 || checks.live < 10;
+        let is_idle = checks.cold < 40
+            || checks.live < 10
+            || seed >= FIRST_SEED_THAT_SWAPS && checks.swaps == 0;
         violations.into_iter().next().or(is_idle.then(|| format!("only {checks:?}")))
     })
 }
@@ -224,6 +233,19 @@ fn the_bucket_alone_has_every_acknowledged_record_whoever_inherits_what() {
 fn so_it_does_while_purges_end_series_and_drop_their_labels() {
     let first = FIRST_SEED_THAT_DELETES + number_from("TREERING_FIRST_SEED", 0);
     assert_eq!(first_failure(first..first + number_from("TREERING_SEEDS", 16), None), None);
+}
+
+#[test]
+fn so_it_does_while_owners_and_standbys_swap() {
+    let first = FIRST_SEED_THAT_SWAPS + number_from("TREERING_FIRST_SEED", 0);
+    assert_eq!(first_failure(first..first + number_from("TREERING_SEEDS", 48), None), None);
+}
+
+#[test]
+fn it_does_not_if_a_former_owner_forgets_its_freeze() {
+    let seeds = FIRST_SEED_THAT_SWAPS..FIRST_SEED_THAT_SWAPS + 500;
+    let caught = first_failure(seeds, Some(Safeguard::FreezeOutlastsRelease));
+    println!("{:?}", caught.expect("the safeguard is missed"));
 }
 
 #[test]

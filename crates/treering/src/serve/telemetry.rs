@@ -202,6 +202,7 @@ fn readings(node: &Counters) -> impl Iterator<Item = (&'static str, f64, &'stati
         ("treering_map_polls_total", node.map_polls, "Times that the map was read."),
         ("treering_takeovers_total", node.takeovers, "Databases opened without a handoff: new, woken or from a lost owner."),
         ("treering_handoffs_total", node.handoffs, "Planned handoffs of a database."),
+        ("treering_swaps_total", node.swaps, "Databases taken from a slow owner by its standby, or taken back."),
         ("treering_promotions_total", node.promotions, "Takeovers that a standby began before the map said so."),
         ("treering_databases_failed_total", node.databases_failed, "Databases given up because of a fence or a failure."),
         ("treering_follower_reads_total", node.follower_reads, "Reads answered as a follower."),

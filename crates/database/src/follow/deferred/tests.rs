@@ -62,6 +62,10 @@ impl Table for Positions {
         Ok(())
     }
 
+    fn turn_follower(&self) -> bool {
+        false
+    }
+
     fn freeze(&self) {
         unreachable!("the test does not flush");
     }

@@ -1,0 +1,116 @@
+//! Whether this node's machine is to blame for late writes, and whether it would do better than another's.
+//!
+//! Only what load cannot cause counts, since load would move with the databases. `journal/swaps.md` has the reasons.
+
+use std::{collections::VecDeque, ops::Range, time::Duration};
+
+use treering_map::message::{Lateness, Trouble};
+
+pub(super) const READ_EVERY: Duration = Duration::from_millis(100);
+/// A machine is robbed while it withholds this share in each half of about a write's time. One stop, however
+/// long, is noted in only one.
+const ROBBED_SHARE: f32 = 0.15;
+const HALF_A_WRITE: Duration = Duration::from_millis(200);
+/// A tick and a PUT leave a write less to spare than this share, so its owner need not wait to see it late.
+const RUINOUS_SHARE: f32 = 0.3;
+/// A standby must have been this many times better off than its owner, over each of these times.
+const BETTER_BY: f32 = 2.0;
+const LATELY: Duration = Duration::from_secs(1);
+pub(super) const COMPARED_FOR: Duration = Duration::from_secs(3);
+/// A node keeps up while no more than one of its replies in this many is late. Some are on any real machine.
+const LATE_ONE_IN: u32 = 20;
+/// A lender takes its databases back once it has been well for this long, which is longer than most spells.
+pub(super) const RETURN_AFTER: Duration = Duration::from_secs(30);
+
+#[derive(Clone, Copy)]
+pub(super) struct Reading {
+    pub at: Duration,
+    /// For how long the process has been stopped, or its cores stolen, since it started.
+    pub lost: Duration,
+    /// The share of its cores that a quota or other programs keep from it.
+    pub lacking_share: f32,
+}
+
+#[derive(Default)]
+pub(super) struct Fitness {
+    /// Of the last [`COMPARED_FOR`], newest first.
+    readings: VecDeque<Reading>,
+    /// When it was last robbed, or its store slow.
+    unwell_at: Duration,
+    /// When a probe last found its store slow, unless a later one has not.
+    slow_store_at: Option<Duration>,
+}
+
+impl Fitness {
+    pub fn note(&mut self, reading: Reading) {
+        self.readings.push_front(reading);
+        self.readings.truncate(readings_in(COMPARED_FOR) + 1);
+        if self.withheld(Duration::ZERO..COMPARED_FOR) >= ROBBED_SHARE {
+            self.unwell_at = reading.at;
+        }
+    }
+
+    /// Takes in a probe, and returns whether the store is well. After a slow probe that takes two quick ones, since
+    /// the first may be luck, or the end of everybody's trouble.
+    pub fn note_store(&mut self, is_quick: bool, now: Duration) -> bool {
+        let was_slow = std::mem::replace(&mut self.slow_store_at, (!is_quick).then_some(now));
+        if !is_quick {
+            self.unwell_at = now;
+        }
+        is_quick && was_slow.is_none_or(|at| now >= at + RETURN_AFTER)
+    }
+
+    /// The share that the machine withheld between the readings that are about so old.
+    fn withheld(&self, ages: Range<Duration>) -> f32 {
+        let oldest = self.readings.len().saturating_sub(1);
+        let [new, old] = [ages.start, ages.end].map(|age| readings_in(age).min(oldest));
+        if new == old {
+            return 0.0;
+        }
+        let (new, old) = (self.readings[new], self.readings[old]);
+        new.lost.saturating_sub(old.lost).div_duration_f32(new.at - old.at).max(new.lacking_share)
+    }
+
+    /// For an owner whose last slot may have been slow.
+    pub fn trouble(&self, lateness: Lateness, has_slow_slots: bool) -> Option<Trouble> {
+        let newer = self.withheld(Duration::ZERO..HALF_A_WRITE);
+        let older = self.withheld(HALF_A_WRITE..HALF_A_WRITE * 2);
+        let share = (newer + older) / 2.0;
+        // A quota need not bind.
+        let is_stopped = self.readings.front().is_some_and(|last| share > last.lacking_share);
+        let is_ruinous = lateness.answered > 0 && is_stopped && share >= RUINOUS_SHARE;
+        if newer.min(older) >= ROBBED_SHARE && (lateness.late > 0 || is_ruinous) {
+            return Some(Trouble::Withheld(share));
+        }
+        let has_slow_store = lateness.late > 0 && has_slow_slots && self.slow_store_at.is_some();
+        has_slow_store.then_some(Trouble::SlowStore)
+    }
+
+    /// Whether a standby should relieve an owner, if its store is well.
+    pub fn can_relieve(&self, lateness: Lateness, owners: Trouble) -> bool {
+        let limit = match owners {
+            Trouble::Withheld(share) => ROBBED_SHARE.min(share / BETTER_BY),
+            Trouble::SlowStore => ROBBED_SHARE,
+        };
+        let is_spared = |time| self.withheld(Duration::ZERO..time) <= limit;
+        keeps_up(lateness) && is_spared(LATELY) && is_spared(COMPARED_FOR)
+    }
+
+    /// Whether a lender should take its databases back, if its store is well.
+    pub fn has_recovered(&self, lateness: Lateness, now: Duration) -> bool {
+        keeps_up(lateness) && now >= self.unwell_at + RETURN_AFTER
+    }
+
+    /// A store that was lately slow rules out any swap, and else only a probe tells.
+    pub fn has_had_slow_store(&self, now: Duration) -> bool {
+        self.slow_store_at.is_some_and(|at| now < at + RETURN_AFTER)
+    }
+}
+
+fn readings_in(time: Duration) -> usize {
+    (time.as_millis() / READ_EVERY.as_millis()) as usize
+}
+
+fn keeps_up(Lateness { answered, late }: Lateness) -> bool {
+    late * LATE_ONE_IN <= answered
+}

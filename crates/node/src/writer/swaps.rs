@@ -1,0 +1,130 @@
+//! When an owner and its warm standby swap roles: the owner offers in its sign of life, and the standby accepts.
+//!
+//! Only speed rests on this. The swap itself is a handoff, which a standby may begin at any moment.
+
+use std::{sync::Arc, time::Duration};
+
+use futures::future::join_all;
+use treering_context::Lane;
+use treering_coordinator::time_probe;
+use treering_map::{
+    MemberId,
+    health::Probe,
+    message::{Offer, Trouble},
+    timers::FRESH_FOR,
+};
+
+use super::{
+    Writer,
+    fitness::{COMPARED_FOR, READ_EVERY, RETURN_AFTER, Reading},
+    tenure::Tenure,
+};
+use crate::capacity::Capacity;
+
+/// With a tick, a longer PUT makes some writes late.
+const SLOW_PUT: Duration = Duration::from_millis(250);
+/// A standby's store is quick if so many probes all take no longer. One may be lucky at a store that is slow for all.
+const QUICK_PUT: Duration = Duration::from_millis(200);
+const STANDBY_PROBES: usize = 5;
+
+impl Writer {
+    pub async fn keep_reading_fitness(self: Arc<Self>, capacity: Arc<Capacity>) {
+        let cx = &self.cx;
+        loop {
+            let at = cx.now();
+            let lost = cx.env.clock.stopped_time() + cx.env.clock.supply().stolen;
+            let lacking_share = 1.0 - capacity.share(cx.config.cores.max(1) as f32);
+            self.fitness.lock().note(Reading { at, lost, lacking_share });
+            cx.sleep_until(at + READ_EVERY).await;
+        }
+    }
+
+    /// A store that refuses writes does so to all, and must be sent no probes.
+    fn has_slow_slots(&self) -> bool {
+        let flight = self.shared.wal.flight_of(self.cx.now());
+        flight.end - flight.start > SLOW_PUT && !self.cx.data.is_failing()
+    }
+
+    /// Times small PUTs, one round at a time. Returns whether the store is well, and false if it is too soon to ask.
+    async fn probe_store(&self, probes: usize, limit: Duration) -> bool {
+        let cx = &self.cx;
+        let Ok(mut probed_at) = self.store_probed_at.try_lock() else { return false };
+        if probed_at.is_some_and(|at| cx.now() < at + COMPARED_FOR) {
+            return false;
+        }
+        *probed_at = Some(cx.now());
+        let all = join_all((0..probes).map(|_| time_probe(cx, Probe::Latency)));
+        let is_quick = tokio::time::timeout(limit, all).await.is_ok();
+        self.fitness.lock().note_store(is_quick, cx.now())
+    }
+
+    /// What an owner has to offer the `standby` of one of its databases.
+    pub(super) fn offer_swap(
+        self: &Arc<Self>,
+        tenure: &Tenure,
+        standby: MemberId,
+    ) -> Option<Offer> {
+        let database = tenure.database().filter(|_| !tenure.is_idle())?;
+        let lateness = self.lateness();
+        let has_slow_slots = lateness.late > 0 && self.has_slow_slots();
+        let trouble = self.fitness.lock().trouble(lateness, has_slow_slots);
+        if has_slow_slots {
+            // A slot may be slow for its size.
+            let writer = self.clone();
+            self.cx.spawn(Lane::Control, async move { _ = writer.probe_store(1, SLOW_PUT).await });
+        }
+        let loan = tenure.loan().filter(|loan| loan.lender == standby);
+        let is_due_back = loan.is_some_and(|loan| self.cx.now() >= loan.since + RETURN_AFTER);
+        (trouble.is_some() || is_due_back).then(|| {
+            database.expect_swap();
+            Offer { trouble, is_borrowed: loan.is_some() }
+        })
+    }
+
+    /// Has a standby take those of the `offered` databases that it would serve better than their `owner`.
+    pub(super) async fn consider(
+        self: Arc<Self>,
+        owner: MemberId,
+        mut offered: Vec<(Arc<Tenure>, Offer)>,
+    ) {
+        let cx = &self.cx;
+        let map = cx.view.map();
+        let is_free = map.members.get(&cx.id).is_some_and(|it| !it.leaving && it.cordon.is_none())
+            && cx.view.age() < FRESH_FOR
+            && !self.shared.budget.is_nearly_full();
+        let lateness = self.lateness();
+        let mut needs_probe = false;
+        offered.retain(|(tenure, offer)| {
+            let fitness = self.fitness.lock();
+            let is_fit = match offer.trouble {
+                Some(trouble) => fitness.can_relieve(lateness, trouble),
+                None => fitness.has_recovered(lateness, cx.now()),
+            };
+            let is_wanted = is_free && is_fit && tenure.is_only_following() && tenure.is_warm();
+            // A borrower that is robbed may be no worse than a lender whose store was slow.
+            needs_probe |= is_wanted
+                && (offer.trouble.is_none_or(|trouble| trouble == Trouble::SlowStore)
+                    || fitness.has_had_slow_store(cx.now()));
+            is_wanted
+        });
+        if needs_probe && !self.probe_store(STANDBY_PROBES, QUICK_PUT).await {
+            return;
+        }
+        for (tenure, Offer { trouble, is_borrowed }) in offered {
+            let loan = Loan { lender: owner, since: cx.now() };
+            if tenure.accept_swap(Some(loan).filter(|_| !is_borrowed)) {
+                let database = tenure.target.database;
+                tracing::info!(%database, from = map.address(owner), ?trouble, "swapping roles");
+                cx.count(|counters| counters.swaps += 1);
+                self.news.notify_one();
+            }
+        }
+    }
+}
+
+/// A database that came by a swap, and goes back by one.
+#[derive(Clone, Copy)]
+pub(super) struct Loan {
+    pub lender: MemberId,
+    since: Duration,
+}
