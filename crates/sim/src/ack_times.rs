@@ -56,7 +56,8 @@ fn only_the_owner_that_writes_wait_for_is_late() {
         let lateness = async {
             sleep(seconds(3)).await;
             cluster.world.store.faults.lock().slow.insert(slow, (300..301, false));
-            sleep(seconds(2)).await;
+            // Before it has swapped with its standby.
+            sleep(seconds(1)).await;
             for machine in 0..3 {
                 let lateness = cluster.node(machine).lateness();
                 assert!(lateness.answered > 10, "{lateness:?}");

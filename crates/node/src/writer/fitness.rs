@@ -7,13 +7,15 @@ use std::{collections::VecDeque, ops::Range, time::Duration};
 use treering_map::message::{Lateness, Trouble};
 
 pub(super) const READ_EVERY: Duration = Duration::from_millis(100);
-/// A machine is robbed while it withholds this share in each half of about a write's time. One stop, however
-/// long, is noted in only one.
+/// A machine is robbed while it withholds this share between most of its last few readings. A stop, however
+/// long, is noted in only one, and one or two are the business of a failover.
 const ROBBED_SHARE: f32 = 0.15;
-const HALF_A_WRITE: Duration = Duration::from_millis(200);
-/// A tick and a PUT leave a write less to spare than this share, so its owner need not wait to see it late.
-const RUINOUS_SHARE: f32 = 0.3;
-/// A standby must have been this many times better off than its owner, over each of these times.
+const JUDGED_READINGS: u32 = 5;
+/// About what a write takes. It is a robbed owner's share of this time that counts.
+const JUST_NOW: Duration = Duration::from_millis(400);
+/// From this share on writes are late on any real machine, so an owner need not wait to see it.
+const RUINOUS_SHARE: f32 = 0.4;
+/// A standby must have been this many times better off than its owner, just now and over each of these times.
 const BETTER_BY: f32 = 2.0;
 const LATELY: Duration = Duration::from_secs(1);
 pub(super) const COMPARED_FOR: Duration = Duration::from_secs(3);
@@ -67,19 +69,21 @@ impl Fitness {
         if new == old {
             return 0.0;
         }
-        let (new, old) = (self.readings[new], self.readings[old]);
-        new.lost.saturating_sub(old.lost).div_duration_f32(new.at - old.at).max(new.lacking_share)
+        let [new, old] = [new, old].map(|index| self.readings[index]);
+        let lost_share = new.lost.saturating_sub(old.lost).div_duration_f32(new.at - old.at);
+        lost_share.max(new.lacking_share)
     }
 
     /// For an owner whose last slot may have been slow.
     pub fn trouble(&self, lateness: Lateness, has_slow_slots: bool) -> Option<Trouble> {
-        let newer = self.withheld(Duration::ZERO..HALF_A_WRITE);
-        let older = self.withheld(HALF_A_WRITE..HALF_A_WRITE * 2);
-        let share = (newer + older) / 2.0;
+        let share_at = |age| self.withheld(READ_EVERY * age..READ_EVERY * (age + 1));
+        let robbed = (0..JUDGED_READINGS).filter(|&age| share_at(age) >= ROBBED_SHARE);
+        let share = self.withheld(Duration::ZERO..JUST_NOW);
+        let is_robbed = robbed.count() as u32 * 2 > JUDGED_READINGS && share >= ROBBED_SHARE;
         // A quota need not bind.
         let is_stopped = self.readings.front().is_some_and(|last| share > last.lacking_share);
         let is_ruinous = lateness.answered > 0 && is_stopped && share >= RUINOUS_SHARE;
-        if newer.min(older) >= ROBBED_SHARE && (lateness.late > 0 || is_ruinous) {
+        if is_robbed && (lateness.late > 0 || is_ruinous) {
             return Some(Trouble::Withheld(share));
         }
         let has_slow_store = lateness.late > 0 && has_slow_slots && self.slow_store_at.is_some();
@@ -93,7 +97,7 @@ impl Fitness {
             Trouble::SlowStore => ROBBED_SHARE,
         };
         let is_spared = |time| self.withheld(Duration::ZERO..time) <= limit;
-        keeps_up(lateness) && is_spared(LATELY) && is_spared(COMPARED_FOR)
+        keeps_up(lateness) && [JUST_NOW, LATELY, COMPARED_FOR].into_iter().all(is_spared)
     }
 
     /// Whether a lender should take its databases back, if its store is well.

@@ -82,8 +82,8 @@ pub(crate) struct Writer {
     /// How late signs of life, and this node's own timers, have been.
     delays: Lock<Lapses>,
     fitness: Lock<fitness::Fitness>,
-    /// Held during a probe.
-    store_probed_at: tokio::sync::Mutex<Option<std::time::Duration>>,
+    /// When the store may next be probed. Held during a probe.
+    next_probe_at: tokio::sync::Mutex<std::time::Duration>,
     /// How many tasks and calls have come to read, from one. See [`Self::note_arrival`].
     arrivals: std::sync::atomic::AtomicU64,
     /// How many of those a read of any database needs a proof for.
@@ -113,7 +113,7 @@ impl Writer {
             failures: Notify::new(),
             delays: Lock::default(),
             fitness: Lock::default(),
-            store_probed_at: Default::default(),
+            next_probe_at: Default::default(),
             inbox: inbox::Inbox::default(),
             replies: Lock::default(),
             intake: intake::Intake::new(&cx.config),

@@ -26,6 +26,8 @@ const SLOW_PUT: Duration = Duration::from_millis(250);
 /// A standby's store is quick if so many probes all take no longer. One may be lucky at a store that is slow for all.
 const QUICK_PUT: Duration = Duration::from_millis(200);
 const STANDBY_PROBES: usize = 5;
+/// An owner's probe may be lucky too. One that was slow stands for longer, since the store may be slow for all.
+const PROBE_AGAIN_AFTER: Duration = Duration::from_millis(400);
 
 impl Writer {
     pub async fn keep_reading_fitness(self: Arc<Self>, capacity: Arc<Capacity>) {
@@ -48,14 +50,15 @@ impl Writer {
     /// Times small PUTs, one round at a time. Returns whether the store is well, and false if it is too soon to ask.
     async fn probe_store(&self, probes: usize, limit: Duration) -> bool {
         let cx = &self.cx;
-        let Ok(mut probed_at) = self.store_probed_at.try_lock() else { return false };
-        if probed_at.is_some_and(|at| cx.now() < at + COMPARED_FOR) {
+        let Ok(mut next_at) = self.next_probe_at.try_lock() else { return false };
+        if cx.now() < *next_at {
             return false;
         }
-        *probed_at = Some(cx.now());
         let all = join_all((0..probes).map(|_| time_probe(cx, Probe::Latency)));
         let is_quick = tokio::time::timeout(limit, all).await.is_ok();
-        self.fitness.lock().note_store(is_quick, cx.now())
+        let is_well = self.fitness.lock().note_store(is_quick, cx.now());
+        *next_at = cx.now() + if is_well { PROBE_AGAIN_AFTER } else { COMPARED_FOR };
+        is_well
     }
 
     /// What an owner has to offer the `standby` of one of its databases.
