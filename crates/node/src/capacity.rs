@@ -6,11 +6,9 @@ use parking_lot::Mutex;
 use treering_context::{Context, Lane, Supply};
 use treering_map::timers::HEARTBEAT_EVERY;
 
-/// Steal counts once it has lasted for so many seconds, since touching fresh memory brings bursts of it.
-const STEAL_SECONDS: usize = 15;
-/// Placement also goes by the mean steal of so many seconds, since a handoff costs less than a failover.
-const MEAN_STEAL_SECONDS: usize = 8;
-/// No node counts as having under this share of its cores. One that cannot keep up with that is cordoned.
+/// Steal is reported as the mean of so many seconds, which is the longest that any figure looks back.
+const STEAL_SECONDS: usize = 8;
+/// No node counts as having under this share of its cores. One that cannot keep up with that swaps with its standby.
 const LEAST_SHARE: f32 = 0.5;
 /// Other programs count once they have left it under this share for so many seconds. Before that they
 /// may be working for it: a virtual network has taken nearly half of a busy node's cores.
@@ -100,7 +98,7 @@ impl Capacity {
     /// The share of its cores that its hypervisor has lately taken.
     pub fn stolen(&self) -> f32 {
         let readings = &self.0.lock().readings;
-        readings.front().zip(readings.get(MEAN_STEAL_SECONDS)).map_or(0.0, |(new, old)| {
+        readings.front().zip(readings.get(STEAL_SECONDS)).map_or(0.0, |(new, old)| {
             new.supply.stolen.saturating_sub(old.supply.stolen).div_duration_f32(new.at - old.at)
         })
     }
@@ -121,24 +119,17 @@ impl Capacity {
         (allowed - needed - taken).max(0.0) / cores
     }
 
-    /// The share of its `cores` that it could use.
+    /// The share of its `cores` that a quota and other programs leave it. Steal comes and goes, and is no part of that.
     pub fn share(&self, cores: f32) -> f32 {
         let readings = &mut self.0.lock().readings;
         let readings = &*readings.make_contiguous();
-        // The most that any of the last seconds gave.
-        let best_of = |seconds: usize, share: &dyn Fn(&Reading, &Reading) -> Option<f32>| {
-            let pairs = readings.get(..=seconds)?.windows(2);
-            pairs.map(|pair| share(&pair[0], &pair[1]).unwrap_or(1.0)).reduce(f32::max)
+        let left_in = |pair: &[Reading]| {
+            pair[0].offered_cores_since(&pair[1]).map_or(1.0, |offered| offered / cores)
         };
-        let unstolen = best_of(STEAL_SECONDS, &|new, old| {
-            let stolen = new.supply.stolen.saturating_sub(old.supply.stolen);
-            Some(1.0 - stolen.div_duration_f32(new.at - old.at))
-        });
-        let left =
-            best_of(CROWDED_SECONDS, &|new, old| Some(new.offered_cores_since(old)? / cores));
+        let last = readings.get(..=CROWDED_SECONDS).unwrap_or_default();
+        let most_left = last.windows(2).map(left_in).reduce(f32::max);
         let quota = readings.first().and_then(|newest| newest.supply.quota_cores);
-        let limits =
-            [unstolen, left.filter(|&left| left < CROWDED_SHARE), quota.map(|q| q / cores)];
+        let limits = [most_left.filter(|&left| left < CROWDED_SHARE), quota.map(|q| q / cores)];
         limits.into_iter().flatten().fold(1.0, f32::min).max(LEAST_SHARE)
     }
 }

@@ -179,7 +179,7 @@ pub(super) fn progress(map: &Map, roster: &Roster, id: DatabaseId, lease: Lease)
         return Progress::Failed;
     }
     match roster.report(id, lease) {
-        Some(report) if report.is_loading && roster.health.is_outlier(lease.member) => {
+        Some(report) if report.is_loading && roster.health.is_barred(lease.member) => {
             Progress::Failed
         }
         report => report.map_or(Progress::Opening, |report| report.progress),

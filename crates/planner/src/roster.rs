@@ -117,8 +117,9 @@ pub struct Roster {
     pub(super) leaving_archive: BTreeSet<u32>,
     /// No writer can acknowledge a record for an epoch with a lower id.
     pub sealed_below: u32,
-    /// By then, all members that were told to stop together have said so.
-    leavers_known_at: Duration,
+    /// By then, all members that were told to stop together have said so, and those that started together have
+    /// been heard and called.
+    changes_known_at: Duration,
     /// How far ahead of the cluster a record has been, and when.
     senders_lead: (Duration, Duration),
 }
@@ -173,6 +174,11 @@ impl Roster {
         let held = heartbeat.leases.iter().map(|report| report.target.database);
         let light = held.filter(|id| is_wake_overdue && self.sleepers.light.contains(id)).collect();
         let awaits_open_epoch = heartbeat.awaits_open_epoch;
+        let is_new =
+            !self.peers.contains_key(&heartbeat.from) && !map.members.contains_key(&heartbeat.from);
+        if is_new {
+            self.changes_known_at = gathered_at(self.changes_known_at, now);
+        }
         self.hear(heartbeat, now);
         let is_epoch_open = awaits_open_epoch && self.is_epoch_open(map);
         // A tie goes to the later clock, by which a query misses less.
@@ -249,11 +255,8 @@ impl Roster {
                 peer.steady_since = now;
             }
             peer.lapses.note(silence, now);
-            if heartbeat.member.leaving
-                && !peer.last.member.leaving
-                && now >= self.leavers_known_at + MAP_WRITE_GAP
-            {
-                self.leavers_known_at = now + HEARTBEAT_EVERY;
+            if heartbeat.member.leaving && !peer.last.member.leaving {
+                self.changes_known_at = gathered_at(self.changes_known_at, now);
             }
             let is_news = |report: &LeaseReport| {
                 has_taken_over(*report)
@@ -343,8 +346,8 @@ impl Roster {
             .filter(|&(id, since, _)| now >= since + LATE_AFTER || overtaken.contains(&id));
         let ends: Vec<_> = late.map(|(_, _, lost_at)| lost_at).collect();
         let (Some(&first), Some(&last)) = (ends.iter().min(), ends.iter().max()) else {
-            // Or else the first leavers' databases would go to the last.
-            return (self.leavers_known_at.saturating_sub(now), false);
+            // Or else the first leavers' databases would go to the last, and joiners would get none until the next map.
+            return (self.changes_known_at.saturating_sub(now), false);
         };
         // Members that fail together were last heard up to a heartbeat apart.
         let are_most = ends.len() > 1 && ends.len() * 2 >= map.members.len();
@@ -366,18 +369,18 @@ impl Roster {
         })
     }
 
-    /// Whether the coordinator has left, or is cordoned and has a deputy that can follow it.
+    /// Whether the coordinator has left, or is an outlier and has a deputy that can follow it.
     pub(super) fn should_resign(&self, map: &Map, coordinator: MemberId, now: Duration) -> bool {
         let has_deputy = map.deputy.is_some_and(|deputy| self.is_well(deputy.member, now));
         match map.members.get(&coordinator) {
-            Some(member) => member.cordon.is_some() && has_deputy,
+            Some(_) => self.health.is_outlier(coordinator) && has_deputy,
             None => self.peers.get(&coordinator).is_some_and(|peer| peer.last.gone),
         }
     }
 
     /// Whether a member may keep what it has been given, even if its last heartbeat is late.
     pub(super) fn stays(&self, map: &Map, id: MemberId) -> bool {
-        map.members.get(&id).is_some_and(|member| !member.leaving) && !self.health.is_outlier(id)
+        map.members.get(&id).is_some_and(|member| !member.leaving) && !self.health.is_barred(id)
     }
 
     /// Whether a member that is leaving is still making its databases cheap to load.
@@ -519,8 +522,12 @@ impl Roster {
         self.peers
             .retain(|id, peer| map.members.contains_key(id) || now < peer.heard_at + LONGEST_LEASE);
 
-        let may_stand =
-            |id, member: &Member| id != coordinator && member.roles.coordinator && !member.leaving;
+        let may_stand = |id, member: &Member| {
+            id != coordinator
+                && member.roles.coordinator
+                && !member.leaving
+                && !self.health.is_outlier(id)
+        };
         let zone = map.members.get(&coordinator).and_then(|member| member.zone.as_ref());
         let is_apart = |member: &Member| member.zone.as_ref() != zone;
         // The longest steady is the least likely to leave when the cluster shrinks.
@@ -535,6 +542,11 @@ impl Roster {
         let next = next.map(|(member, ..)| Lease { member, token: Token(map.generation) });
         map.deputy = map.deputy.filter(stays).or(next);
     }
+}
+
+/// When the members will be known that come or go with one that is heard `now`. The map waits at most once in a gap.
+fn gathered_at(last: Duration, now: Duration) -> Duration {
+    if now >= last + MAP_WRITE_GAP { now + HEARTBEAT_EVERY } else { last }
 }
 
 fn report_in(heartbeat: &Heartbeat, target: Target) -> Option<LeaseReport> {

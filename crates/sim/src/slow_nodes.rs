@@ -32,12 +32,16 @@ impl Cluster {
         self.world.hosts().into_iter().filter(owns).collect()
     }
 
-    fn standby_of(&self, owner: &Host) -> Arc<Host> {
+    pub fn standby_of(&self, owner: &Host) -> Arc<Host> {
         let map = self.world.store.map().unwrap();
         let owner = owner.node().map(|node| node.id());
         let database = map.awake().find(|database| database.holding.owner() == owner).unwrap();
         let address = map.address(database.holding.standby().unwrap().member).unwrap();
         self.world.hosts()[address.parse::<usize>().unwrap()].clone()
+    }
+
+    fn owns(&self, host: &Host) -> bool {
+        self.owners().iter().any(|owner| owner.machine == host.machine)
     }
 
     async fn last_late_write(&self, length: Duration) -> Duration {
@@ -75,7 +79,8 @@ fn time_to_relief(name: &str, fault: impl AsyncFn(&Cluster, &Host)) -> Duration 
         let fault = timeout(seconds(10), fault(&cluster, victim));
         let (late_for, _) = futures::join!(cluster.last_late_write(seconds(10)), fault);
         victim.resume();
-        assert!(matches!(cluster.cordons()[..], [(at, _)] if at == victim.machine), "seed {seed}");
+        assert!(!cluster.owns(victim), "seed {seed}");
+        assert!(cluster.cordons().iter().all(|&(at, _)| at == victim.machine), "seed {seed}");
         cluster.audit(usize::from(victim.machine == 0)).await;
         late_for
     };
@@ -218,8 +223,8 @@ fn one_whose_tables_are_behind_while_it_has_all_of_its_cpu_is_left_alone() {
 }
 
 /// Three owners lose CPU to their hypervisors, and so does the third's standby. Returns how many of
-/// the first two are cordoned within 5 s of becoming late. No other may be.
-async fn cordons_for_stolen_cpu(cluster: Cluster) -> usize {
+/// the first two own nothing within 5 s of becoming late. No other may lose its databases.
+async fn relieved_of_stolen_cpu(cluster: Cluster) -> usize {
     let mut pairs = Vec::<[Arc<Host>; 2]>::new();
     for owner in cluster.owners() {
         let pair = [owner.clone(), cluster.standby_of(&owner)];
@@ -229,6 +234,7 @@ async fn cordons_for_stolen_cpu(cluster: Cluster) -> usize {
             pairs.push(pair);
         }
     }
+    let before = cluster.owners();
     let owners = Vec::from_iter(pairs.iter().map(|[owner, _]| owner));
     cluster.world.hosts().iter().for_each(|host| *host.busy_cores.lock() = 0.5);
     for host in owners.iter().copied().chain([&pairs[2][1]]) {
@@ -238,25 +244,27 @@ async fn cordons_for_stolen_cpu(cluster: Cluster) -> usize {
     assert_eq!(cluster.cordons(), [], "they keep up");
     owners.iter().for_each(|host| *host.write_delay.lock() = seconds(1));
     cluster.last_late_write(seconds(5)).await;
-    let cordoned = BTreeSet::from_iter(cluster.cordons().into_iter().map(|(machine, _)| machine));
+    let emptied = before.iter().filter(|host| !cluster.owns(host));
+    let emptied = BTreeSet::from_iter(emptied.map(|host| host.machine));
     let relievable = BTreeSet::from_iter(owners[..2].iter().map(|host| host.machine));
-    assert!(cordoned.is_subset(&relievable), "{cordoned:?} are cordoned");
-    cordoned.len()
+    assert!(emptied.is_subset(&relievable), "{emptied:?} own nothing");
+    assert_eq!(cluster.cordons(), []);
+    emptied.len()
 }
 
 #[test]
-fn a_late_writer_is_cordoned_if_its_hypervisor_takes_much_of_its_cpu_and_not_of_its_standbys() {
-    let half_own = async { cordons_for_stolen_cpu(Cluster::half_owning(8, 24).await).await };
+fn a_late_writer_is_relieved_if_its_hypervisor_takes_much_of_its_cpu_and_not_of_its_standbys() {
+    let half_own = async { relieved_of_stolen_cpu(Cluster::half_owning(8, 24).await).await };
     assert_eq!(simulate(half_own), 2);
-    let all_own = async { cordons_for_stolen_cpu(Cluster::usual(8, 24).await).await };
+    let all_own = async { relieved_of_stolen_cpu(Cluster::usual(8, 24).await).await };
     assert_eq!(simulate(all_own), 2);
 }
 
 #[test]
-fn each_of_two_late_writers_that_lose_cpu_is_cordoned_within_5_s() {
+fn each_of_two_late_writers_that_lose_cpu_is_relieved_within_5_s() {
     let miss = first_failing_seed(8..160, |seed| {
-        let scenario = async { cordons_for_stolen_cpu(Cluster::usual(seed, 24).await).await };
-        Some(simulate(scenario)).filter(|&cordons| cordons < 2)
+        let scenario = async { relieved_of_stolen_cpu(Cluster::usual(seed, 24).await).await };
+        Some(simulate(scenario)).filter(|&relieved| relieved < 2)
     });
     assert_eq!(miss, None, "a late writer keeps its databases");
 }
@@ -308,7 +316,10 @@ fn nothing_moves_while_all_are_late_and_databases_that_make_anyone_late_do_not_t
         );
         assert_eq!(openings(), before + 8);
         cluster.last_late_write(seconds(60)).await;
-        assert_eq!((openings(), cluster.cordons().len()), (before + 8, 1), "it is still starved");
+        let settled = openings();
+        assert!(settled <= before + 8 + 4, "it has half of its cores, and keeps half of its share");
+        cluster.last_late_write(seconds(60)).await;
+        assert_eq!((openings(), cluster.owns(&first[0])), (settled, false), "it is still starved");
 
         hosts.iter().for_each(|host| host.starve(Duration::ZERO));
         assert!(cluster.last_late_write(seconds(25)).await < seconds(1));
@@ -353,12 +364,12 @@ fn where_all_own_nothing_moves_while_all_are_late_and_no_databases_tour() {
         cluster.clients.avoided.lock().insert(starved);
         hosts[starved].starve(GATE);
         run_for(seconds(22)).await;
-        // The standby takes them, and then hands on all but one of those that it has too many.
-        let moved = 2 * heavy.len() as u64 - 1;
-        assert_eq!(openings(), before + moved);
+        assert_eq!(openings(), before + heavy.len() as u64, "the standby takes them");
         run_for(seconds(60)).await;
-        assert_eq!(openings(), before + moved);
-        assert!(matches!(cluster.cordons()[..], [(machine, _)] if machine == starved));
+        let settled = openings();
+        assert!(settled <= before + heavy.len() as u64 * 3 / 2, "and hands on at most half");
+        run_for(seconds(60)).await;
+        assert_eq!((openings(), cluster.owns(&hosts[starved])), (settled, false));
 
         hosts.iter().for_each(|host| host.starve(Duration::ZERO));
         assert!(cluster.last_late_write(seconds(25)).await < seconds(1));

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use treering_map::{
-    Lease, Map, MemberId,
+    Map, MemberId,
     health::Probe,
     heartbeat::Heartbeat,
     timers::{FRESH_FOR, HEARTBEAT_EVERY, PING_TIMEOUT},
@@ -14,8 +14,6 @@ use crate::{Peer, Roster, leases::can_be_replaced};
 
 /// One stop, however long, is the business of standbys and leases. A second one makes an outlier.
 const LONGEST_STOP: Duration = Duration::from_secs(1);
-/// A failover pays only if the owner has under this much of the share of its cores that its standby has.
-const STARVED_SHARE: f32 = 0.7;
 /// Probes cost money, so a member's links are probed only once a request of its own has taken this long,
 /// and only this often unless the last probe was late.
 const WORTH_A_PROBE: Duration = Duration::from_millis(600);
@@ -36,7 +34,8 @@ impl Roster {
         // What a silent member last said is stale, and its lease deals with it.
         let heard = self.peers.values().filter(|peer| now < peer.heard_at + HEARTBEAT_EVERY * 2);
         let heard = Vec::from_iter(heard.map(|peer| &peer.last));
-        let core_waits = self.core_waits(map, &heard);
+        let steal = |beat: &&Heartbeat| of_round(beat.from, HEARTBEAT_EVERY.mul_f32(beat.stolen));
+        let steals = Vec::from_iter(heard.iter().map(steal));
         let map_ages = Vec::from_iter(heard.iter().map(|beat| of_round(beat.from, beat.map_age)));
 
         let health = &mut self.health;
@@ -60,7 +59,7 @@ impl Roster {
             }
         }
         health.compare(Check::Running, &stops, now);
-        health.compare(Check::Cores, &core_waits, now);
+        health.compare(Check::Steal, &steals, now);
         health.compare(Check::Pings, &pings(map, &heard, coordinator), now);
         health.compare(Check::Polls, &map_ages, now);
         for (&id, peer) in &mut self.peers {
@@ -73,30 +72,10 @@ impl Roster {
         let is_known = |id: &MemberId| self.peers.contains_key(id) || map.members.contains_key(id);
         health.records.retain(|(id, _), _| is_known(id));
         health.outliers.retain(|id, _| is_known(id));
+        health.end_spells(map);
         let outliers = self.health.outliers.keys().copied();
         let needed = Vec::from_iter(outliers.filter(|&id| !can_be_replaced(map, self, id)));
         self.health.sentence(map, &needed, now)
-    }
-
-    /// Load alone makes writes wait for a core too, and would move with the databases. So a wait counts
-    /// only if the machine withholds cores, and the standby's does not. An outlier has no load to blame.
-    fn core_waits(&self, map: &Map, heard: &[&Heartbeat]) -> Vec<Reading> {
-        let last = |lease: Option<Lease>| Some(&self.peers.get(&lease?.member)?.last);
-        let pairs = map.awake().filter_map(|database| {
-            last(database.holding.lease()).zip(last(database.holding.standby()))
-        });
-        let mut is_starved = BTreeMap::new();
-        for (owner, standby) in pairs {
-            *is_starved.entry(owner.from).or_insert(true) &= owner.supply
-                < standby.supply * STARVED_SHARE
-                && standby.delays.core <= Check::Cores.rule().harmless;
-        }
-        let reading = |beat: &&Heartbeat| {
-            let counts = is_starved.get(&beat.from) == Some(&true)
-                || self.health.is_outlier(beat.from) && beat.supply < STARVED_SHARE;
-            of_round(beat.from, if counts { beat.delays.core } else { Duration::ZERO })
-        };
-        heard.iter().map(reading).collect()
     }
 
     /// The members that are due this probe, and others to compare them with.

@@ -1,9 +1,10 @@
-//! Finds the members that are alive, and whose machines cannot do their work. They have no capacity.
+//! Finds the members that are alive, and whose machines cannot do their work.
 //!
 //! Each [`Check`] measures the machine, in a way that its databases' load cannot fail. A member that
-//! fails one for long enough, while its peers pass, is an *outlier*, and is given nothing. Up to a
-//! third of the members are also *cordoned*, and so lose what they hold without a handoff, and beyond
-//! that all that cannot serve at all. `journal/one-allocator.md` has the reasons.
+//! fails one for long enough, while its peers pass, is an *outlier*, and is given nothing. Most slowness is
+//! a *spell*, which swaps and relief bridge with no loading. Any other outlier is *barred* from holding databases.
+//! Up to a third of the members are then *cordoned*, and so lose what they hold without a handoff, and beyond
+//! that all that cannot serve at all. `journal/spells-move-nothing.md` has the reasons.
 
 mod evidence;
 
@@ -20,7 +21,13 @@ use treering_map::{
 const MEMORY: Duration = Duration::from_secs(8);
 /// An outlier that has waited for a place is cordoned only if it has been late this recently.
 const STILL_LATE_FOR: Duration = Duration::from_secs(3);
-/// The probation of a member that was an outlier this recently doubles, up to so many times.
+/// Slowness that lasts longer is no spell. At full size, three in four spells of steal were over within 20 s.
+const LONGEST_SPELL: Duration = Duration::from_secs(60);
+/// A member whose store is slow is barred sooner, since the owners that it follows cannot swap with it.
+const LONGEST_STORE_SPELL: Duration = Duration::from_secs(12);
+/// An owner whose store is slow is barred if it has not swapped by then.
+const SWAPPED_WITHIN: Duration = Duration::from_millis(1500);
+/// The probation of a member that was barred this recently doubles, up to so many times.
 const RELAPSE_WITHIN: Duration = Duration::from_secs(600);
 const MOST_DOUBLINGS: u32 = 4;
 /// At most one member in this many is cordoned while it can still serve. That is one zone of three.
@@ -30,8 +37,8 @@ const CORDON_ONE_IN: usize = 3;
 enum Check {
     /// For how much of a heartbeat's time its process was stopped.
     Running,
-    /// How long its writes wait for a core, if its machine withholds many and its standby's does not.
-    Cores,
+    /// How much of that time its hypervisor takes.
+    Steal,
     Pings,
     /// Its reads of the map, which show a lost link to the store even if most members have lost theirs.
     Polls,
@@ -53,7 +60,8 @@ impl Check {
         let (harmless, tolerated, probation, cordon) = match self {
             // A third of the time. One stop, however long, counts for less than is tolerated.
             Self::Running => (85, 1100, 20_000, Cordon::Slow),
-            Self::Cores => (50, 600, 20_000, Cordon::Slow),
+            // Touching fresh memory brings bursts of it, as when a joiner loads.
+            Self::Steal => (85, 10_000, 20_000, Cordon::Slow),
             // With a tick, a longer PUT makes some writes late.
             Self::Probe(Probe::Latency) => (250, 500, 20_000, Cordon::Slow),
             Self::Pings => (400, 1900, 3000, Cordon::Unreachable),
@@ -117,12 +125,22 @@ struct Outlier {
     /// It is given nothing for as long after it was only slow, or failed a probe that its peers failed too.
     failed_at: Duration,
     doublings: u32,
+    is_barred: bool,
     is_cordoned: bool,
 }
 
 impl Outlier {
     fn new(check: Check, doublings: u32, now: Duration) -> Self {
-        Self { check, since: now, late_at: now, failed_at: now, doublings, is_cordoned: false }
+        let is_barred = check.rule().cordon != Cordon::Slow;
+        Self {
+            check,
+            since: now,
+            late_at: now,
+            failed_at: now,
+            doublings,
+            is_barred,
+            is_cordoned: false,
+        }
     }
 
     fn probation(&self) -> Duration {
@@ -157,11 +175,23 @@ impl Health {
             Some(Cordon::Slow) => Check::Probe(Probe::Latency),
             None => return,
         };
-        self.outliers.insert(id, Outlier { is_cordoned: true, ..Outlier::new(check, 0, now) });
+        self.outliers.insert(
+            id,
+            Outlier { is_barred: true, is_cordoned: true, ..Outlier::new(check, 0, now) },
+        );
     }
 
     pub fn is_outlier(&self, id: MemberId) -> bool {
         self.outliers.contains_key(&id)
+    }
+
+    pub fn is_barred(&self, id: MemberId) -> bool {
+        self.outliers.get(&id).is_some_and(|outlier| outlier.is_barred)
+    }
+
+    /// Whether it is an outlier that is still failing its check.
+    pub fn is_late(&self, id: MemberId, now: Duration) -> bool {
+        self.outliers.get(&id).is_some_and(|outlier| now < outlier.late_at + STILL_LATE_FOR)
     }
 
     pub fn cordon(&self, id: MemberId) -> Option<Cordon> {
@@ -185,8 +215,7 @@ impl Health {
         let longest = |record: &Record| record.longest(now);
         let read = readings.iter().map(|reading| longest(&self.record(reading.member, check)));
         let usual = match check {
-            Check::Cores => None,
-            Check::Running => median(read.collect()),
+            Check::Running | Check::Steal => median(read.collect()),
             // Heartbeats add the members' ordinary PUTs to these records.
             Check::Probe(Probe::Latency) => {
                 let all = self.records.iter().filter(|((_, recorded), _)| *recorded == check);
@@ -211,7 +240,8 @@ impl Health {
         readings.iter().for_each(|reading| self.note(reading.member, check, reading.delay, now));
         let usual = self.usual(check, readings, now);
         let limit = rule.harmless.max(usual);
-        let has_control = readings.len() > 1 || check == Check::Cores;
+        let has_control = readings.len() > 1;
+        let adds_up = matches!(check, Check::Running | Check::Steal);
         for &Reading { member, delay, span } in readings {
             let record = self.records.entry((member, check)).or_default();
             tracing::trace!(?check, %member, ?delay, ?limit, late_for = ?record.late_for);
@@ -233,14 +263,12 @@ impl Health {
             }
             if delay <= limit {
                 // A lack of CPU comes and goes, and adds up. Other lateness must be unbroken.
-                let adds_up = matches!(check, Check::Running | Check::Cores);
                 let forgiven = if adds_up { span / 4 } else { Duration::MAX };
                 record.late_for = record.late_for.saturating_sub(forgiven);
                 continue;
             }
             // Where all keep stopping, some stop a little more by chance.
-            let unusual =
-                if check == Check::Running { 1.0 - usual.div_duration_f64(delay) } else { 1.0 };
+            let unusual = if adds_up { 1.0 - usual.div_duration_f64(delay) } else { 1.0 };
             record.late_for = rule.tolerated.min(record.late_for + span.mul_f64(unusual));
             if !has_control {
                 continue;
@@ -256,6 +284,7 @@ impl Health {
                 let could_store = is_only_slow || outlier.check == Check::Probe(Probe::Listing);
                 if could_store && is_proven && rule.cordon != Cordon::Slow {
                     outlier.check = check;
+                    outlier.is_barred = true;
                 }
             } else if is_proven {
                 tracing::info!(%member, ?check, ?delay, ?limit, "a member is slow");
@@ -263,6 +292,19 @@ impl Health {
                 let doublings = before.map_or(0, |(_, times)| MOST_DOUBLINGS.min(times + 1));
                 self.outliers.insert(member, Outlier::new(check, doublings, now));
             }
+        }
+    }
+
+    /// Bars the outliers whose slowness has lasted, and those whose slow store no swap has dealt with.
+    fn end_spells(&mut self, map: &Map) {
+        for (&id, outlier) in &mut self.outliers {
+            let owns = || map.awake().any(|database| database.holding.owner() == Some(id));
+            let longest = match outlier.check {
+                Check::Probe(Probe::Latency) if owns() => SWAPPED_WITHIN,
+                Check::Probe(Probe::Latency) => LONGEST_STORE_SPELL,
+                _ => LONGEST_SPELL,
+            };
+            outlier.is_barred |= outlier.late_at >= outlier.since + longest;
         }
     }
 
@@ -278,7 +320,7 @@ impl Health {
             outlier.is_cordoned &= outlier.needs_cordon(now);
             if is_well {
                 tracing::info!(address = map.address(id), "a slow member is well again");
-                self.recovered.insert(id, (now, outlier.doublings));
+                self.recovered.extend(outlier.is_barred.then_some((id, (now, outlier.doublings))));
             }
             // A slow writer is better than none.
             let is_writer = map.members.get(&id).is_some_and(|member| member.roles.writer);
@@ -287,8 +329,9 @@ impl Health {
 
         let cordoned = self.outliers.values().filter(|outlier| outlier.is_cordoned).count();
         let mut room = (map.members.len() / CORDON_ONE_IN).max(1).saturating_sub(cordoned);
-        let is_waiting =
-            |outlier: &Outlier| !outlier.is_cordoned && now < outlier.late_at + STILL_LATE_FOR;
+        let is_waiting = |outlier: &Outlier| {
+            outlier.is_barred && !outlier.is_cordoned && now < outlier.late_at + STILL_LATE_FOR
+        };
         let mut waiting =
             Vec::from_iter(self.outliers.iter_mut().filter(|(_, outlier)| is_waiting(outlier)));
         waiting.sort_by_key(|(_, outlier)| outlier.since);

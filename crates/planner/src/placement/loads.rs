@@ -26,7 +26,7 @@ const USUAL_CORES: f64 = 0.4;
 const MOST_QUERY_CORES: f64 = 0.25;
 const MOST_QUERIES_PER_WRITES: f64 = 2.5;
 /// Placement goes by what has lasted for about this long, since a move takes seconds to pay.
-pub(super) const MEMORY: Duration = Duration::from_secs(20);
+const MEMORY: Duration = Duration::from_secs(20);
 
 #[derive(Clone, Copy, Default)]
 pub(super) struct DatabaseLoad {
@@ -182,23 +182,19 @@ impl Loads {
         writes + self.idle() + self.as_writes(query_cores).min(most)
     }
 
-    /// What a database's moving average has lately been, in cores.
-    pub(super) fn lasting_cores(&self, id: DatabaseId) -> Cost {
-        let Some(share) = self.shares.get(&id) else { return Cost::default() };
-        let total = self.totals[&id.epoch] / self.as_writes(1.0);
-        Cost { least: share.least() * total, most: share.most() * total }
+    /// The most that a database's moving average has lately been, in cores.
+    pub(super) fn lasting_cores(&self, id: DatabaseId) -> f64 {
+        let Some(share) = self.shares.get(&id) else { return 0.0 };
+        share.most() * self.totals[&id.epoch] / self.as_writes(1.0)
     }
 
-    /// Anything that a database has lately cost. Where a move `is_urgent`, it is taken to cost no less than now.
-    pub(super) fn cost(&self, id: DatabaseId, is_urgent: bool) -> Cost {
+    /// Anything that a database has lately cost.
+    pub(super) fn cost(&self, id: DatabaseId) -> Cost {
         let load = self.by_database.get(&id).copied().unwrap_or_default();
         let least = self.weigh(load.writes.least(), load.query_cores.least());
         let most = self.weigh(load.writes.most(), load.query_cores.most());
         let Some(share) = self.shares.get(&id) else { return Cost { least, most } };
         let total = self.totals[&id.epoch];
-        Cost {
-            least: if is_urgent { least } else { least.min(share.least() * total) },
-            most: most.max(share.most() * total),
-        }
+        Cost { least: least.min(share.least() * total), most: most.max(share.most() * total) }
     }
 }

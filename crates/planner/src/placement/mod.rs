@@ -5,7 +5,6 @@
 //! follows as a replica, so that the database always has a warm standby.
 
 mod allocator;
-mod burdens;
 mod failures;
 mod loads;
 mod machines;
@@ -25,7 +24,6 @@ use std::{
 };
 
 use allocator::{Cost, Database, GAIN, GAIN_AT_REST, Node, Place};
-use burdens::Burdens;
 use failures::Failures;
 pub(crate) use loads::Loads;
 use machines::is_bottleneck;
@@ -97,7 +95,7 @@ impl Placer {
     pub fn place(&mut self, map: &mut Map, roster: &Roster, now: Duration) {
         let writers = roster.available(map, now).filter(|(_, member, _)| member.roles.writer);
         let writers = Writers::from_iter(writers.map(|(id, _, steady_for)| (id, steady_for)));
-        self.relief.update(map, &self.loads.machines, now);
+        self.relief.update(map, roster, &self.loads.machines, now);
         self.moves.prune(map, roster, &self.failures, now);
         self.moves.note_loans(map, roster, |lender| roster.stays(map, lender));
         self.moves.are_held = self.openings.are_awaited(map, roster, now);
@@ -108,11 +106,7 @@ impl Placer {
         for index in Vec::from_iter(map.listed_epochs()) {
             self.deal(map, index, &round);
         }
-        let burdens = self.burdens(map, &writers);
-        self.standbys.pair(map, roster, &writers, &self.moves, &self.loads.machines, &burdens);
-        if is_calm {
-            self.standbys.trade(map, &burdens, now);
-        }
+        self.standbys.pair(map, roster, &writers, &self.moves, &self.dealt_cores(map));
         let queriers = self.queriers(map, roster, now);
         let demands = self.demands(map, roster, &queriers);
         self.replicas = replicas::replicate(queriers, demands);
@@ -121,19 +115,16 @@ impl Placer {
         moves::carry_out(map, roster, &writers, &self.moves, &self.standbys, &followed);
     }
 
-    fn burdens(&self, map: &Map, writers: &Writers) -> Burdens {
-        let mut burdens = Burdens::default();
+    /// The cores that each member's current databases take, once the planned moves are done.
+    fn dealt_cores(&self, map: &Map) -> BTreeMap<MemberId, f64> {
+        let mut cores = BTreeMap::new();
         let current = map.epoch_at(map.time).into_iter().flat_map(|index| map.databases_of(index));
         for database in current {
             if let Some(owner) = self.moves.destination(&database) {
-                *burdens.loads.entry(owner).or_default() += self.loads.lasting_cores(database.id);
+                *cores.entry(owner).or_default() += self.loads.lasting_cores(database.id);
             }
         }
-        let steady = writers.iter().filter(|&(_, &steady_for)| steady_for >= SETTLE_IN);
-        let machines = steady.map(|(&id, _)| (id, self.loads.machines.by_member[&id]));
-        let fit = machines.filter(|(_, machine)| machine.is_fit());
-        burdens.capacities = fit.map(|(id, machine)| (id, machine.most_capacity())).collect();
-        burdens
+        cores
     }
 
     fn choose_owners(
@@ -209,31 +200,37 @@ impl Placer {
                 other.id.epoch == database.epoch && other.holding.owner() == Some(member)
             });
             let mut load = Cost::default();
-            owned.for_each(|other| load += self.loads.cost(other.id, false));
+            owned.for_each(|other| load += self.loads.cost(other.id));
             let [least, most] = [load.least, load.most].map(|load| load / self.loads.usual as f64);
             format!(
                 "{}: load {least:.2} to {most:.2}, {:.1} to {:.1} cores, {:.0}% spare",
                 map.members[&member].address,
-                machine.least_capacity(),
-                machine.most_capacity(),
+                machine.cores.lasting,
+                machine.most_cores(),
                 machine.spare.lasting * 100.0
             )
         };
-        let is_urgent = self.loads.machines.is_in_trouble(giver);
-        tracing::info!(%database, from = describe(giver), to = describe(taker), is_urgent, "moving a database");
+        tracing::info!(%database, from = describe(giver), to = describe(taker), "moving a database");
     }
 
     fn nodes(&self, map: &Map, index: usize, round: &Round) -> BTreeMap<MemberId, Node> {
         let machines = &self.loads.machines;
-        let takers = round.writers.iter().filter(|(id, _)| round.owners.contains(id));
+        let is_slow = |id: MemberId| round.roster.health.is_outlier(id);
+        let dealt_to =
+            map.databases_of(index).filter_map(|database| self.moves.destination(&database));
+        let dealt_to = BTreeSet::from_iter(dealt_to);
+        // A slow member keeps what it has, and gets no more.
+        let takers = round.writers.iter().filter(|&(id, _)| {
+            round.owners.contains(id) && (!is_slow(*id) || dealt_to.contains(id))
+        });
         let mut nodes = BTreeMap::from_iter(takers.map(|(&id, &steady_for)| {
             let machine = machines.by_member[&id];
             let has_room = machine.busy_cores.recent < machine.cores.recent * FULL
                 && !is_bottleneck(machine.spare.recent, machines.usual_spare.recent)
-                && !map.members[&id].is_relieved;
-            let cores = machine.least_capacity();
-            let most_cores =
-                if machines.is_in_trouble(id) { cores } else { machine.most_capacity() };
+                && !map.members[&id].is_relieved
+                && !is_slow(id);
+            let cores = machine.cores.lasting;
+            let most_cores = machine.most_cores();
             (id, Node { cores, most_cores, has_room, databases: 0, steady_for })
         }));
         let elsewhere = map.awake().filter(|database| database.id.epoch != map.epochs[index].id);
@@ -284,9 +281,8 @@ impl Placer {
             Holding::Vacant => warm_replica(),
             _ => successor(map, roster, database),
         };
-        let is_urgent = destination.is_some_and(|id| self.loads.machines.is_in_trouble(id));
         Database {
-            cost: self.loads.cost(database.id, is_urgent),
+            cost: self.loads.cost(database.id),
             place,
             home: successor.or(ancestral_home.filter(is_available)),
             is_tied: successor.is_some() || is_heir,

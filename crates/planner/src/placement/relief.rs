@@ -13,6 +13,7 @@ use super::{
     allocator::GAIN,
     machines::{Machines, is_bottleneck},
 };
+use crate::Roster;
 
 /// About the share of its cores that relief frees. A member is relieved only if it has less than that to spare.
 const FREED: f64 = 0.2;
@@ -30,7 +31,7 @@ impl Relief {
         Self(relieved.map(|(&id, _)| (id, Streak::default())).collect())
     }
 
-    pub fn update(&mut self, map: &mut Map, machines: &Machines, now: Duration) {
+    pub fn update(&mut self, map: &mut Map, roster: &Roster, machines: &Machines, now: Duration) {
         let usual = machines.usual_spare;
         let gateways = map.members.iter().filter(|(_, member)| member.roles.gateway);
         let well = gateways.clone().filter(|(_, member)| !member.leaving);
@@ -39,8 +40,10 @@ impl Relief {
         for (&id, _) in writers {
             let Some(machine) = machines.by_member.get(&id) else { continue };
             let mut streak = self.0.get(&id).copied();
-            let unaided_spare = machine.spare.recent - if streak.is_some() { FREED } else { 0.0 };
-            let is_easy = machine.spare.recent > CALM.min(usual.recent * (1.0 + GAIN));
+            // Clients' requests would be late there, whatever its cores.
+            let spare = if roster.health.is_late(id, now) { 0.0 } else { machine.spare.recent };
+            let unaided_spare = spare - if streak.is_some() { FREED } else { 0.0 };
+            let is_easy = spare > CALM.min(usual.recent * (1.0 + GAIN));
             streak.take_if(|streak| {
                 unaided_spare >= usual.recent - FREED / 2.0
                     || streak.has_lasted(is_easy, RETURN_AFTER, now)

@@ -1,33 +1,22 @@
 //! Which writer stands by for each log.
 //!
 //! A seal stops a whole log, and a follower reads whole slots, so one member follows all of an
-//! owner's databases.
+//! owner's databases. Both answer their queries, so standbys form long rings, round which a busy node's
+//! queries can spread: `journal/ring-of-standbys.md`.
 
 use std::{
     cmp::Reverse,
     collections::{BTreeMap, BTreeSet},
-    time::Duration,
 };
 
 use treering_map::{Map, MemberId};
 
-use super::{
-    SETTLE_IN, Writers,
-    burdens::{Burdens, Trade},
-    machines::Machines,
-    moves::Moves,
-};
+use super::{SETTLE_IN, Writers, moves::Moves};
 use crate::Roster;
-
-/// A standby falls behind its log if steal leaves it under this share of a node, and could not take over.
-const KEPT_WORTH: f64 = 0.6;
-/// Each trade has two nodes load a log's databases, so trades come one at a time.
-const TRADE_EVERY: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
 pub(super) struct Standbys {
     by_owner: BTreeMap<MemberId, MemberId>,
-    traded_at: Duration,
 }
 
 impl Standbys {
@@ -37,7 +26,7 @@ impl Standbys {
             map.awake().map(|database| database.holding).filter(|holding| !holding.is_moving());
         let pairs =
             holdings.filter_map(|holding| Some((holding.owner()?, holding.standby()?.member)));
-        Self { by_owner: pairs.collect(), traded_at: Duration::ZERO }
+        Self { by_owner: pairs.collect() }
     }
 
     pub fn of(&self, owner: MemberId) -> Option<MemberId> {
@@ -71,24 +60,7 @@ impl Standbys {
         self.by_owner.values().filter(|&&standby| standby == member).count()
     }
 
-    /// Gives the log whose failover would overload its standby most a standby with less to do.
-    pub fn trade(&mut self, map: &Map, burdens: &Burdens, now: Duration) {
-        if now < self.traded_at + TRADE_EVERY {
-            return;
-        }
-        self.traded_at = now;
-        let may_pair = |owner, standby| are_apart(map, owner, standby);
-        if let Some(Trade { owner, former, standby, partner }) =
-            burdens.best_trade(&self.by_owner, may_pair)
-        {
-            self.by_owner.insert(owner, standby);
-            self.by_owner.extend(partner.map(|partner| (partner, former)));
-            let [owner, from, to] = [owner, former, standby].map(|id| map.address(id));
-            tracing::info!(owner, from, to, "a busy log gets a standby with less to do");
-        }
-    }
-
-    /// Gives each owner the writer with the fewest logs, in another zone and on a fit machine if there is one.
+    /// Gives each owner the writer with the fewest logs, in another zone and not slow if there is one.
     /// Among equals, the busiest owner gets the idlest writer. A standby is replaced only by a better one.
     pub fn pair(
         &mut self,
@@ -96,8 +68,7 @@ impl Standbys {
         roster: &Roster,
         writers: &Writers,
         moves: &Moves,
-        machines: &Machines,
-        burdens: &Burdens,
+        dealt_cores: &BTreeMap<MemberId, f64>,
     ) {
         let next_owners = map.awake().filter_map(|database| moves.destination(&database));
         let next_owners = BTreeSet::from_iter(next_owners.filter(|&id| !roster.is_flushing(id)));
@@ -123,19 +94,14 @@ impl Standbys {
         // Where a standby has two logs, the one with less to load gets another.
         let mut smallest_first = Vec::from_iter(next_owners.iter().copied());
         // In twentieths of a core, so that light loads go by the other rules.
-        let load = |id: MemberId| (burdens.load(id).most * 20.0) as u32;
+        let load = |id: MemberId| dealt_cores.get(&id).map_or(0, |cores| (cores * 20.0) as u32);
         smallest_first.sort_by_key(|&owner| (owned.get(&owner), Reverse(load(owner))));
         for owner in smallest_first {
             let zone = &map.members[&owner].zone;
             let present = self.by_owner.get(&owner).copied();
             present.into_iter().for_each(|id| *logs.entry(id).or_default() -= 1);
-            let is_unfit = |id: MemberId| {
-                let Some(machine) = machines.by_member.get(&id) else { return false };
-                match present == Some(id) {
-                    true => machine.most_worth() < KEPT_WORTH,
-                    false => !machine.is_fit(),
-                }
-            };
+            // One that is slow for a spell keeps its logs, since another would have to load them.
+            let is_unfit = |id: MemberId| present != Some(id) && roster.health.is_outlier(id);
             let rank = |id: MemberId| {
                 (zone.is_some() && map.members[&id].zone == *zone, is_unfit(id), logs[&id])
             };

@@ -38,11 +38,6 @@ impl Bench {
         hot.filter(|database| database.holding.owner() == Some(MemberId(member))).count()
     }
 
-    fn most_hot_ranges_after_a_failover(&self, hot: Hot) -> usize {
-        let together = |pair: [u64; 2]| pair.map(|id| self.hot_ranges_of(hot, id)).iter().sum();
-        self.pairs().into_iter().map(together).max().unwrap()
-    }
-
     fn grown_to_48() -> Self {
         let mut bench = Self::with_members(12);
         bench.join(12..48);
@@ -52,17 +47,12 @@ impl Bench {
 }
 
 #[test]
-fn a_hot_range_gets_a_standby_that_owns_none_and_then_keeps_it() {
+fn uneven_queries_change_no_standby() {
     let hot = Hot(0.35);
     let mut bench = Bench::grown_to_48();
-    assert_eq!(bench.most_hot_ranges_after_a_failover(hot), 2, "as paired with no load");
     let first = bench.stored.len();
     bench.adjust = Box::new(move |map, beat| add_peak(hot, map, beat));
-    bench.run(seconds(90));
-    assert_eq!(bench.most_hot_ranges_after_a_failover(hot), 1);
-    assert_eq!(bench.moves_since(first).iter().sum::<usize>(), 0);
-    let first = bench.stored.len();
-    bench.run(seconds(200));
+    bench.run(seconds(290));
     assert_eq!(bench.standby_changes_since(first), 0);
 }
 

@@ -67,7 +67,7 @@ impl Bench {
         self.run(seconds(2));
     }
 
-    fn cordoned(&self) -> Vec<MemberId> {
+    pub fn cordoned(&self) -> Vec<MemberId> {
         let members = self.map().members.iter();
         members.filter(|(_, member)| member.cordon.is_some()).map(|(&id, _)| id).collect()
     }

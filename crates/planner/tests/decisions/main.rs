@@ -7,6 +7,7 @@ mod openings;
 mod overload;
 mod placement;
 mod settling;
+mod spells;
 mod swaps;
 mod zones;
 

@@ -50,12 +50,12 @@ fn cold_start(layout: usize, first_owner: State, others: State) -> (usize, usize
 }
 
 #[test]
-fn a_calm_cluster_relieves_a_starved_owner_and_opens_no_second_epoch() {
-    assert_eq!(after_a_cold_start(STARVED, CALM), (1, 1));
+fn a_starved_owner_is_left_to_its_swap_and_opens_no_second_epoch() {
+    assert_eq!(after_a_cold_start(STARVED, CALM), (0, 1));
 }
 
 #[test]
-fn neither_happens_while_the_other_owners_are_saturated_and_as_late() {
+fn nor_while_the_other_owners_are_saturated_and_as_late() {
     let saturated = State { busy: 0.9, core_wait_millis: 500, ..CALM };
     assert_eq!(after_a_cold_start(STARVED, saturated), (0, 1));
 }
@@ -83,40 +83,4 @@ fn members_that_lose_half_of_their_cores_and_keep_up_hand_over_half_of_their_dat
     assert_eq!((&shares[18..], shares.iter().max()), (&[2; 6][..], Some(&5)));
     let mut members = bench.stored.iter().flat_map(|(_, map)| map.members.values());
     assert!(members.all(|member| member.cordon.is_none()));
-}
-
-#[test]
-fn an_owner_that_loses_half_to_steal_hands_all_over_and_gets_none_back_when_idleness_hides_that() {
-    let mut bench = Bench::with_members(12);
-    bench.join(12..24);
-    bench.run(seconds(20));
-    bench.adjust = Box::new(|map, beat| {
-        let owns = owners(map).contains(&beat.from);
-        beat.stolen = if beat.from.0 == 23 && owns { 0.5 } else { beat.from.0 as f32 / 150.0 };
-    });
-    for length in [5, 60] {
-        bench.run(seconds(length));
-        let shares = bench.shares();
-        assert_eq!((shares[23], shares.iter().max()), (0, Some(&3)));
-    }
-    assert!(bench.map().members.values().all(|member| member.cordon.is_none()));
-}
-
-#[test]
-fn lasting_steal_cordons_nobody_and_empties_up_to_one_member_in_eight_unless_more_have_it() {
-    // The members that have it, those of them that keep at most one database, and the most that any has.
-    for (crowded, emptied, most) in [(2, 2, 5), (6, 0, 5), (20, 0, 6)] {
-        let mut bench = Bench::with_members(24);
-        bench.run(seconds(10));
-        bench.adjust = Box::new(move |_, beat| {
-            beat.stolen = if beat.from.0 >= 24 - crowded { 0.45 } else { 0.1 };
-            beat.supply = 1.0 - beat.stolen;
-        });
-        bench.run(seconds(120));
-        let shares = bench.shares();
-        let found = shares.iter().filter(|&&share| share <= 1).count();
-        assert!(found == emptied && shares.iter().all(|&share| share <= most), "{shares:?}");
-        let mut members = bench.stored.iter().flat_map(|(_, map)| map.members.values());
-        assert!(members.all(|member| member.cordon.is_none()));
-    }
 }

@@ -5,9 +5,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use treering_core::DatabaseId;
 use treering_map::{
     ALL_OWN_UP_TO, Holding, Map, MemberId, heartbeat::Heartbeat, message::Progress,
+    timers::MAP_WRITE_GAP,
 };
 
-use super::{Bench, COORDINATOR, HALF_OF_A_DOZEN, LAYOUTS, seconds};
+use super::{Bench, COORDINATOR, HALF_OF_A_DOZEN, LAYOUTS, TICK, seconds};
 
 const HOT: DatabaseId = DatabaseId { epoch: 0, range: 0 };
 
@@ -189,6 +190,22 @@ fn no_standby_becomes_an_owner_in_place_of_a_newcomer_that_is_yet_to_be_called()
         BTreeSet::from_iter(bench.stored[first..].iter().flat_map(|stored| owners(&stored.1)));
     new.retain(|id| !owners(&map).contains(id));
     assert_eq!(new, [Some(MemberId(12))].into());
+}
+
+#[test]
+fn the_map_that_admits_a_newcomer_waits_until_it_has_been_called_and_has_it_load() {
+    let mut bench = Bench::with_members(3);
+    while bench.now < bench.stored.last().unwrap().0 + MAP_WRITE_GAP
+        || bench.now.subsec_millis() % 250 != 100
+    {
+        bench.run(TICK);
+    }
+    let map = bench.map().clone();
+    let heartbeat = bench.heartbeat(MemberId(3), Default::default());
+    bench.planner.roster.answer(heartbeat, &map, bench.now);
+    bench.join(3..4);
+    bench.run(seconds(1) / 2);
+    assert!(bench.map().replicas.values().any(|replicas| replicas.contains(&MemberId(3))));
 }
 
 #[test]

@@ -44,17 +44,17 @@ fn the_noise_of_an_incident_moves_next_to_nothing() {
     let moves = bench.moves_since(first).iter().sum::<usize>();
     assert!(moves <= 3, "{moves} moves");
     let changes = bench.standby_changes_since(first);
-    assert!(changes <= 48, "{changes} of 96 databases have changed their standby");
+    assert!(changes <= 6, "{changes} of 96 databases have changed their standby");
 }
 
 impl Bench {
-    fn relieved(&self) -> Vec<u64> {
+    pub fn relieved(&self) -> Vec<u64> {
         let relieved = self.map().members.iter().filter(|(_, member)| member.is_relieved);
         relieved.map(|(id, _)| id.0).collect()
     }
 
     /// Gives each member so much to spare, and a fifth more while it is relieved.
-    fn set_spare(&mut self, spare: impl Fn(u64) -> f32 + 'static) {
+    pub fn set_spare(&mut self, spare: impl Fn(u64) -> f32 + 'static) {
         self.adjust = Box::new(move |map, beat| {
             let is_relieved = map.members[&beat.from].is_relieved;
             beat.spare = spare(beat.from.0) + if is_relieved { 0.2 } else { 0.0 };
@@ -100,20 +100,6 @@ fn relief_ends_when_the_others_are_too_few() {
     bench.running.pop_last();
     bench.run(seconds(3));
     assert_eq!(bench.relieved(), [0; 0]);
-}
-
-#[test]
-fn a_member_with_lasting_steal_stands_by_for_nobody() {
-    let mut bench = Bench::with_members(12);
-    let stands_by = |bench: &Bench| bench.pairs().iter().any(|&[_, standby]| standby == 5);
-    bench.adjust = Box::new(|_, beat| beat.stolen = if beat.from.0 == 5 { 0.4 } else { 0.0 });
-    bench.run(seconds(20));
-    assert!(stands_by(&bench), "it may be a burst");
-    bench.run(seconds(40));
-    assert!(!stands_by(&bench));
-    bench.adjust = Box::new(|_, _| {});
-    bench.run(seconds(200));
-    assert!(stands_by(&bench));
 }
 
 /// The network can fill a machine whose node uses half of it.
