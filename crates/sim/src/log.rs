@@ -441,7 +441,10 @@ fn a_gateway_says_where_acknowledgments_waited_and_for_which_writer() {
         cluster.clients.avoided.lock().insert(world.boot_with(3, with(false)).machine);
         sleep(seconds(12)).await;
         world.store.faults.lock().slow.insert(slow, (400..401, false));
-        // With no coordinator it is not relieved.
+        // With no coordinator, and no standby that can show a quicker store, it is not relieved.
+        let probes =
+            (0..3).map(|machine| crate::store::Stall { machine, of_writes: true, text: "probe" });
+        world.store.faults.lock().stalls.extend(probes);
         world.coordinator().unwrap().kill();
         let send = async |number| {
             sleep(Duration::from_millis(97) * number).await;
