@@ -39,6 +39,8 @@ pub enum Safeguard {
     LossByClaim,
     /// An owner that turns follower remembers which of its records it has frozen.
     FreezeOutlastsRelease,
+    /// It opens no table anew over a flush that ends before its release, since it has kept no slot from before.
+    KeptSinceRelease,
     /// An epoch that leaves the archive gets owners only once a backup has that.
     OwnerAwaitsBackup,
     /// Readers drop repeats. It belongs to the engines, so only the test engine asks.

@@ -66,7 +66,7 @@ enum Step {
     Release {
         inherits_freeze: bool,
     },
-    StepDown,
+    TurnFollower,
     HearHeir,
     HeirWrites,
     /// By a swap, or since the heir has died.
@@ -92,7 +92,7 @@ impl Model for FormerOwner {
 
     fn actions(&self, _: &State, steps: &mut Vec<Step>) {
         use Step::*;
-        steps.extend([Admit, End, Freeze, Flush, StepDown, HearHeir, HeirWrites]);
+        steps.extend([Admit, End, Freeze, Flush, TurnFollower, HearHeir, HeirWrites]);
         steps.extend([true, false].map(|inherits_freeze| Release { inherits_freeze }));
         steps.extend([TakeBack, WriteAgain]);
     }
@@ -123,7 +123,7 @@ impl Model for FormerOwner {
                 let has_end = state.heir_has_freeze || last.end == Some(End::Flushed);
                 state.heir_knows = last.is_defined && !has_end;
             }
-            (Step::StepDown, Role::Released) => {
+            (Step::TurnFollower, Role::Released) => {
                 state.role = Role::SteppedDown;
                 if last.end == Some(End::Untold) && holds(Safeguard::OnlyAsLogged) {
                     state.load_anew();

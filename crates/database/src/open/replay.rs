@@ -120,6 +120,10 @@ impl Replay {
         let mut replay = Self::with_tables(shared, id, stored, Origin::Followed, tables);
         replay.freezes = freezes;
         replay.announced = last.watermark.position;
+        // An owner keeps no slots for the flushes that it has under way.
+        if safeguard::holds(Safeguard::KeptSinceRelease) {
+            replay.keep_from(replay.announced);
+        }
         for Reading { log, scanner, .. } in &mut replay.logs {
             scanner.has_ended = true;
             if log.token == replay.announced.token {
@@ -362,12 +366,15 @@ impl Replay {
     }
 
     /// Keeps, from now on, just the records that follow a flush which the manifest does not have yet.
-    /// Keeps the slots that the owner's flushes under way may leave out. The manifest in hand must be no
-    /// older than the `news`.
+    /// The manifest in hand must be no older than the `news`.
     pub fn keep_for_flushes(&mut self, news: &Announcement) {
         let tables = news.watermark.frozen_at.iter().zip(&self.stored.manifest.tables);
         let under_way = tables.filter(|(frozen, table)| **frozen > table.replay_from);
         let first = under_way.map(|pair| *pair.0).fold(news.watermark.position, Position::min);
+        self.keep_from(first);
+    }
+
+    fn keep_from(&mut self, first: Position) {
         if self.kept_from == Position::END || first > self.kept_from {
             self.kept_from = first;
             self.tell_tables(Step::KeepFrom(first));
