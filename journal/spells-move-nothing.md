@@ -25,6 +25,7 @@ Each left a cold taker, which then had a long line of queries in 23% of its wind
 ## What failed in the simulation
 
 - **A minute for slow PUTs too.** An owner whose store was 200 ms slower took 5.5 s to swap in one seed, where the checks had found it after 2. And a borrower whose store then turned slow had only its slow lender to swap with, so writes were late for over 2 s. The swap does not cover this check.
+- **A coordinator with a slow store that resigned at once.** Its verdict was on no map, and after its swap it made no PUT that could betray it. So it stayed a standby for good. It now resigns when it is cordoned.
 - **Cordoning the slow standby of a slow owner at once,** so that it gets one to swap with. Two spells that met then made 14 moves in 150 s, on twelve nodes. So such a pair now waits its spell out, and its writes are late meanwhile.
 
 ## Options that were dropped on paper

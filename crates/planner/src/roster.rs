@@ -369,11 +369,14 @@ impl Roster {
         })
     }
 
-    /// Whether the coordinator has left, or is an outlier and has a deputy that can follow it.
+    /// Whether the coordinator has left, or is unwell and has a deputy that can follow it.
     pub(super) fn should_resign(&self, map: &Map, coordinator: MemberId, now: Duration) -> bool {
         let has_deputy = map.deputy.is_some_and(|deputy| self.is_well(deputy.member, now));
         match map.members.get(&coordinator) {
-            Some(_) => self.health.is_outlier(coordinator) && has_deputy,
+            // Only a cordon is on the map. The next coordinator must find any other fault again.
+            Some(member) => {
+                (member.cordon.is_some() || self.health.lacks_time(coordinator)) && has_deputy
+            }
             None => self.peers.get(&coordinator).is_some_and(|peer| peer.last.gone),
         }
     }

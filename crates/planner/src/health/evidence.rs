@@ -6,6 +6,7 @@ use treering_map::{
     Map, MemberId,
     health::Probe,
     heartbeat::Heartbeat,
+    message::Progress,
     timers::{FRESH_FOR, HEARTBEAT_EVERY, PING_TIMEOUT},
 };
 
@@ -72,7 +73,11 @@ impl Roster {
         let is_known = |id: &MemberId| self.peers.contains_key(id) || map.members.contains_key(id);
         health.records.retain(|(id, _), _| is_known(id));
         health.outliers.retain(|id, _| is_known(id));
-        health.end_spells(map);
+        // By its own word, since a slow coordinator's map is late with a swap.
+        health.end_spells(|id| {
+            let mut reports = self.peers.get(&id).into_iter().flat_map(|peer| &peer.last.leases);
+            reports.any(|report| report.progress == Progress::Serving)
+        });
         let outliers = self.health.outliers.keys().copied();
         let needed = Vec::from_iter(outliers.filter(|&id| !can_be_replaced(map, self, id)));
         self.health.sentence(map, &needed, now)

@@ -185,6 +185,12 @@ impl Health {
         self.outliers.contains_key(&id)
     }
 
+    /// Whether it is an outlier for stops or steal, which its heartbeats show even while it owns nothing.
+    pub fn lacks_time(&self, id: MemberId) -> bool {
+        let check = self.outliers.get(&id).map(|outlier| outlier.check);
+        matches!(check, Some(Check::Running | Check::Steal))
+    }
+
     pub fn is_barred(&self, id: MemberId) -> bool {
         self.outliers.get(&id).is_some_and(|outlier| outlier.is_barred)
     }
@@ -296,11 +302,10 @@ impl Health {
     }
 
     /// Bars the outliers whose slowness has lasted, and those whose slow store no swap has dealt with.
-    fn end_spells(&mut self, map: &Map) {
+    fn end_spells(&mut self, is_serving: impl Fn(MemberId) -> bool) {
         for (&id, outlier) in &mut self.outliers {
-            let owns = || map.awake().any(|database| database.holding.owner() == Some(id));
             let longest = match outlier.check {
-                Check::Probe(Probe::Latency) if owns() => SWAPPED_WITHIN,
+                Check::Probe(Probe::Latency) if is_serving(id) => SWAPPED_WITHIN,
                 Check::Probe(Probe::Latency) => LONGEST_STORE_SPELL,
                 _ => LONGEST_SPELL,
             };
