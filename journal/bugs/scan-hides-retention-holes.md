@@ -4,8 +4,10 @@
 
 **How it showed.** It had 0 of 100 lines, and no `Warning` header, where LogQL's reply had one.
 
-**Cause.** The header is set when the handler returns, and a scan's stream has read nothing by then.
+**Cause.** Each part of a scan is a query of its own, whose header nobody passed on. And most parts are read after the scan's headers have gone out.
 
-**Fix.** **Open.** The scan must look at the former floor before it replies.
+**Fix.** A scan first asks one part that covers all its time, and that only looks for holes.
 
-**Test.** `by-hand/scan_hides_retention_holes.py` is expected to fail.
+**Test.** `present::times_that_a_raised_retention_brings_back_come_with_a_warning_if_records_were_deleted` now scans each signal too, and failed before.
+
+**Cost.** One more confirmation of the map before the first byte. A scan that reaches below the former floor also surveys those databases. Neither was timed.

@@ -254,8 +254,13 @@ async fn run_node(args: &Args, shares: &Shares, threads: &Threads, port: Port) -
         let deletions =
             deletions::routes(node.clone(), scatter.clone(), queries.clone(), ruler.clone());
         routes = routes.merge(access.require(&[Right::Delete], deletions));
-        routes =
-            routes.merge(scan::routes(scatter.clone(), threads.budget.clone(), &access, govern));
+        routes = routes.merge(scan::routes(
+            node.clone(),
+            scatter.clone(),
+            threads.budget.clone(),
+            &access,
+            govern,
+        ));
         let root = read_routes(scatter).layer(Extension(tails.clone())).merge(prometheus.clone());
         let root = root.merge(span_metrics.routes_apart());
         let reads = govern(root).nest("/prometheus", govern(prometheus));

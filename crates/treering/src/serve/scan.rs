@@ -28,11 +28,12 @@ use treering_core::{
     Confinement, Error, KeySet, Query, Result, Signal, Tenant, TimeRange, Timestamp,
     budget::Budget, wire,
 };
-use treering_engine::{Backend, Scope};
+use treering_engine::{Backend, Databases, Scope};
 use treering_eval::{
     http::{Params, status},
     times::{Grammar, TEMPO_TIME},
 };
+use treering_node::Node;
 use treering_promql::TIME;
 use treering_scan::{Columns, FAILURE_MARK, Joiner, PAGE_COST, Part, Reply, Task};
 
@@ -77,6 +78,14 @@ struct Order {
     task: Task,
     /// The scan's, which must not change midway.
     confinement: Confinement,
+    wanted: Wanted,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Wanted {
+    Records,
+    /// Only the `Warning` header that a query of the part would get.
+    Warning,
 }
 
 /// Among the extensions of its reply, whose body is the pages.
@@ -97,14 +106,15 @@ struct Scans {
 }
 
 pub fn routes(
+    node: Node,
     backend: Arc<dyn Backend>,
     budget: Budget,
     access: &Access,
     govern: impl Fn(Router) -> Router,
 ) -> Router {
     let parts = PATHS.iter().fold(Router::new(), |all, (path, _)| all.route(path, get(run_part)));
-    let parts =
-        access.require_for_queries(govern(parts.with_state(backend.clone()))).with_state(());
+    let parts = govern(parts.with_state((node, backend.clone())));
+    let parts = access.require_for_queries(parts).with_state(());
     let scans = Scans { parts, backend, places: Arc::new(Places::new(MAX_SCANS)), budget };
     let routes = PATHS.iter().fold(Router::new(), |all, &(path, signal)| {
         all.route(path, get(begin).layer(Extension(signal)))
@@ -113,12 +123,15 @@ pub fn routes(
 }
 
 async fn run_part(
-    State(backend): State<Arc<dyn Backend>>,
+    State((node, backend)): State<(Node, Arc<dyn Backend>)>,
     Extension(query): Extension<Query>,
-    Extension(Order { task, confinement }): Extension<Order>,
+    Extension(Order { task, confinement, wanted }): Extension<Order>,
 ) -> Response {
     if *query.confinement() != confinement {
         return (StatusCode::FORBIDDEN, "the credentials' selectors have changed").into_response();
+    }
+    if wanted == Wanted::Warning {
+        return note_holes(&node, &query, task).await.map_err(denial).into_response();
     }
     query.expect(PAGE_COST);
     let mut outcome = Outcome::default();
@@ -129,6 +142,18 @@ async fn run_part(
             (status(&error), Extension(outcome), error.to_string()).into_response()
         }
     }
+}
+
+/// Has the query note it if a raised retention has left holes in the part's time.
+async fn note_holes(node: &Node, query: &Query, task: Task) -> Result<()> {
+    let Some(former_floor) = node.fresh_map().await?.former_floor else { return Ok(()) };
+    let signal = task.columns.signal;
+    let time = task.part.time.intersect(TimeRange::new(Timestamp::MIN, former_floor));
+    let (keys, _) = signals::scan_task(query, task)?;
+    if !time.is_empty() {
+        node.changes(query, &Scope { signal, keys, time }).await?;
+    }
+    Ok(())
 }
 
 async fn ask_shards(
@@ -173,19 +198,21 @@ struct Found {
     pages: Vec<Bytes>,
     /// What is left of it.
     parts: Vec<Part>,
+    warning: Option<HeaderValue>,
 }
 
 impl Asking {
-    async fn ask(self: Arc<Self>, part: Part) -> Result<Found, Denial> {
+    async fn ask(self: Arc<Self>, part: Part, wanted: Wanted) -> Result<Found, Denial> {
         let began = Instant::now();
         loop {
-            let (head, body) = self.ask_once(part.clone()).await.into_parts();
+            let (head, body) = self.ask_once(part.clone(), wanted).await.into_parts();
             let body = to_bytes(body, usize::MAX).await;
             let mut body = body.map_err(|error| (StatusCode::BAD_GATEWAY, error.to_string()))?;
             let outcome = head.extensions.get::<Outcome>().cloned().unwrap_or_default();
             if head.status == StatusCode::OK {
                 let pages = outcome.page_lengths.iter().map(|&length| body.split_to(length));
-                return Ok(Found { pages: pages.collect(), parts: outcome.parts });
+                let warning = head.headers.get(header::WARNING).cloned();
+                return Ok(Found { pages: pages.collect(), parts: outcome.parts, warning });
             } else if outcome.is_over_memory
                 && let Some(halves) = part.halves(self.columns.signal)
             {
@@ -198,12 +225,16 @@ impl Asking {
         }
     }
 
-    async fn ask_once(&self, part: Part) -> Response {
+    async fn ask_once(&self, part: Part, wanted: Wanted) -> Response {
         let task = Task { selector: self.selector.clone(), columns: self.columns, part };
         let mut request = Request::new(Body::empty());
         request.uri_mut().clone_from(&self.uri);
         request.headers_mut().clone_from(&self.headers);
-        request.extensions_mut().insert(Order { task, confinement: self.confinement.clone() });
+        request.extensions_mut().insert(Order {
+            task,
+            confinement: self.confinement.clone(),
+            wanted,
+        });
         self.parts.clone().oneshot(request).await.into_response()
     }
 }
@@ -234,7 +265,7 @@ impl Scan {
             while self.running.len() < self.parts_at_once
                 && let Some(part) = self.pending.pop()
             {
-                let task = tokio::spawn(self.asking.clone().ask(part.clone()));
+                let task = tokio::spawn(self.asking.clone().ask(part.clone(), Wanted::Records));
                 self.running.push(Running { part, found: AbortOnDropHandle::new(task) });
             }
             if self.running.is_empty() {
@@ -354,8 +385,12 @@ async fn begin(
     let Some(_place) = scans.places.take(tenant) else {
         return Ok(unavailable("this node is running as many scans as it may for this tenant\n"));
     };
+    let asking = Arc::new(asking);
+    // The headers go out before most parts are read.
+    let Found { warning, .. } =
+        asking.clone().ask(Part::of(KeySet::all(), time), Wanted::Warning).await?;
     let mut scan = Scan {
-        asking: Arc::new(asking),
+        asking,
         pending: windows(signal, time).rev().map(|time| Part::of(KeySet::all(), time)).collect(),
         running: Vec::new(),
         parts_at_once: PARTS_AT_ONCE,
@@ -368,7 +403,8 @@ async fn begin(
     let (client, pieces) = mpsc::channel(1);
     let outcome = AbortOnDropHandle::new(tokio::spawn(scan.send(first, client)));
     let body = stream::try_unfold(Sending::File { pieces, outcome }, Sending::step);
-    Ok(reply(Body::from_stream(body)))
+    let warning = warning.map(|warning| [(header::WARNING, warning)]);
+    Ok((warning, reply(Body::from_stream(body))).into_response())
 }
 
 fn read_params(params: &Params, signal: Signal, now: Timestamp) -> Result<(Columns, TimeRange)> {

@@ -102,7 +102,15 @@ fn times_that_a_raised_retention_brings_back_come_with_a_warning_if_records_were
             assert!(name == "q" || listed == header, "{header:?} {body}");
             header.is_some_and(|text| text.contains("the retention was raised"))
         };
+        let scan_warns = |signal: &str| {
+            let params = [("start", start.clone()), ("end", end.clone())];
+            let reply = HTTP.get(format!("{url}/scan/{signal}.parquet")).query(&params).send();
+            reply.unwrap().error_for_status().unwrap().headers().contains_key("warning")
+        };
         [
+            scan_warns("metrics"),
+            scan_warns("logs"),
+            scan_warns("traces"),
             warns("/api/v1/query_range", "query", SAMPLES),
             warns("/loki/api/v1/query_range", "query", r#"{probe="yes"}"#),
             warns("/api/search", "q", "{}"),
@@ -119,11 +127,11 @@ fn times_that_a_raised_retention_brings_back_come_with_a_warning_if_records_were
     settings(&["--retention", "30d"]);
     write_all_signals(url, 0..20, old);
     await_stored(20);
-    assert_eq!(warns_at(old), [false; 3], "nothing has been deleted");
+    assert_eq!(warns_at(old), [false; 6], "nothing has been deleted");
 
     settings(&["--retention", "7d", "--delete-older"]);
     await_stored(0);
     settings(&["--retention", "30d"]);
     // The second time, kept results answer.
-    assert_eq!([warns_at(old), warns_at(old), warns_at(now)], [[true; 3], [true; 3], [false; 3]]);
+    assert_eq!([warns_at(old), warns_at(old), warns_at(now)], [[true; 6], [true; 6], [false; 6]]);
 }
