@@ -60,4 +60,4 @@ Trying plain matchers first would have spared other teams' alerts, but not the t
 With 300 requests at once, whose headers each compile to 7 MiB, a node with 1 GiB peaked at 431 MiB. It answered 32 and gave the rest 503, and no write took over 0.21 s.
 
 **What stays.** The patterns in a rule's *expression* are still compiled on those threads, and are not charged. On 0.6.0, 30 rules with 64 costly patterns each took a node past its 1 GiB, stopped another team's rule, and left `/api/v1/rules` unanswered.
-Finding what an expression reads would have to parse it uncompiled, in both languages.
+Finding what an expression reads would have to parse it uncompiled, in both languages. [They have since been charged](bugs/patterns-of-rules-are-not-charged.md).

@@ -23,7 +23,7 @@ use treering_template::convert;
 pub use self::{
     api::{Permission, Tails, router},
     deletion::{reads_lines_of, subject},
-    syntax::parse_matchers,
+    syntax::{compiled_bytes, parse_matchers},
     worker::{scan_task, work},
 };
 use self::{

@@ -64,7 +64,7 @@ pub fn selectors(text: &str, limits: &QueryLimits) -> Result<Vec<Vec<Matcher>>> 
 /// The largest sum of the steps of nested subqueries. They read only at multiples of their steps, so
 /// how far a query reads before and after its time varies by this much. A mistaken query gives 0.
 pub fn subquery_steps_ms(text: &str, limits: &QueryLimits) -> i64 {
-    syntax::parse(text, Timing::instant(0), limits).map_or(0, |expr| nested_steps_ms(&expr))
+    syntax::parse_uncompiled(text, limits).map_or(0, |expr| nested_steps_ms(&expr))
 }
 
 fn nested_steps_ms(expr: &Expr) -> i64 {
@@ -78,7 +78,7 @@ pub type MayHave = Box<dyn Fn(&str) -> bool + Send + Sync>;
 
 /// The labels that the series of a query's result may have, other than their names.
 pub fn labels_given(text: &str, limits: &QueryLimits) -> MayHave {
-    let expr = syntax::parse(text, Timing::instant(0), limits).ok();
+    let expr = syntax::parse_uncompiled(text, limits).ok();
     Box::new(move |name| expr.as_ref().is_none_or(|expr| may_give(expr, name)))
 }
 

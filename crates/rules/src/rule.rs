@@ -42,6 +42,7 @@ pub struct Rule {
     pub alerting: Option<Alerting>,
     metrics_read: Option<Vec<String>>,
     labels_given: OnceLock<MayHave>,
+    compiled_bytes: OnceLock<usize>,
     span_metrics: SpanMetrics,
     sources: Option<Tenant>,
     pub group_selectors: GroupSelectors,
@@ -122,6 +123,7 @@ impl Rule {
             alerting: is_alerting.then_some(Alerting { hold_ms, keep_firing_ms }),
             metrics_read,
             labels_given: OnceLock::new(),
+            compiled_bytes: OnceLock::new(),
             span_metrics,
             sources: group.sources().map_err(|error| format!("source_tenants: {error}"))?,
             visible: group.visible().map_err(|error| error.to_string())?,
@@ -181,6 +183,17 @@ impl Rule {
             Language::Logql => treering_logql::selectors,
         };
         find(&self.expr, &QueryLimits::default()).expect("it has been parsed before")
+    }
+
+    /// What the patterns of its expression take during an evaluation.
+    fn compiled_bytes(&self) -> usize {
+        *self.compiled_bytes.get_or_init(|| match self.language {
+            Language::Promql => {
+                self.selectors().iter().flatten().map(Matcher::compiled_bytes).sum()
+            }
+            Language::Logql => treering_logql::compiled_bytes(&self.expr, &QueryLimits::default())
+                .expect("it has been parsed before"),
+        })
     }
 
     /// What its expression may read, within its group's selectors.
@@ -253,6 +266,9 @@ impl Rule {
         query: &Query,
         times: Grid,
     ) -> Result<Vec<Found>> {
+        // This comes first, so that a rule whose patterns do not fit is not compiled at each try.
+        let mut patterns = Charge::new(query);
+        patterns.add(self.compiled_bytes())?;
         let visible = self.visible.compiled();
         let sources = self.sources.as_ref().unwrap_or(query.tenant());
         let query = &confined_to(&query.reading(sources.clone(), false), &visible)?;

@@ -20,6 +20,12 @@ pub fn parse(text: &str, limits: &QueryLimits) -> Result<Expr> {
     parser.finish().map(|()| expr)
 }
 
+/// The memory that a metric query's patterns take while it is held parsed.
+pub fn compiled_bytes(text: &str, limits: &QueryLimits) -> Result<usize> {
+    let mut parser = Parser::new(text, limits)?;
+    parser.metric().map(|_| parser.compiled_bytes)
+}
+
 /// Parses a log query for the look-up APIs, which also take `{}`.
 pub fn parse_selector(text: &str, limits: &QueryLimits) -> Result<LogQuery> {
     let mut parser = Parser::new(text, limits)?;

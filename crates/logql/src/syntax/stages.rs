@@ -162,7 +162,9 @@ impl Parser<'_> {
         let op = self.take_from(MATCH_OPS).ok_or_else(|| self.unexpected("= or =~ or !~ or !="))?;
         let operand = self.peek();
         let value = self.string_or_regex(matches!(op, MatchOp::Regex | MatchOp::NotRegex))?;
-        Matcher::new(name, op, value).map_err(|error| self.error(operand, error))
+        let matcher = Matcher::new(name, op, value).map_err(|error| self.error(operand, error))?;
+        self.compiled_bytes += matcher.compiled_bytes();
+        Ok(matcher)
     }
 
     fn label_filter(&mut self) -> Result<LabelFilter> {

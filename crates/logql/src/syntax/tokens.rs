@@ -49,6 +49,8 @@ pub struct Parser<'s> {
     depth: usize,
     max_depth: usize,
     regexes: re2::Tally,
+    /// What the patterns of the matchers so far take. Those of other stages are kept as text.
+    pub compiled_bytes: usize,
     pub allows_any_stream: bool,
 }
 
@@ -70,6 +72,7 @@ impl<'s> Parser<'s> {
             depth: 0,
             max_depth,
             regexes: re2::Tally::up_to(MAX_REGEXES),
+            compiled_bytes: 0,
             allows_any_stream: false,
         };
         for (kind, span) in Kind::lexer(source).spanned() {

@@ -6,7 +6,7 @@ mod lexer;
 mod parser;
 mod print;
 
-pub use parser::{parse, parse_selector, parse_uncompiled_selector};
+pub use parser::{parse, parse_selector, parse_uncompiled, parse_uncompiled_selector};
 use serde::{Deserialize, Serialize};
 use treering_core::Matcher;
 use treering_eval::{Aggregation, BinaryOp, Grouping, Matching, Order, SetOp};

@@ -55,12 +55,28 @@ const RESERVED: [&str; 6] = ["bool", "on", "ignoring", "group_left", "group_righ
 
 /// Parses a query. `timing` gives the values of `step()` and `range()` in durations.
 pub fn parse(query: &str, timing: Timing, limits: &QueryLimits) -> Result<Expr> {
+    parse_expression(query, timing, limits, true)
+}
+
+/// Parses a query that is known to be valid, and leaves its matchers [uncompiled](Matcher::uncompiled).
+pub fn parse_uncompiled(query: &str, limits: &QueryLimits) -> Result<Expr> {
+    parse_expression(query, Timing::instant(0), limits, false)
+}
+
+fn parse_expression(
+    query: &str,
+    timing: Timing,
+    limits: &QueryLimits,
+    compiles: bool,
+) -> Result<Expr> {
     run(query, timing, limits, |parser| {
+        parser.compiles = compiles;
         if parser.peek().class == Class::End {
             return fault(Position(0), "no expression found in input");
         }
         let expr = parser.expression(0)?;
-        check::selectors(&expr).map(|()| expr)
+        // The check tries patterns, and so would compile them.
+        if compiles { check::selectors(&expr).map(|()| expr) } else { Ok(expr) }
     })
 }
 

@@ -233,15 +233,20 @@ async fn a_group_with_the_name_of_another_teams_deleted_one_shows_none_of_its_er
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic = "its patterns are not charged"]
-async fn known_issue_the_patterns_of_a_rules_expression_count_as_its_memory() {
+async fn the_patterns_of_a_rules_expression_count_as_its_memory() {
     let cluster = Cluster::start(1).await;
     cluster.faults.little_memory.store(true, std::sync::atomic::Ordering::Relaxed);
     let patterns = Vec::from_iter((0..16).map(|number| format!("x=~`\\pL{{20}}{number}`")));
-    let rule = json!({"alert": "A", "expr": format!("up{{{}}}", patterns.join(","))});
-    let body = group("g", "10s", json!([rule])).to_string();
-    let (status, _) = cluster.call("POST", "/config/v1/rules/ns", &body).await;
+    let patterns = patterns.join(",");
+    let of_lines = format!("count_over_time({{job=`a`}} | {patterns} [1m])");
+    for (api, expr) in [("/config/v1", format!("up{{{patterns}}}")), ("/loki/api/v1", of_lines)] {
+        let body = group("g", "10s", json!([{"alert": "A", "expr": expr}])).to_string();
+        assert_eq!(cluster.call("POST", &format!("{api}/rules/ns"), &body).await.0, 202);
+    }
     cluster.wait(15).await;
-    let is_stopped = status == 400 || cluster.groups().await[0]["rules"][0]["health"] == "err";
-    assert!(is_stopped, "its patterns are not charged");
+    for language in ["promql", "logql"] {
+        let (_, listed) =
+            cluster.call("GET", &format!("/api/v1/rules?language={language}"), "").await;
+        assert!(listed.contains("--query-memory"), "its patterns are not charged: {listed}");
+    }
 }
