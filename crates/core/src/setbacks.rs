@@ -52,6 +52,9 @@ pub fn flow(tenant: &Tenant, signal: Signal) -> Flow {
     (tenant.seed(), signal)
 }
 
+/// Stands for the senders whose credentials could not be checked. They may have any tenant and signal.
+pub const UNIDENTIFIED: Flow = (u64::MAX, Signal::Metrics);
+
 #[derive(Clone, Copy)]
 struct Noted {
     spell: Spell,
@@ -110,7 +113,8 @@ impl Setbacks {
     pub fn owed_from_ms(&self, flows: &[Flow], now_ms: i64) -> Option<i64> {
         let Known { by_flow, inherited } = &*self.0.lock();
         let spell_of = |flow| by_flow.get(flow).map(|noted| noted.spell).or(*inherited);
-        let spells = flows.iter().filter_map(spell_of);
+        let of_anyone = by_flow.get(&UNIDENTIFIED).filter(|_| !flows.is_empty());
+        let spells = flows.iter().filter_map(spell_of).chain(of_anyone.map(|noted| noted.spell));
         spells.filter(|spell| now_ms < spell.end_ms()).map(|spell| spell.first_ms).min()
     }
 
@@ -144,6 +148,15 @@ mod tests {
         assert_eq!(querier.owed_from_ms(&[LOGS], 303_000), None);
         assert_eq!(querier.owed_from_ms(&[(1, Signal::Metrics), (2, Signal::Logs)], 250_000), None);
         assert_eq!(querier.witnessed(250_000), []);
+    }
+
+    #[test]
+    fn a_sender_that_cannot_be_identified_may_owe_any_flow() {
+        let [gateway, querier] = [Setbacks::default(), Setbacks::default()];
+        gateway.note_refusal(UNIDENTIFIED, at(100));
+        querier.hear(gateway.witnessed(100_000));
+        assert_eq!(querier.owed_from_ms(&[LOGS], 105_000), Some(100_000));
+        assert_eq!(querier.owed_from_ms(&[LOGS], 110_000), None);
     }
 
     #[test]

@@ -13,6 +13,7 @@
 
 use std::{sync::Arc, time::Duration};
 
+use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 use treering_core::{
@@ -23,6 +24,7 @@ use treering_core::{
 
 use crate::{
     Ruler,
+    catalog::Stored,
     group::Language,
     lines::{OUTAGE_TOLERANCE_MS, Stream, to_json},
     rule::Rule,
@@ -39,13 +41,7 @@ pub struct Watermark {
     worked_ms: i64,
     /// The outages that senders may not have got over, oldest first.
     outages: Vec<Outage>,
-}
-
-#[derive(Serialize, Deserialize)]
-struct Probe {
-    #[serde(flatten)]
-    watermark: Watermark,
-    /// Covers all that its node knew of. No gateway may be left to tell a starting node whose they were.
+    /// Covers all that the node knew of at that probe. No gateway may be left to tell a starting node whose they were.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     setbacks: Option<Spell>,
 }
@@ -98,9 +94,37 @@ pub fn flows_read(rule: &Rule, group_tenant: &Tenant) -> Vec<Flow> {
     flows(&rule.tenants(group_tenant), signals)
 }
 
-/// The senders that it may read through other rules of those tenants too.
-pub fn flows_behind(rule: &Rule, group_tenant: &Tenant) -> Vec<Flow> {
-    flows(&rule.tenants(group_tenant), &Signal::ALL)
+/// The senders of some tenants, and of all those from which their groups record.
+pub fn flows_behind(ruler: &Ruler, mut tenants: Vec<Tenant>) -> Vec<Flow> {
+    let mut across = groups_across_tenants(ruler);
+    while let Some(at) = across.iter().position(|(stored, _)| tenants.contains(&stored.key.tenant))
+    {
+        let (_, sources) = across.swap_remove(at);
+        tenants = tenants.into_iter().chain(sources.members()).unique().collect();
+    }
+    flows(&tenants, &Signal::ALL)
+}
+
+/// The groups that have `source_tenants`, each with those.
+pub fn groups_across_tenants(ruler: &Ruler) -> Vec<(Arc<Stored>, Tenant)> {
+    let sources = |stored: &Stored| stored.group.sources().ok().flatten();
+    let groups = ruler.catalog.groups(|stored| sources(stored).is_some());
+    groups.into_iter().filter_map(|stored| sources(&stored).map(|found| (stored, found))).collect()
+}
+
+/// Flows that take a pass over all groups to find, with the catalog's revision in which they were.
+#[derive(Default)]
+pub struct DistantFlows(Option<(u64, Vec<Flow>)>);
+
+impl DistantFlows {
+    /// [`Ruler::owed_from_ms`] of them. As a rule no sender owes anything, and they are not sought.
+    pub fn owed_from_ms(&mut self, ruler: &Ruler, find: impl FnOnce() -> Vec<Flow>) -> Option<i64> {
+        ruler.config.setbacks.of_all_flows(ruler.now_millis())?;
+        let revision = ruler.catalog.revision();
+        let known = self.0.take().filter(|(found_in, _)| *found_in == revision);
+        let (_, flows) = self.0.insert(known.unwrap_or_else(|| (revision, find())));
+        ruler.owed_from_ms(flows)
+    }
 }
 
 fn flows(tenants: &[Tenant], signals: &[Signal]) -> Vec<Flow> {
@@ -144,15 +168,17 @@ async fn probe(ruler: &Arc<Ruler>) -> Result<()> {
     // No outage before the first rule matters, so a cluster without rules makes no probe.
     let Some(first_rule_ms) = ruler.catalog.oldest_ms(ruler.now_millis()) else {
         if ruler.catalog.is_read() {
-            *ruler.watermark.lock() = Watermark { worked_ms: ruler.now_millis(), outages: vec![] };
+            *ruler.watermark.lock() =
+                Watermark { worked_ms: ruler.now_millis(), ..Watermark::default() };
         }
         return Ok(());
     };
     let mut known = ruler.watermark.lock().clone();
     let now = ruler.now_millis();
-    let told =
-        Probe { watermark: known.clone(), setbacks: ruler.config.setbacks.of_all_flows(now) };
-    let written = stream().write(ruler, ruler.config.host.time(), &to_json(&told)).await;
+    let setbacks = &ruler.config.setbacks;
+    known.setbacks =
+        setbacks.of_all_flows(now).or(known.setbacks.filter(|_| !known.writes_work(now)));
+    let written = stream().write(ruler, ruler.config.host.time(), &to_json(&known)).await;
     let now = ruler.now_millis();
     if let Err(error) = written {
         if known.worked_ms == 0 {
@@ -167,8 +193,15 @@ async fn probe(ruler: &Arc<Ruler>) -> Result<()> {
     if !known.writes_work(now) {
         // If they cannot be read, the gap counts as everyone's.
         let others = learn_from_probes(ruler, now).await.unwrap_or_default();
+        let spells = Vec::from_iter(others.iter().chain([&known]).filter_map(|it| it.setbacks));
         known = newest(known, others, first_rule_ms.min(now));
+        // An outage gives no sender its chance, so a spell that it has interrupted goes on.
+        if !known.writes_work(now) {
+            let interrupted = spells.into_iter().filter(|spell| known.worked_ms < spell.end_ms());
+            interrupted.for_each(|spell| setbacks.inherit(Spell { last_ms: now, ..spell }));
+        }
     }
+    known.setbacks = setbacks.of_all_flows(now);
     known.note_success(now);
     *ruler.watermark.lock() = known;
     Ok(())
@@ -179,11 +212,11 @@ async fn learn_from_probes(ruler: &Arc<Ruler>, now: i64) -> Result<Vec<Watermark
     let read = move |ruler: Arc<Ruler>, query| async move {
         stream().latest(&*ruler.config.backend, &query, now - OUTAGE_TOLERANCE_MS).await
     };
-    let probes: Vec<Probe> = ruler.query(&Tenant::default(), read).await?;
+    let probes: Vec<Watermark> = ruler.query(&Tenant::default(), read).await?;
     for spell in probes.iter().filter_map(|probe| probe.setbacks) {
         ruler.config.setbacks.inherit(spell);
     }
-    Ok(probes.into_iter().map(|probe| probe.watermark).collect())
+    Ok(probes)
 }
 
 fn newest(mut known: Watermark, others: Vec<Watermark>, first_rule_ms: i64) -> Watermark {

@@ -32,7 +32,7 @@ use crate::{
     recorder::StandIn,
     rule::{Alerting, Found, Outcome, Rule},
     unseen::Unseen,
-    watermark::{flows_behind, flows_read},
+    watermark::{DistantFlows, flows_behind, flows_read},
     yields::Yield,
 };
 
@@ -72,6 +72,7 @@ pub struct Evaluator {
     unseen: Arc<[Unseen]>,
     /// The senders that it reads.
     flows: Vec<Flow>,
+    flows_behind: DistantFlows,
     turns: Arc<Semaphore>,
     /// The revision of the catalog, and by that the earlier and all inputs, once they have been needed.
     inputs: (u64, [Option<Arc<Inputs>>; 2]),
@@ -108,6 +109,7 @@ impl Evaluator {
             unseen: unseen(&member, &rule),
             flows: flows_read(&rule, &key.tenant),
             inputs: Default::default(),
+            flows_behind: DistantFlows::default(),
             stand_in: None,
             is_changing: false,
             held_since_ms: None,
@@ -244,8 +246,9 @@ impl Evaluator {
             let read = move |ruler, query| inputs.progress(ruler, query);
             match self.ruler.query(&self.shared.name.tenant, read).await {
                 Ok(found) => {
-                    let flows = flows_behind(&self.rule, &self.shared.name.tenant);
-                    if let Some(owed_ms) = self.ruler.owed_from_ms(&flows) {
+                    let find =
+                        || flows_behind(&self.ruler, self.rule.tenants(&self.shared.name.tenant));
+                    if let Some(owed_ms) = self.flows_behind.owed_from_ms(&self.ruler, find) {
                         self.held_since_ms = None;
                         return found.while_senders_owe(owed_ms, now);
                     }

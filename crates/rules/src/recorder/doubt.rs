@@ -132,7 +132,8 @@ impl Recording {
         let offset_ms = self.stored.group.query_offset_ms();
         let missing = self.awaited().filter_map(Track::missing_ms);
         let recorded_ms = missing.map(|millis| millis + offset_ms - 1).fold(time_ms, i64::min);
-        let watermark = self.ruler.watermark(&self.flows);
+        let owed_ms = self.owed_to_inputs_ms().unwrap_or(i64::MAX);
+        let watermark = self.ruler.watermark(&self.flows).min(owed_ms);
         let complete_ms = recorded_ms.min(watermark);
         if complete_ms < time_ms || self.doubt.is_some() {
             self.note_doubt(complete_ms, watermark < time_ms);

@@ -66,7 +66,11 @@ use self::{
     watch::{Depth, Pace, Watch},
     writes::Writes,
 };
-use crate::{Ruler, catalog::Stored, watermark::flows_read};
+use crate::{
+    Ruler,
+    catalog::Stored,
+    watermark::{DistantFlows, flows_read},
+};
 
 /// Any write revises the times that are at most this old: an hour, and some slack for clocks.
 const REVISED_FOR_MS: i64 = 3_900_000;
@@ -109,6 +113,7 @@ struct Recording {
     doubt: Option<Doubt>,
     /// The senders that its rules read.
     flows: Vec<Flow>,
+    flows_of_inputs: DistantFlows,
     /// Whether the recursive rules have had the last turn of the round under way.
     has_ring_run: bool,
     /// When missed times are next tried, and the wait after that.
@@ -126,6 +131,7 @@ impl Recording {
             pace: Pace::new(period_ms(&stored), ruler.now_millis()),
             doubt: Doubt::left_in(&checkpoint),
             flows: Vec::new(),
+            flows_of_inputs: DistantFlows::default(),
             has_ring_run: false,
             tracks: Vec::new(),
             is_checkpoint_stored: true,
@@ -199,6 +205,7 @@ impl Recording {
         let rules = self.tracks.iter().filter_map(|track| track.version.rule.as_deref());
         let flows = rules.clone().flat_map(|rule| flows_read(rule, &stored.key.tenant));
         self.flows = flows.unique().collect();
+        self.flows_of_inputs = DistantFlows::default();
         self.watch.readers = rules.flat_map(readers::reader_ids).collect();
         if period_ms(&stored) != period_ms(&self.stored) {
             self.pace = Pace::new(period_ms(&stored), now_ms);

@@ -11,7 +11,14 @@ use super::{
     reconcile::{KNOWN_WITHIN_MS, LOOKBACK_MS},
     stream,
 };
-use crate::{catalog::Stored, group::Group, lines::Stream, rule::Rule, yields::Yield};
+use crate::{
+    catalog::Stored,
+    group::Group,
+    lines::Stream,
+    rule::Rule,
+    watermark::{flows_behind, groups_across_tenants},
+    yields::Yield,
+};
 
 fn metrics_of(stored: &Stored) -> impl Iterator<Item = &str> {
     super::succession::metrics(&stored.group)
@@ -98,6 +105,27 @@ impl Recording {
             let mut namesakes = namesakes.get(&*version.metric).into_iter().flatten();
             track.may_end = namesakes.all(has_recorded) || sample_ms > end_ms + LOOKBACK_MS;
         }
+    }
+
+    /// From when senders may owe records to the groups with `source_tenants` that this one reads.
+    pub(super) fn owed_to_inputs_ms(&mut self) -> Option<i64> {
+        self.flows_of_inputs.owed_from_ms(&self.ruler, || {
+            let rules =
+                Vec::from_iter(self.tracks.iter().filter_map(|track| track.version.rule.as_ref()));
+            let tenants = Vec::from_iter(
+                rules.iter().flat_map(|rule| rule.tenants(&self.stored.key.tenant)).unique(),
+            );
+            let mut inputs = groups_across_tenants(&self.ruler);
+            inputs.retain(|(other, _)| {
+                other.key != self.stored.key
+                    && tenants.contains(&other.key.tenant)
+                    && is_read(&other.group, &rules)
+            });
+            flows_behind(
+                &self.ruler,
+                inputs.iter().flat_map(|(_, sources)| sources.members()).collect(),
+            )
+        })
     }
 
     /// Whether the groups that record what this one reads have settled their times up to `time_ms`.

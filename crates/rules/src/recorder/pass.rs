@@ -153,7 +153,10 @@ impl Recording {
             return;
         };
         let alerts = Arc::new(Inputs::earlier_alerts(&self.ruler, &self.stored, place, rule));
-        let watermark = || self.ruler.watermark(&flows_behind(rule, &self.stored.key.tenant));
+        let watermark = || {
+            let tenants = rule.tenants(&self.stored.key.tenant);
+            self.ruler.watermark(&flows_behind(&self.ruler, tenants))
+        };
         if alerts.len() == 0 || self.doubt.is_some() || watermark() < time_ms {
             return;
         }

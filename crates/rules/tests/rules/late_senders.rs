@@ -7,7 +7,7 @@ use std::{collections::BTreeMap, ops::Range, sync::atomic::Ordering::Relaxed};
 
 use rand::prelude::*;
 use serde_json::{Value, json};
-use treering_core::{Labels, Signal};
+use treering_core::{Labels, Signal, Tenant};
 
 use crate::{
     NONE, START_MS, between,
@@ -215,7 +215,7 @@ async fn turn_away_until(cluster: &Cluster, signal: Signal, second: i64) {
 async fn refusals_of_another_tenant_or_signal_hold_no_alert() {
     for (tenant, signal) in [("other", Signal::Metrics), ("anonymous", Signal::Logs)] {
         let mut cluster = with_an_alert_that_ends_at_60().await;
-        cluster.tenant = treering_core::Tenant::new(tenant).unwrap();
+        cluster.tenant = Tenant::new(tenant).unwrap();
         turn_away_until(&cluster, signal, 80).await;
         assert_eq!(cluster.alertmanager.ended().len(), 2, "{tenant}");
     }
@@ -244,6 +244,67 @@ async fn refusals_hold_an_alert_across_a_restart_of_all_nodes() {
     assert_eq!(cluster.alertmanager.ended(), NONE);
     cluster.wait(90).await;
     assert_eq!(cluster.alertmanager.ended().len(), 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn and_across_an_outage_that_is_longer_than_a_senders_back_off() {
+    for is_stop in [true, false] {
+        let mut cluster = with_an_alert_that_ends_at_60().await;
+        turn_away_until(&cluster, Signal::Metrics, 100).await;
+        if is_stop {
+            cluster.forget_refusals();
+            cluster.restart("a", 90).await;
+        } else {
+            fail_writes(&cluster, 100..190).await;
+        }
+        cluster.wait(30).await;
+        turn_away_until(&cluster, Signal::Metrics, 400).await;
+        assert_eq!(cluster.alertmanager.ended(), NONE, "{is_stop}");
+        cluster.wait(90).await;
+        assert_eq!(cluster.alertmanager.ended().len(), 2, "{is_stop}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn refusals_hold_an_alert_on_what_is_recorded_from_that_tenant_for_others() {
+    let mut cluster = Cluster::start(1).await;
+    let [shop, region, all] = ["shop", "region", "all"].map(|name| Tenant::new(name).unwrap());
+    for (tenant, source, rule) in [
+        (&region, &shop, record("spell", &between(0, 60))),
+        (&all, &region, record("all:spell", "sum(spell)")),
+    ] {
+        let mut across = group("across", "10s", json!([rule]));
+        across["source_tenants"] = json!([source]);
+        cluster.tenant = tenant.clone();
+        cluster.store("ns", &across.to_string()).await;
+    }
+    let alerts = group("alerts", "10s", json!([alert("Recorded", "all:spell")]));
+    cluster.store("ns", &alerts.to_string()).await;
+    cluster.wait_until(50).await;
+    assert!(cluster.alertmanager.is_firing("Recorded"));
+    cluster.tenant = shop;
+    turn_away_until(&cluster, Signal::Metrics, 900).await;
+    assert_eq!(cluster.alertmanager.ended(), NONE);
+    cluster.wait(120).await;
+    assert_eq!(cluster.alertmanager.ended().len(), 1);
+}
+
+/// Only the first of the groups between the sender and the alert knows of it, and the next if that has `source_tenants`.
+#[tokio::test(start_paused = true)]
+#[should_panic = "it has resolved"]
+async fn known_issue_refusals_hold_an_alert_through_any_chain_of_groups() {
+    let mut cluster = Cluster::start(1).await;
+    let shop = Tenant::new("shop").unwrap();
+    let mut across = group("across", "10s", json!([record("first", &between(0, 60))]));
+    across["source_tenants"] = json!([shop]);
+    let second = group("second", "10s", json!([record("second", "first")]));
+    let last = group("last", "10s", json!([record("third", "second"), alert("Recorded", "third")]));
+    cluster.store("ns", &file([across, second, last])).await;
+    cluster.wait_until(50).await;
+    assert!(cluster.alertmanager.is_firing("Recorded"));
+    cluster.tenant = shop;
+    turn_away_until(&cluster, Signal::Metrics, 200).await;
+    assert_eq!(cluster.alertmanager.ended(), NONE, "it has resolved");
 }
 
 #[tokio::test(start_paused = true)]

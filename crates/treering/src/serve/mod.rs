@@ -46,7 +46,10 @@ use axum::{Extension, Router};
 use object_store::ObjectStore;
 use tokio_util::sync::CancellationToken;
 use treering_context::{Engines, Env};
-use treering_core::Overrides;
+use treering_core::{
+    Overrides,
+    setbacks::{Spell, UNIDENTIFIED},
+};
 use treering_engine::Backend;
 use treering_files::Cache;
 use treering_ingest::{Ingest, Ledger};
@@ -223,7 +226,14 @@ async fn run_node(args: &Args, shares: &Shares, threads: &Threads, port: Port) -
     if let Some(proposal) = &proposal {
         let writes =
             write_routes(args, shares, &node, env.store.clone(), overrides.clone(), ledger);
-        routes = routes.merge(proposal.hold(access.require_for_writes(writes)));
+        let gateway = node.clone();
+        let put_off = move || {
+            let now_ms = gateway.time().millis();
+            gateway
+                .setbacks()
+                .note_refusal(UNIDENTIFIED, Spell { first_ms: now_ms, last_ms: now_ms });
+        };
+        routes = routes.merge(proposal.hold(access.require_for_writes(writes, put_off)));
     }
     let queries = Frontend {
         limits: args.query_limits(shares),

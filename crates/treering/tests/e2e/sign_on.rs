@@ -14,6 +14,7 @@ use hyper_util::{rt::TokioIo, service::TowerToHyperService};
 use jsonwebtoken::{Algorithm, EncodingKey, Header};
 use parking_lot::Mutex;
 use rcgen::SigningKey;
+use reqwest::blocking::RequestBuilder;
 use rustix::process::Signal;
 use serde_json::{Value, json};
 use tokio_rustls::{
@@ -230,6 +231,38 @@ fn keys_may_rotate_and_their_provider_may_be_down() {
     signal(cluster.nodes[0].pid, Signal::HUP);
     await_status(&cluster, &by_new, 403);
     await_status(&cluster, &new.sign(&provider.claims(&["ops"])), 200);
+}
+
+#[test]
+fn no_alert_ends_while_a_senders_token_cannot_be_checked() {
+    let [known, unknown] = ["known", "unknown"].map(Signer::new);
+    let provider = Provider::start(Some(vec![known.published()]));
+    let cluster = provider.cluster();
+    let url = cluster.url(0);
+    let [of_operator, of_sender] = [known, unknown].map(|key| key.sign(&provider.claims(&["sre"])));
+    let as_operator = |request: RequestBuilder| deliver(request.bearer_auth(&of_operator));
+    let flag = |millis, value| {
+        remote_write(url, vec![series(&[("__name__", "flag")], &[(millis, value)])])
+    };
+    assert_eq!(as_operator(flag(now_millis() - 5000, 1.0)).0, 204);
+    let group =
+        json!({"name": "g", "interval": "1s", "rules": [{"alert": "A", "expr": "flag == 1"}]});
+    let store = HTTP.post(format!("{url}/config/v1/rules/n")).body(group.to_string());
+    assert_eq!(as_operator(store).0, 202);
+    let is_firing = || as_operator(HTTP.get(format!("{url}/api/v1/alerts"))).1.contains("firing");
+    eventually("the alert", || is_firing().then_some(()));
+
+    *provider.keys.lock() = None;
+    let is_put_off =
+        || flag(now_millis(), 1.0).bearer_auth(&of_sender).send().unwrap().status() == 503;
+    eventually("a 503", || is_put_off().then_some(()));
+    let lowered_at = now_millis() + 1000;
+    assert_eq!(as_operator(flag(lowered_at, 0.0)).0, 204);
+    while now_millis() < lowered_at + 5000 {
+        assert!(is_put_off());
+        std::thread::sleep(std::time::Duration::from_millis(200));
+    }
+    assert!(is_firing());
 }
 
 #[test]

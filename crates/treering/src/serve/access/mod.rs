@@ -49,6 +49,10 @@ pub struct Access {
     budget: Budget,
 }
 
+/// Among the extensions of a reply to a caller whose credentials cannot be checked now.
+#[derive(Clone)]
+struct Unchecked;
+
 /// What some routes ask of a caller.
 #[derive(Clone, Copy)]
 struct Need {
@@ -103,9 +107,20 @@ impl Access {
     }
 
     /// Guards the routes of writes, which refuse the records outside a confinement.
-    pub fn require_for_writes(&self, routes: Router) -> Router {
+    /// It calls `put_off` whenever it has a sender try again because it cannot check the credentials.
+    pub fn require_for_writes(
+        &self,
+        routes: Router,
+        put_off: impl Fn() + Clone + Send + Sync + 'static,
+    ) -> Router {
         let need = Need { rights: &[Right::Write], reach: Reach::OneTenant, admits_confined: true };
-        self.guard(need, routes)
+        let note = move |response: Response| {
+            if response.extensions().get::<Unchecked>().is_some() {
+                put_off();
+            }
+            std::future::ready(response)
+        };
+        self.guard(need, routes).route_layer(middleware::map_response(note))
     }
 
     /// Guards the routes of rules, which show and change only the groups within a confinement.
@@ -143,7 +158,10 @@ impl Access {
                     }
                     Ok(_) => next.run(request).await,
                     Err((status, message)) => {
-                        let denial = deny(&request, need.rights[0], status, message);
+                        let mut denial = deny(&request, need.rights[0], status, message);
+                        if status == StatusCode::SERVICE_UNAVAILABLE {
+                            denial.extensions_mut().insert(Unchecked);
+                        }
                         treering_ingest::discard(request.into_body()).await;
                         denial
                     }
