@@ -58,3 +58,18 @@ Two pods that share a `service.instance.id`, and differ only in Kubernetes label
 | Tell counters apart by their start times | Reasoned, and the only one that could be right. Starts are not stored, senders may omit them, and some give each point a new one, which would cost an id for each sample |
 
 None was built, since a sender drops what is refused.
+
+## Costs
+
+These are of development builds, on a busy machine.
+
+| What | Before | After |
+| --- | --- | --- |
+| Instructions for 420,000 samples of remote write, from decoding to a reopened table, with their generator (Cachegrind) | 8,514M | 8,526M |
+| A point of an OTLP sum, best of five runs | 1,064 ns | 1,148 ns |
+| Three nodes found a cluster, with flags that are not the defaults | 4.1 s, as with the defaults | 11.3 and 11.9 s |
+| A gateway joins, and changes a flag | 1.8 s, as with no change | 9.0 s |
+| Three nodes are ready after an upgrade, with such flags | 6.9 s, as with the defaults | 8.2 s |
+
+"Before" in the last three rows is this build with no flags, which skips the change.
+Cachegrind put most of the OTLP point's cost in a search of all times' replica labels for each label, so that list is now made once for a request. That was not timed again.

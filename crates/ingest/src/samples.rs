@@ -88,7 +88,9 @@ pub(crate) struct Samples<'a> {
     listed: String,
     /// The names that it must list.
     replica_labels: &'a [String],
-    /// The [`length_bit`] of each replica label of any time.
+    /// Those of any time.
+    all_replica_labels: Vec<&'a str>,
+    /// The [`length_bit`] of each of those.
     replica_lengths: u64,
     /// The same of those that are replica labels only at some times.
     dated_lengths: u64,
@@ -102,7 +104,12 @@ impl<'a> Samples<'a> {
         let lists = context.relabel.translations().map(|it| &it.replica_labels);
         let mut replica_lengths = 0;
         let mut dated_lengths = 0;
+        let mut all_replica_labels = Vec::new();
         for name in lists.clone().flatten() {
+            if all_replica_labels.contains(&name.as_str()) {
+                continue;
+            }
+            all_replica_labels.push(name.as_str());
             replica_lengths |= length_bit(name.len());
             if !lists.clone().all(|list| list.contains(name)) {
                 dated_lengths |= length_bit(name.len());
@@ -133,6 +140,7 @@ impl<'a> Samples<'a> {
             listed: String::new(),
             variant: Variant::NONE,
             replica_labels: &context.relabel.translation().replica_labels,
+            all_replica_labels,
             replica_lengths,
             dated_lengths,
         }
@@ -152,9 +160,8 @@ impl<'a> Samples<'a> {
     /// Zero in place of some labels' `lengths`, if no search would find anything. Many series may share them.
     pub fn lengths_that_matter(&self, labels: &LabelsRef<'_>, lengths: u64) -> u64 {
         let is_sought = |name| {
-            let mut of_replicas =
-                self.context.relabel.translations().flat_map(|it| &it.replica_labels);
-            matches!(name, RECORDED_BY | REPLICA_LIST_LABEL) || of_replicas.any(|it| it == name)
+            matches!(name, RECORDED_BY | REPLICA_LIST_LABEL)
+                || self.all_replica_labels.contains(&name)
         };
         let may_be_sought = lengths & self.unusual_lengths() != 0;
         if may_be_sought && labels.clone().any(|(name, _)| is_sought(name)) { lengths } else { 0 }

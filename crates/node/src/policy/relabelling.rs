@@ -76,7 +76,8 @@ fn erases_by_changed_label(terms: &Terms) -> bool {
     let expiries = terms.expiries.iter().filter(|expiry| expiry.signal == Signal::Metrics);
     let subjects = deletions.flat_map(|it| &it.subjects).chain(expiries.map(|it| &it.subject));
     let tested = subjects.flat_map(|subject| subject.all_matchers()).map(Matcher::name);
-    tested.unique().any(|label| terms.relabel.may_change(label))
+    let is_translated_anew = !terms.relabel.translations().all_equal();
+    tested.unique().any(|label| is_translated_anew || terms.relabel.may_change(label))
 }
 
 /// Where the stored samples and exemplars begin.

@@ -2,6 +2,7 @@
 
 use std::process::Command;
 
+use reqwest::blocking::RequestBuilder;
 use serde_json::{Value, json};
 use treering_metrics::STALE_NAN;
 
@@ -249,20 +250,46 @@ fn rules_hold_for_all_times_in_a_cluster_that_has_lines_but_no_samples() {
     assert_eq!(sums(&shop), json!({"": "10"}));
 }
 
+fn start_gateway(cluster: &Cluster, flags: &[&str]) -> (Running, String) {
+    let address = format!("127.0.0.1:{}", free_ports(1));
+    let mut serve = Command::new(TREERING);
+    serve.args(["serve", "--store", "s3://treering/dev", "--roles=gateway", "--listen", &address]);
+    let gateway = Running::start(serve.args(flags).envs(&cluster.nodes[0].env));
+    await_ready(&format!("http://{address}/ready"));
+    (gateway, format!("http://{address}"))
+}
+
+/// A pod's OTLP gauge, whose name has a suffix by default.
+fn export_heap(url: &str, millis: i64) -> RequestBuilder {
+    let points = json!([{"timeUnixNano": nanos(millis), "asInt": 1}]);
+    let metric = json!({"name": "heap", "unit": "By", "gauge": {"dataPoints": points}});
+    let resource =
+        json!({"attributes": [{"key": "k8s.pod.name", "value": {"stringValue": "cart-1"}}]});
+    let exports = json!([{"resource": resource, "scopeMetrics": [{"metrics": [metric]}]}]);
+    HTTP.post(format!("{url}/v1/metrics")).json(&json!({"resourceMetrics": exports}))
+}
+
+#[test]
+fn a_deleted_sample_stays_refused_once_a_flag_renames_its_metric() {
+    let cluster = Cluster::start(1, &[]);
+    let shop = shop(&cluster);
+    assert_eq!(shop.send(export_heap(shop.url, shop.now - 600_000)).0, 200);
+    assert_eq!(send(&shop, &[("bob", &[(0, 1.0)])]).0, 204);
+    let deletion = [("match[]", "heap_bytes"), ("match[]", "target_info")];
+    assert_eq!(shop.post("/api/v1/admin/tsdb/delete_series", &deletion).0, 204);
+    let (_gateway, other) = start_gateway(&cluster, &["--otlp-suffixes=false"]);
+    shop.send(export_heap(&other, shop.now - 600_000));
+    let reply = shop.get("/api/v1/query", &[("query", r#"{__name__=~"heap.*"}[1h]"#)]);
+    assert_eq!(reply["data"]["result"], json!([]));
+}
+
 #[test]
 fn a_gateway_with_other_flags_changes_labels_for_all_and_doubles_neither_a_resend_nor_a_sum() {
     let cluster = Cluster::start(1, &[]);
     let send = |url: &str, millis: i64| {
-        let text = |key, value| json!({"key": key, "value": {"stringValue": value}});
-        let points = json!([{"timeUnixNano": nanos(millis), "asInt": 1}]);
-        let metric = json!({"name": "heap", "unit": "By", "gauge": {"dataPoints": points}});
-        let resource = json!({"attributes": [text("k8s.pod.name", "cart-1")]});
-        let exports = json!([{"resource": resource, "scopeMetrics": [{"metrics": [metric]}]}]);
         let labels = [("__name__", "queue"), ("twin", "a")];
-        for request in [
-            HTTP.post(format!("{url}/v1/metrics")).json(&json!({"resourceMetrics": exports})),
-            remote_write(url, vec![series(&labels, &[(millis, 1.0)])]),
-        ] {
+        let queue = remote_write(url, vec![series(&labels, &[(millis, 1.0)])]);
+        for request in [export_heap(url, millis), queue] {
             let (status, reply) = deliver(request);
             assert!(status < 300 && reply.len() <= 2, "{status} {reply}");
         }
@@ -270,13 +297,8 @@ fn a_gateway_with_other_flags_changes_labels_for_all_and_doubles_neither_a_resen
     let before = now_millis();
     send(cluster.url(0), before);
 
-    let address = format!("127.0.0.1:{}", free_ports(1));
-    let mut serve = Command::new(TREERING);
-    serve.args(["serve", "--store", "s3://treering/dev", "--roles=gateway", "--listen", &address]);
-    serve.args(["--otlp-promote=k8s.pod.name", "--otlp-suffixes=false", "--replica-labels=twin"]);
-    let _gateway = Running::start(serve.envs(&cluster.nodes[0].env));
-    let other = format!("http://{address}");
-    await_ready(&format!("{other}/ready"));
+    let flags = ["--otlp-promote=k8s.pod.name", "--otlp-suffixes=false", "--replica-labels=twin"];
+    let (_gateway, other) = start_gateway(&cluster, &flags);
     let after = now_millis();
     for millis in [after, before] {
         [cluster.url(0), &other].iter().for_each(|url| send(url, millis));
