@@ -222,10 +222,14 @@ impl Crowds {
         self.full_shapes.bits()
     }
 
-    /// What a late query would find left, if all that are here were of its tenant and none of its shape.
+    /// What a query would find left, if all that are here were of its tenant and none of its shape.
     pub fn left(&self) -> usize {
-        let late = self.counts(Group::all(false)).late;
-        self.size.saturating_sub(2 * (self.of_all(true) + self.of_all(false) + late))
+        self.size.saturating_sub(2 * (self.of_all(true) + self.of_all(false)))
+    }
+
+    /// Whether the late queries here would fill the room, if they had one text.
+    pub fn is_full_of_late(&self) -> bool {
+        FULL_WEIGHT * self.counts(Group::all(false)).late >= self.size
     }
 
     pub fn heavy_of_shape(&self, kind: Kind) -> usize {
@@ -306,11 +310,7 @@ impl Crowds {
     }
 
     fn is_full(&self, shape: Counts) -> bool {
-        self.of_text(shape)
-            + self.of_shape(shape)
-            + 2 * self.of_many(shape)
-            + FULL_WEIGHT * shape.late
-            >= self.size
+        self.of_text(shape) + self.of_shape(shape) + 2 * self.of_many(shape) >= self.size
     }
 
     fn counts(&self, group: Group) -> Counts {

@@ -47,13 +47,16 @@ pub struct Credit {
     pub tasks: u32,
     /// A bit for each hash of the shapes that must ask all the same.
     pub crowded: u64,
+    /// Whether queries that are late must ask too.
+    pub has_backlog: bool,
     /// How many queries wait for room at the worker.
     pub waiting: u32,
 }
 
 impl Credit {
-    pub fn covers(&self, kind: Kind) -> bool {
-        self.tasks > 0 && !kind.is_among(self.crowded)
+    pub fn covers(&self, rank: &Rank) -> bool {
+        let joins_backlog = self.has_backlog && Standing::of(rank) == Standing::Late;
+        self.tasks > 0 && !joins_backlog && !Kind::of(rank).is_among(self.crowded)
     }
 }
 
@@ -163,6 +166,7 @@ impl Room {
         Credit {
             tasks: self.crowds.left() as u32,
             crowded: self.crowds.full_shapes() | self.awaited_shapes.bits(),
+            has_backlog: self.do_late_wait() || self.crowds.is_full_of_late(),
             waiting: self.waiters.len() as u32,
         }
     }
@@ -199,9 +203,8 @@ impl Room {
 
     fn join(&mut self, ticket: Ticket, kind: Kind, standing: Standing, grant: oneshot::Sender<()>) {
         // A line that is served in order makes nobody wait long, until it is too long for anybody to be in time.
-        let has_backlog = !self.lines[Standing::Late as usize].is_empty();
         let turn = match standing {
-            Standing::InTime if has_backlog => Turn::NewestFirst(Reverse(ticket)),
+            Standing::InTime if self.do_late_wait() => Turn::NewestFirst(Reverse(ticket)),
             // The oldest would be begun just as their clients leave.
             Standing::Late => Turn::NewestFirst(Reverse(ticket)),
             _ => Turn::OldestFirst(ticket),
@@ -214,6 +217,10 @@ impl Room {
         }
         self.lines[standing as usize].join(kind, turn, &self.crowds);
         self.waiters.insert(ticket, Waiter { kind, standing, turn, grant });
+    }
+
+    fn do_late_wait(&self) -> bool {
+        !self.lines[Standing::Late as usize].is_empty()
     }
 
     fn take(&mut self, ticket: Ticket) -> Option<Waiter> {

@@ -20,10 +20,7 @@ use futures::{
 use tokio::time::Instant;
 use treering_core::{
     Charge, Error, Key, KeySet, Query, Result,
-    budget::{
-        Refusal,
-        room::{Kind, PACE},
-    },
+    budget::{Refusal, room::PACE},
 };
 use treering_engine::{Backend, Scope};
 use treering_map::MemberId;
@@ -153,17 +150,17 @@ impl Job {
     async fn take_room(&self, mut shares: Vec<Share>) -> Result<Vec<Share>> {
         let Worker { node, credits, budget, .. } = &self.here;
         let workers = &self.query.admission().workers;
-        let kind = Kind::of(&self.query.rank());
+        let rank = || self.query.rank();
         credits.note(node.id(), budget.credit());
         for share in shares.iter_mut().filter(|share| share.is_moved()) {
-            if credits.has_line(share.worker, kind) {
+            if credits.has_line(share.worker, &rank()) {
                 share.worker = share.usual;
             }
         }
         let is_new = |share: &mut Share| !workers.lock().contains(&share.worker.0);
         let new = Vec::from_iter(shares.extract_if(.., is_new));
         let ask = |share| self.ask(share);
-        shares.extend(credits.take_room(new, |share| share.worker, kind, ask).await?);
+        shares.extend(credits.take_room(new, |share| share.worker, rank, ask).await?);
         workers.lock().extend(shares.iter().map(|share| share.worker.0));
         Ok(shares)
     }
@@ -210,7 +207,7 @@ impl Job {
         let began = Instant::now();
         let offer = Request::Offer(share.ranges.clone());
         loop {
-            if !self.here.credits.has_line(second, Kind::of(&self.query.rank())) {
+            if !self.here.credits.has_line(second, &self.query.rank()) {
                 match self.here.ask(second, &share.keys, &offer, &self.query).await {
                     Ok(()) => return Some(second),
                     Err(Error::Overloaded(_) | Error::Stale(_)) => {}

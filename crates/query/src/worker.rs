@@ -11,7 +11,7 @@ use futures::FutureExt;
 use scopeguard::{ScopeGuard, defer, guard};
 use treering_core::{
     Error, Query, Result, Selection, Signal, Stats, Survey,
-    budget::{Account, Budget, Rank, Refusal, room::Kind},
+    budget::{Account, Budget, Rank, Refusal},
     wire,
 };
 use treering_engine::{
@@ -71,7 +71,7 @@ impl Worker {
                 if self.node.followed(&databases).iter().any(|&(_, is_warm)| !is_warm) {
                     return Err(behind());
                 }
-                takes_offers(self.budget.credit(), Kind::of(&rank))
+                takes_offers(self.budget.credit(), &rank)
                     && self.budget.room(rank).now_or_never().is_some()
             }
             Request::Room => {

@@ -49,7 +49,7 @@ fn heavy_queries_keep_out_only_their_like() {
     let room = &mut Room::new(4);
     assert_eq!(fill(room, Stay::Heavy, |_| rank(1, 1, 1)), 10);
     assert_eq!(fill(room, Stay::Heavy, |text| rank(1, 1, 2 + text)), 10);
-    let covers = |rank| room.credit().covers(Kind::of(&rank));
+    let covers = |rank| room.credit().covers(&rank);
     assert_eq!([covers(rank(1, 1, 99)), covers(rank(1, 2, 1))], [false, true]);
     assert_eq!(fill(room, Stay::Long, |_| rank(1, 2, 1)), 10);
 }
@@ -68,9 +68,9 @@ fn a_cheap_shape_may_queue_about_as_many_as_have_lately_finished_however_many_lo
     let room = &mut Room::new(4);
     (0..100).for_each(|_| room.finish(Kind::of(&quick), took(0), now));
     (0..75).for_each(|_| room.enter(Occupant { kind: Kind::of(&quick), stay: Stay::Brief }));
-    assert!(room.credit().covers(Kind::of(&quick)));
+    assert!(room.credit().covers(&quick));
     room.review(now + PACE);
-    assert!(!room.credit().covers(Kind::of(&quick)));
+    assert!(!room.credit().covers(&quick));
 }
 
 #[test]
@@ -93,7 +93,7 @@ fn the_oldest_is_let_in_first_and_unused_room_is_taken_back() {
     let (gone, _) = room.ask(&aged(400), now).unwrap();
     assert_eq!(room.credit().waiting, 3);
     room.give_up(gone);
-    assert!(!room.credit().covers(Kind::of(&aged(0))));
+    assert!(!room.credit().covers(&aged(0)));
 
     room.leave(Occupant { kind: Kind::of(&aged(0)), stay: Stay::Long });
     room.grants(now).send();
@@ -123,7 +123,7 @@ fn a_backlog_that_fills_the_room_keeps_out_no_query_that_is_in_time() {
     let room = &mut Room::new(4);
     let late = Rank { age: LATE, ..rank(1, 1, 1) };
     assert_eq!((0..1000).take_while(|_| room.ask(&late, now).is_none()).count(), 10);
-    assert!(!room.credit().covers(Kind::of(&late)));
+    assert_eq!([late, rank(1, 1, 1)].map(|rank| room.credit().covers(&rank)), [false, true]);
     assert_eq!(fill(room, Stay::Long, |_| rank(1, 1, 1)), 10);
 }
 

@@ -15,10 +15,7 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 use treering_core::{
     Result,
-    budget::{
-        Credit, LATE,
-        room::{Kind, PACE},
-    },
+    budget::{Credit, LATE, Rank, room::PACE},
 };
 use treering_map::MemberId;
 
@@ -37,8 +34,8 @@ pub async fn until_next_look(since: Instant, least: Duration) {
 }
 
 /// Whether a worker with this credit takes a task that is usually another's.
-pub fn takes_offers(credit: Credit, kind: Kind) -> bool {
-    credit.waiting == 0 && credit.covers(kind)
+pub fn takes_offers(credit: Credit, rank: &Rank) -> bool {
+    credit.waiting == 0 && credit.covers(rank)
 }
 
 /// What each worker has granted this querier.
@@ -52,8 +49,8 @@ struct Granted {
 }
 
 impl Granted {
-    fn is_usable(&self, kind: Kind, now: Instant) -> bool {
-        self.credit.covers(kind) && self.first_used_at.is_none_or(|at| now < at + LAPSES_AFTER)
+    fn is_usable(&self, rank: &Rank, now: Instant) -> bool {
+        self.credit.covers(rank) && self.first_used_at.is_none_or(|at| now < at + LAPSES_AFTER)
     }
 }
 
@@ -67,9 +64,9 @@ impl Credits {
     }
 
     /// Whether a worker has just told of a line. Older news says nothing, since a line may be gone in one pace.
-    pub fn has_line(&self, worker: MemberId, kind: Kind) -> bool {
+    pub fn has_line(&self, worker: MemberId, rank: &Rank) -> bool {
         let has_line = |granted: &Granted| {
-            !takes_offers(granted.credit, kind) && granted.heard_at.elapsed() < PACE
+            !takes_offers(granted.credit, rank) && granted.heard_at.elapsed() < PACE
         };
         self.0.lock().get(&worker).is_some_and(has_line)
     }
@@ -83,14 +80,15 @@ impl Credits {
         &self,
         mut shares: Vec<S>,
         worker_of: impl Fn(&S) -> MemberId,
-        kind: Kind,
+        rank: impl Fn() -> Rank,
         ask: impl Fn(S) -> F,
     ) -> Result<Vec<S>> {
-        let mut admitted = match self.longest_line(shares.iter().map(&worker_of), kind) {
+        let mut admitted = match self.longest_line(shares.iter().map(&worker_of), &rank()) {
             Some(position) => ask(shares.swap_remove(position)).await?,
             None => Vec::new(),
         };
-        let lacking = shares.extract_if(.., |share| !self.has_credit(worker_of(share), kind));
+        let rank = rank();
+        let lacking = shares.extract_if(.., |share| !self.has_credit(worker_of(share), &rank));
         let asks = Vec::from_iter(lacking.map(ask));
         admitted.extend(try_join_all(asks).await?.into_iter().flatten());
         // Only now, or the credit of all the others would lapse while one worker is waited for.
@@ -99,20 +97,20 @@ impl Credits {
         Ok(admitted)
     }
 
-    /// The position of the worker that last told of the most waiting queries, of those that gave this kind no credit.
-    fn longest_line(&self, workers: impl Iterator<Item = MemberId>, kind: Kind) -> Option<usize> {
+    /// The position of the worker that last told of the most waiting queries, of those that gave this query no credit.
+    fn longest_line(&self, workers: impl Iterator<Item = MemberId>, rank: &Rank) -> Option<usize> {
         let all = self.0.lock();
         let lines = workers.map(|worker| {
             let credit = all.get(&worker).map(|granted| granted.credit);
-            credit.filter(|credit| !credit.covers(kind)).map_or(0, |credit| credit.waiting)
+            credit.filter(|credit| !credit.covers(rank)).map_or(0, |credit| credit.waiting)
         });
         let longest = lines.enumerate().max_by_key(|&(_, waiting)| waiting);
         longest.filter(|&(_, waiting)| waiting > 0).map(|(position, _)| position)
     }
 
     /// A worker that has never replied is sent one task without being asked.
-    fn has_credit(&self, worker: MemberId, kind: Kind) -> bool {
-        self.0.lock().get(&worker).is_none_or(|granted| granted.is_usable(kind, Instant::now()))
+    fn has_credit(&self, worker: MemberId, rank: &Rank) -> bool {
+        self.0.lock().get(&worker).is_none_or(|granted| granted.is_usable(rank, Instant::now()))
     }
 
     fn spend(&self, worker: MemberId) {
@@ -134,7 +132,6 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn credit_lapses_without_a_reply_but_not_while_another_worker_is_waited_for() {
         let credits = Credits::default();
-        let kind = Kind::of(&Default::default());
         let [calm, full] = [1, 2].map(MemberId);
         credits.note(calm, Credit { tasks: 9, ..Credit::default() });
         credits.note(full, Credit::default());
@@ -147,7 +144,7 @@ mod tests {
                     Ok(vec![worker])
                 }
             };
-            let room = credits.take_room(workers.to_vec(), |&worker| worker, kind, ask);
+            let room = credits.take_room(workers.to_vec(), |&worker| worker, Rank::default, ask);
             assert_eq!(room.await.unwrap().len(), workers.len());
             asked.take()
         };

@@ -252,19 +252,20 @@ impl Cluster {
         let hash = if shape.is_unlike { self.random.borrow_mut().random() } else { number as u32 };
         let topic = Topic { shape: hash, text: text as u32 };
         let rank = Rank { tenant, is_rule, topic, ..Rank::default() };
+        let aged = || Rank { age: born.elapsed(), ..rank };
         let asks = std::cell::Cell::new(0);
         let mut tasks = 0;
         let work = async {
             let ask = |worker| {
                 asks.set(asks.get() + 1);
-                self.ask(querier, worker, Rank { age: born.elapsed(), ..rank })
+                self.ask(querier, worker, aged())
             };
             let id = |&worker: &usize| MemberId(worker as u64);
-            let room = self.credits[querier].take_room(workers, id, Kind::of(&rank), ask);
+            let room = self.credits[querier].take_room(workers, id, aged, ask);
             let workers = room.await?;
             for _ in 0..shape.rounds {
                 tasks += workers.len();
-                let rank = Rank { age: born.elapsed(), ..rank };
+                let rank = aged();
                 let run = |&worker| self.run_task(querier, worker, rank, workers.len(), millis);
                 join_all(workers.iter().map(run)).await;
                 tokio::time::sleep_until(born + MAP_READ).await;
