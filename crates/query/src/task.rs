@@ -97,10 +97,14 @@ impl Worker {
         request: &Request,
         query: &Query,
     ) -> Result<()> {
+        let until_silent = || {
+            let node = self.node.clone();
+            async move { node.until_silent(worker).await }
+        };
         tokio::select! {
             biased;
             answer = self.call(worker, keys, request, query) => answer.map(drop),
-            () = self.node.until_silent(worker) => Err(silent()),
+            () = self.silences.wait(worker, until_silent) => Err(silent()),
         }
     }
 

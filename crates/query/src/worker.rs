@@ -23,7 +23,7 @@ use treering_node::{Node, Reading};
 use treering_rpc::Client;
 
 use super::{
-    admission::{Credits, LONGEST_WAIT, Patience, takes_offers},
+    admission::{Credits, LONGEST_WAIT, Patience, Silences, takes_offers},
     registry::{count_cpu, cpu_seconds},
     task::{Addressed, Assignment, Request, encode_reply, silent},
 };
@@ -44,6 +44,7 @@ pub struct Worker {
     pub credits: Arc<Credits>,
     /// With this node's own queries.
     pub patience: Arc<Patience>,
+    pub silences: Arc<Silences>,
     pub results: Arc<Results>,
     /// Gives the code that runs a signal's tasks.
     pub language: fn(Signal) -> treering_engine::Worker,

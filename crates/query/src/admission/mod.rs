@@ -5,6 +5,7 @@
 //! its query goes on waiting for other workers, so there is no deadlock. `journal/admission.md` has the reasons.
 
 mod patience;
+mod silence;
 #[cfg(test)]
 mod simulation;
 
@@ -19,7 +20,10 @@ use treering_core::{
 };
 use treering_map::MemberId;
 
-pub use self::patience::{LONGEST_WAIT, Patience, QUERY_BYTES};
+pub use self::{
+    patience::{LONGEST_WAIT, Patience, QUERY_BYTES},
+    silence::Silences,
+};
 
 /// Credit lapses this long after its first use, unless a reply renews it. So a worker that has become
 /// too busy to reply, or has stopped, is sent little more.
@@ -30,7 +34,7 @@ const FORGOTTEN_AFTER: Duration = Duration::from_secs(600);
 /// Sleeps until a query that has waited `since` then should look again whether it waits in the right place.
 /// That is ever less often, or thousands of waiting queries would take the cores that they wait for.
 pub async fn until_next_look(since: Instant, least: Duration) {
-    tokio::time::sleep((since.elapsed() / 4).clamp(least, 2 * LATE)).await;
+    tokio::time::sleep(since.elapsed().clamp(least, 4 * LATE)).await;
 }
 
 /// Whether a worker with this credit takes a task that is usually another's.

@@ -192,6 +192,7 @@ async fn run_node(args: &Args, shares: &Shares, threads: &Threads, port: Port) -
         language: signals::worker,
         credits: Arc::default(),
         patience: Arc::default(),
+        silences: Arc::default(),
     };
     let scatter = Arc::new(Scatter(worker.clone()));
     let admin =
