@@ -14,7 +14,7 @@ A waiter fits while its *crowd* is under the room, and that is a sum of what its
 | A priority that the querier works out and sends along | Not built. A querier sees a 48th of the load, and its counts include waits at every other node |
 | **The smallest crowd goes first.** Each group is listed in the next larger one by its own first waiter | Chosen. If the first does not fit, none does, and a change of counts moves three entries |
 
-The late have an index of their own, which is served only when no other waiter fits. They get no room by pace, so a backlog is no queue in front of new queries.
+The late have an index of their own, which is served only when no other waiter fits.
 A waiter that leaves takes itself out, where every 10 ms all were looked at. Credit is read off counters, where each reply looked at every shape.
 
 ## The pace
@@ -51,4 +51,34 @@ The first three loads are 1.3 times the capacity of 12 nodes for 12 s. *Varied* 
 - **The protocol is what makes nodes agree.** Without it each full node picks its own lucky queries, and a query needs luck at all of them. Twice as many were late, and 4 to 60% failed where 0 to 17% did.
   With it, a query that one node holds back costs the others nothing, so about the excess is late in any order. For panels that is 15%.
 - **Wrong guess: that the late should go oldest first, to save them from their timeouts.** The little room that is left then goes to queries whose clients are about to leave. In a flood of dear queries 16 to 18% of the work was wasted, against 2%.
+- Going first for a query that another worker has chosen gained nothing, so that field of the call for room is gone.
 - Letting in at most ten late queries at once changed little: 12 against 14% for 1,000 tenants' tiny queries, and nothing elsewhere. It was not kept.
+
+## Which queries are late
+
+**The first index made one tenant's surge worse.** On seven real nodes of one core at 1.4 times their capacity, 734 queries failed where 2 had. The simulation had missed it, since its shapes were equally frequent and had one operand.
+
+- The two operands of a join each asked for room. The room kept for the first raised the crowd of the second, which then stood behind every other shape. 636 of the failures were one such rule. Operands now ask in turn, so a worker is asked once.
+- The smallest crowd gave each shape as many places. So the frequent cheap shapes were late, and the rare dear ones never. In the benchmark a tenth of the queries is a third to a half of the work.
+
+The simulation was given the 21 shapes of that run, with their counts, costs and operands. Each load lasts 22 s. A cell is the share that failed or took over 1 s, and then the share that failed, in percent, as the mean of two seeds.
+
+| | 7 nodes of one core at 1.4 | At 1.15 | 12 of four cores, one of them at 0.3 of its speed and 1.4 of its capacity |
+| --- | --- | --- | --- |
+| Lines for each shape | 36; 5.9 | 18; 0.8 | 13; 1.0 |
+| One index | 42; 10 | 19; 3.4 | 12; 0.9 |
+| Operands ask in turn | 40; 9.9 | 21; 1.8 | 12; 1.4 |
+| And a shape that keeps pace no longer passes a full room | 29; 5.1 | 13; 1.0 | 12; 1.1 |
+| And the dearest wait, by their true cost: the bound | 14; 4.1 | 6.1; 0.9 | 8.8; 2.4 |
+| Instead, by their mean cost at the worker in the last 200 ms | 22; 4.3 | 8.0; 1.0 | 13; 1.4 |
+| In the last second, in units of 4 ms | 17; 4.0 | 7.2; 0.9 | 11; 2.5 |
+| **In the last second, against the node's mean, and by their share of the node** | 17; 3.9 | 7.0; 1.0 | 9.8; 2.3 |
+
+**It is a trade.** Half as many are late. But the same dear shapes lose each time, so where one node stays full for longer than a client's two tries, twice as many fail. Each shape still gets about one query a second, since its costs are then forgotten.
+
+- Costs in absolute units shrank everybody's room, and panels beside a flood of parsers had a p99 of 2 s. Against the node's mean, an ordinary shape and an unknown one are equal.
+- With no term for the share, a flood of very cheap queries would starve every dashboard. With the share alone, the largest cheap shapes are late again.
+- A flood of unlike dear queries has no handicap, so a shape that is cheaper than the mean and keeps pace still passes the long queries.
+- **Wrong guess: that broad queries then starved for want of agreement.** On 48 nodes only 14 to 37% of them were answered. Sparing them the handicap at all workers but the first gave 19 to 27%.
+  The cause was room kept at 47 nodes for late ones. Now a late query crowds only other late ones, which gave 41 to 46%.
+- Small tenants' shapes are seldom seen twice in a second, so they have no handicap. Costs by shape across tenants gave 14% against 34, but the querier would have to keep them, and one tenant's queries would decide another's place. That was not built.
