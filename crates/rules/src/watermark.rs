@@ -106,7 +106,7 @@ pub fn flows_behind(ruler: &Ruler, mut tenants: Vec<Tenant>) -> Vec<Flow> {
 }
 
 /// The groups that have `source_tenants`, each with those.
-pub fn groups_across_tenants(ruler: &Ruler) -> Vec<(Arc<Stored>, Tenant)> {
+fn groups_across_tenants(ruler: &Ruler) -> Vec<(Arc<Stored>, Tenant)> {
     let sources = |stored: &Stored| stored.group.sources().ok().flatten();
     let groups = ruler.catalog.groups(|stored| sources(stored).is_some());
     groups.into_iter().filter_map(|stored| sources(&stored).map(|found| (stored, found))).collect()

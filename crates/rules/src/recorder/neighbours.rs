@@ -13,10 +13,10 @@ use super::{
 };
 use crate::{
     catalog::Stored,
-    group::Group,
+    group::{Group, Language},
     lines::Stream,
     rule::Rule,
-    watermark::{flows_behind, groups_across_tenants},
+    watermark::flows_behind,
     yields::Yield,
 };
 
@@ -107,7 +107,7 @@ impl Recording {
         }
     }
 
-    /// From when senders may owe records to the groups with `source_tenants` that this one reads.
+    /// From when senders may owe records to the groups that this one reads, and that read lines or other tenants.
     pub(super) fn owed_to_inputs_ms(&mut self) -> Option<i64> {
         self.flows_of_inputs.owed_from_ms(&self.ruler, || {
             let rules =
@@ -115,16 +115,19 @@ impl Recording {
             let tenants = Vec::from_iter(
                 rules.iter().flat_map(|rule| rule.tenants(&self.stored.key.tenant)).unique(),
             );
-            let mut inputs = groups_across_tenants(&self.ruler);
-            inputs.retain(|(other, _)| {
-                other.key != self.stored.key
+            let inputs = self.ruler.catalog.groups(|other| {
+                let has_other_senders = other.key.language == Language::Logql
+                    || matches!(other.group.sources(), Ok(Some(_)));
+                has_other_senders
+                    && other.key != self.stored.key
                     && tenants.contains(&other.key.tenant)
-                    && is_read(&other.group, &rules)
             });
-            flows_behind(
-                &self.ruler,
-                inputs.iter().flat_map(|(_, sources)| sources.members()).collect(),
-            )
+            let inputs = inputs.iter().filter(|other| is_read(&other.group, &rules));
+            let sources = inputs.flat_map(|other| {
+                let sources = other.group.sources().ok().flatten();
+                Vec::from_iter(sources.as_ref().unwrap_or(&other.key.tenant).members())
+            });
+            flows_behind(&self.ruler, sources.unique().collect())
         })
     }
 

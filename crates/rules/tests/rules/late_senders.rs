@@ -289,7 +289,26 @@ async fn refusals_hold_an_alert_on_what_is_recorded_from_that_tenant_for_others(
     assert_eq!(cluster.alertmanager.ended().len(), 1);
 }
 
-/// Only the first of the groups between the sender and the alert knows of it, and the next if that has `source_tenants`.
+#[tokio::test(start_paused = true)]
+async fn refused_lines_hold_an_alert_on_what_is_recorded_from_their_count() {
+    let cluster = Cluster::start(1).await;
+    for second in 0..60 {
+        cluster.write_line(&[("job", "a")], START_MS + 1000 * second, "failed").await;
+    }
+    let count = record("lines", "sum(count_over_time({job=`a`}[20s]))");
+    let of_lines = group("lines", "10s", json!([count])).to_string();
+    assert_eq!(cluster.call("POST", "/loki/api/v1/rules/ns", &of_lines).await.0, 202);
+    let rules = json!([record("doubled", "2 * lines"), alert("Recorded", "doubled")]);
+    cluster.store("ns", &group("g", "10s", rules).to_string()).await;
+    cluster.wait_until(50).await;
+    assert!(cluster.alertmanager.is_firing("Recorded"));
+    turn_away_until(&cluster, Signal::Logs, 600).await;
+    assert_eq!(cluster.alertmanager.ended(), NONE);
+    cluster.wait(120).await;
+    assert_eq!(cluster.alertmanager.ended().len(), 1);
+}
+
+/// Only the first two of the groups between the sender and the alert know of it.
 #[tokio::test(start_paused = true)]
 #[should_panic = "it has resolved"]
 async fn known_issue_refusals_hold_an_alert_through_any_chain_of_groups() {
