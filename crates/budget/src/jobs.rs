@@ -10,7 +10,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use crate::{Class, Lock, task::Runnable};
+use crate::{Account, Class, Lock, task::Runnable};
 
 /// A job is overdue once queries have waited this long in its life. New nodes join sooner.
 pub(crate) const PATIENCE: Duration = Duration::from_secs(30);
@@ -39,7 +39,7 @@ pub(crate) struct Job {
     pub class: Class,
     /// By the [`WaitClock`].
     overdue_at: Duration,
-    /// Other work has come to wait for one of its tasks.
+    /// Other work waits for one of its tasks, or for what it makes.
     is_awaited: AtomicBool,
     rested_at: Lock<Instant>,
 }
@@ -66,6 +66,13 @@ impl Job {
         self.is_awaited.load(Relaxed)
             || clock.read() >= self.overdue_at
             || now >= *self.rested_at.lock()
+    }
+}
+
+/// Says that queries cost more until the current job is done, so that it would be no help to hold it back.
+pub fn note_job_helps_queries() {
+    if let Some(job) = Account::current().as_ref().and_then(Account::job) {
+        job.note_awaited();
     }
 }
 
@@ -180,6 +187,17 @@ mod tests {
             assert_ends(older).await;
             assert_held_back(&mut younger).await;
         }
+    }
+
+    #[tokio::test]
+    async fn a_job_that_makes_queries_cheaper_is_not_held_back() {
+        let (budget, _flood) = flooded();
+        let packing = async {
+            note_job_helps_queries();
+            // At a creeping pace this would take 20 s.
+            compute(200).await;
+        };
+        assert_ends(budget.background(Class::Flush).spawn(packing)).await;
     }
 
     #[tokio::test]

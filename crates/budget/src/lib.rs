@@ -34,6 +34,7 @@ pub use self::{
     cores::{CpuTime, MachineUse},
     crowd::Topic,
     headroom::Headroom,
+    jobs::note_job_helps_queries,
     link::{download, upload},
     lock::Lock,
     memory::HeldReply,

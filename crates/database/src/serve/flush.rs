@@ -7,7 +7,7 @@ use std::{sync::Arc, time::Duration};
 use futures::{FutureExt, future::BoxFuture};
 use tokio::time::sleep;
 use treering_context::Lane;
-use treering_core::{FileMeta, Joint, Result, Signal};
+use treering_core::{FileMeta, Joint, Result, Signal, budget::note_job_helps_queries};
 use treering_engine::{Table, with_flushed};
 
 use crate::{
@@ -49,13 +49,12 @@ impl State {
 
 impl Database {
     pub(crate) async fn keep_tidying(self: Arc<Self>, signal: Signal) -> Result<()> {
+        note_job_helps_queries();
         let applied_bytes = |state: &State| state.tables[signal as usize].applied_bytes;
         loop {
             let due_bytes = self.state.read(applied_bytes) + TIDY_EVERY_BYTES;
             self.state.until(|state| applied_bytes(state) >= due_bytes).await;
-            let table = self.tables[signal as usize].clone();
-            // As a job of its own, since this task lives long enough to be overdue.
-            self.cx.run(Lane::Flush, async move { table.tidy().await }).await?;
+            self.tables[signal as usize].tidy().await?;
             self.measure_memory();
         }
     }
