@@ -19,5 +19,7 @@ Under a load that never falls, each job is only done one job later, so the rule 
 
 **Tested** in the simulation: a job waits, begins when the cores are free, and begins at either bound. **Its effect at full size is not known.** The one run with it had about half of its cores idle at the peak, where the rule holds nothing back.
 
+[A strict order](strict-order.md) has since replaced this rule.
+
 **Flushes in waves** were left alone. A table's first flush already comes at a random size, and timed flushes on a node are spaced. Every write and most queries meet all owners, so flushes that
 are spread evenly over the cluster would delay more requests than those that come together.

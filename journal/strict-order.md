@@ -27,7 +27,32 @@ A flush that is late by its bytes or by memory goes on as a takeover, as it did.
 
 The flush of lines encodes its blocks in tasks of their own, which stay in the first account when the flush turns late. Loading a table starts tasks that a reader may join. That is why waiting for a task makes its job overdue.
 
-Tasks that live as long as the node become overdue some day, and stay so. The packing of tables therefore runs each round as a job of its own. The seeding of an epoch does not: it is paced, and has a deadline.
+Tasks that live as long as the node become overdue some day, and stay so. Only the seeding of an epoch computes much in one, and it is paced and has a deadline.
 Following a log is in the class of takeovers, since fresh reads wait for it. A standby's loading waits out the surge like a flush. On the link to the store, flushes and loads still go before queries.
 
-**Cost.** In a flood that lasts, each flush, compaction, step of a deletion and load of a standby ends up to 30 s later. A compaction may now begin on a full node, and holds its memory while it waits.
+## Figures
+
+Two nodes of four cores had 1,100 queries a second for 10 s, which is about what they can answer (`experiments/idle-cores/saturate.py`, one run each, without optimizing at link time).
+With this rule and [wake-ups outside the lock](idle-cores.md), the queries' p50 fell from 594 ms to 177, and their p99 from 8,790 to 693. The writes' p99 was 408 and 416. Flushes had as much CPU as before, but in the gaps between bursts of queries.
+
+Release builds then took turns on a quiet machine, with five nodes of four cores and the scene `surge` at twice the usual writes. The new one also [spreads its threads](idle-cores.md). The queries were far more than fit:
+
+| Before, after | Seed 1, 3,000 queries a second | Seed 2, 2,400 | Seed 3, 1,900 |
+| --- | --- | --- | --- |
+| Cores of flushes and compactions | 2.4, 0.7 | 1.9, 0.7 | 1.5, 0.7 |
+| Cores of cheap queries | 5.2, 6.3 | 5.3, 6.5 | 6.3, 6.9 |
+| Answers, in thousands | 18.1, 22.3 | 27.9, 27.3 | 36.5, 31.1 |
+| Late queries, % | 82, 76 | 75, 74 | 56, 66 |
+| Late writes, % | 14.5, 9.5 | 6.1, 6.9 | 0.06, 1.9 |
+
+**So queries got a tenth to a fifth more cores, and no more of them were answered.** The worst pair's second run also needed 6% more CPU before the surge, and the best pair's first run was already late then.
+
+## The wrong guess: that packing can wait too
+
+Those builds held back the packing of tables along with flushes. But each reader of lines or spans sorts or indexes for itself what is not packed yet, so every second of the surge made queries dearer.
+With packing let through, in two pairs of runs on two nodes, searches for traces and ids cost 5 to 20% less, reckoned against the same run's PromQL queries. Packing took about 0.13 cores of each node.
+In the one pair whose machine ran at an even speed, the p50 fell from 2,410 ms to 557, and failures from 2,067 to 1,143. Packing now never rests, and has the floor of flushes as it had before. The five nodes were not run again with that.
+
+## Cost
+
+In a flood that lasts, each flush, compaction, step of a deletion and load of a standby ends up to 30 s later. A compaction may now begin on a full node, and holds its memory while it waits.
