@@ -192,12 +192,11 @@ mod tests {
     #[tokio::test]
     async fn a_job_that_makes_queries_cheaper_is_not_held_back() {
         let (budget, _flood) = flooded();
-        let packing = async {
-            note_job_helps_queries();
-            // At a creeping pace this would take 20 s.
-            compute(200).await;
-        };
-        assert_ends(budget.background(Class::Flush).spawn(packing)).await;
+        let packing = resting(&budget, Class::Flush);
+        let mut task = packing.spawn(async {});
+        assert_held_back(&mut task).await;
+        packing.enter(note_job_helps_queries);
+        assert_ends(task).await;
     }
 
     #[tokio::test]
