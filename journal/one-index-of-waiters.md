@@ -46,7 +46,7 @@ The first three loads are 1.3 times the capacity of 12 nodes for 12 s. *Varied* 
 | Those in time always go newest first | 16, 16 | 1.9, 2.2 | 14, 13 | 63, 57 |
 | A query that another worker has chosen does not go first | 17, 16 | 2.1, 2.3 | 8, 7 | 64, 61 |
 | Only one worker is asked, and the others just get their tasks | 16, 16 | 3.3, 6.8 | 14, 12 | 70, 70 |
-| No protocol: each task waits at its own worker, and then runs | 38, 39 | 4.0, 3.7 | 33, 29 | 83, 83 |
+| [No protocol](../experiments/tasks-without-asking): each task waits at its own worker, and then runs | 38, 39 | 4.0, 3.7 | 33, 29 | 83, 83 |
 
 - **The protocol is what makes nodes agree.** Without it each full node picks its own lucky queries, and a query needs luck at all of them. Twice as many were late, and 4 to 60% failed where 0 to 17% did.
   With it, a query that one node holds back costs the others nothing, so about the excess is late in any order. For panels that is 15%.
@@ -82,3 +82,15 @@ The simulation was given the 21 shapes of that run, with their counts, costs and
 - **Wrong guess: that broad queries then starved for want of agreement.** On 48 nodes only 14 to 37% of them were answered. Sparing them the handicap at all workers but the first gave 19 to 27%.
   The cause was room kept at 47 nodes for late ones. Now a late query crowds only other late ones, which gave 41 to 46%.
 - Small tenants' shapes are seldom seen twice in a second, so they have no handicap. Costs by shape across tenants gave 14% against 34, but the querier would have to keep them, and one tenant's queries would decide another's place. That was not built.
+
+## What waiting costs
+
+With all of that, a real surge still had 41% late where the simulation had 17%, and the simulation gave 45% once a call for room cost it 0.3 ms and not 0.05. The threads of the sockets had 1.7 of the 7 cores, and the queries 2.2.
+That build asked both holders of a range at once, and made three calls for room for each task.
+
+- **Late queries ended the credit of all.** So new queries asked, and were let in at once. Credit now says apart whether late ones must ask. In the simulation of 48 full nodes, the calls for a task fell from 1.0 to 0.3.
+- **Each waiting query watched its worker by itself,** and woke eight times a second to share a ping. Two runs with 2,100 and 6,800 calls a second differed little in those threads' time, and a profile was mostly polls of timers. So the backlog probably cost more than the calls.
+  Queries that have waited half a second now share one watch for each worker.
+- Asking only the longest line changed nothing in the simulation.
+
+**Still open.** After a surge of dear queries, 28% of the new ones are late while the backlog lasts. Giving late queries the last turns on a core made that about a third better in an earlier trial, and made bursts worse.

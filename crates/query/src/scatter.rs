@@ -28,7 +28,7 @@ use treering_node::Basis;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{
-    admission::until_next_look,
+    admission::{until_next_look, with_siblings},
     placement::{self, Share, Tried},
     redeal::following_owners,
     reuse::may_reuse_results,
@@ -83,8 +83,7 @@ impl Job {
         .boxed()
     }
 
-    /// The operands of a join are scattered side by side, and none starts unless all have room. They ask in
-    /// turn, so that a worker is asked once, and does not keep room for one operand while the other waits in its line.
+    /// The operands of a join are scattered side by side, and none starts unless all have room.
     async fn admit_with_siblings(
         self: &Arc<Self>,
         keys: KeySet,
@@ -94,12 +93,7 @@ impl Job {
         if !admission.workers.lock().is_empty() {
             return self.admit_without_a_core(keys, tried).await;
         }
-        let asking = admission.asking.lock().await;
-        tokio::task::yield_now().await;
-        let shares = self.admit_without_a_core(keys, tried).await?;
-        drop(asking);
-        drop(admission.asking.lock().await);
-        Ok(shares)
+        with_siblings(&admission.asking, self.admit_without_a_core(keys, tried)).await
     }
 
     /// Waits away from the query's account. There each timer of a waiting query would want a core,

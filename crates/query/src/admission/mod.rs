@@ -42,6 +42,21 @@ pub fn takes_offers(credit: Credit, rank: &Rank) -> bool {
     credit.waiting == 0 && credit.covers(rank)
 }
 
+/// Admits one operand of a join, and ends once all have room. They ask in turn, so that a worker is asked once,
+/// and does not keep room for one operand while the other waits in its line.
+pub async fn with_siblings<T>(
+    asking: &tokio::sync::Mutex<()>,
+    admit: impl Future<Output = Result<T>>,
+) -> Result<T> {
+    let turn = asking.lock().await;
+    // Lets the others queue.
+    tokio::task::yield_now().await;
+    let admitted = admit.await?;
+    drop(turn);
+    drop(asking.lock().await);
+    Ok(admitted)
+}
+
 /// What each worker has granted this querier.
 #[derive(Default)]
 pub struct Credits(Mutex<BTreeMap<MemberId, Granted>>);
@@ -132,6 +147,24 @@ mod tests {
     use std::cell::RefCell;
 
     use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn the_operands_of_a_join_ask_each_worker_once_and_start_together() {
+        let asking = Default::default();
+        let admitted = RefCell::new(Vec::new());
+        let admit = async |worker: u32| {
+            if !admitted.borrow().contains(&worker) {
+                tokio::time::sleep(LATE).await;
+                admitted.borrow_mut().push(worker);
+            }
+            Ok(())
+        };
+        let operand =
+            async |worker| with_siblings(&asking, admit(worker)).await.map(|()| Instant::now());
+        let starts = try_join_all([1, 1, 2].map(operand)).await.unwrap();
+        assert_eq!(admitted.take(), [1, 2]);
+        assert_eq!(starts, [Instant::now(); 3]);
+    }
 
     #[tokio::test(start_paused = true)]
     async fn credit_lapses_without_a_reply_but_not_while_another_worker_is_waited_for() {

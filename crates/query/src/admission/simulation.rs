@@ -595,3 +595,17 @@ fn in_a_surge_few_dear_queries_are_late_in_place_of_many_cheap_ones_and_no_shape
         assert!((0..mix.len()).all(|shape| surge.shape(shape).count(Ending::Answered) >= 5.0));
     }
 }
+
+/// A late query has the same turns on a core as a new one, and a dear task waits for a dozen others.
+#[test]
+#[should_panic = "new queries are late"]
+fn known_issue_a_backlog_of_dear_queries_delays_no_new_one() {
+    let missed = |surge: f64| {
+        let outcomes = simulate(1, 16, 1.0, &[PARSER], &[(surge, 8), (0.7, 6), (0.0, 10)]);
+        let missed = Figures::asked_from(&outcomes, 10).missed_share();
+        println!("after {surge} times the capacity, {missed:.3} missed");
+        missed
+    };
+    assert!(missed(0.7) < 0.05, "the load is too high even with no backlog");
+    assert!(missed(2.0) < 0.05, "new queries are late");
+}
