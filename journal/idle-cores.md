@@ -34,6 +34,13 @@ Two nodes of four cores, with more queries than fit. All have the [strict order]
 The three gain alike. More polls made writes' threads wait longer (1.1 cores against 0.95), and leave more lock holders without a CPU. Pinning suits only a node that has its CPUs to itself, and cannot avoid one that another program has taken.
 The chosen one leaves the choice to the kernel, and does nothing unless polls share a CPU.
 
+## At full size
+
+In the first 12 s of the surge, the six nodes that queries waited for had 0.08 to 0.34 idle cores. In a run before, on other machines, the fullest had 0.67. Much else had changed too, and queries still got only 0.4 to 0.65 cores of each, since writes and page faults took more.
+
+**What is left.** On one machine a saturated node still has 0.25 to 0.4 idle cores, and threads sleep on the budget's lock about 700 times a second. Spinning first is built as a switch, but its only runs shared their CPUs with other work, and show nothing.
+The queries' own profile is flat: the allocator has about 3% of the node's time, and no function of the project has 1%.
+
 ## Wrong guesses
 
 - **That the kernel packs waking threads onto few CPUs.** Four threads that compute and nap waited for nothing on four CPUs, at either niceness.

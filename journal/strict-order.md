@@ -27,7 +27,7 @@ A flush that is late by its bytes or by memory goes on as a takeover, as it did.
 
 The flush of lines encodes its blocks in tasks of their own, which stay in the first account when the flush turns late. Loading a table starts tasks that a reader may join. That is why waiting for a task makes its job overdue.
 
-Tasks that live as long as the node become overdue some day, and stay so. Only the seeding of an epoch computes much in one, and it is paced and has a deadline.
+Tasks that live as long as the node become overdue some day, and stay so. None computes much, but for packing and the seeding of an epoch, which never rest. Seeding did at first. But its pace makes up for no delay, so a surge could make seeds late for the cutover, whose writes would pay. That was read from the code, and not measured.
 Following a log is in the class of takeovers, since fresh reads wait for it. A standby's loading waits out the surge like a flush. On the link to the store, flushes and loads still go before queries.
 
 ## Figures

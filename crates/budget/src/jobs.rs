@@ -69,8 +69,9 @@ impl Job {
     }
 }
 
-/// Says that queries cost more until the current job is done, so that it would be no help to hold it back.
-pub fn note_job_helps_queries() {
+/// Gives the current job its class's floor even while queries wait. It is for work without which
+/// queries or writes cost more.
+pub fn keep_job_from_resting() {
     if let Some(job) = Account::current().as_ref().and_then(Account::job) {
         job.note_awaited();
     }
@@ -190,12 +191,12 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn a_job_that_makes_queries_cheaper_is_not_held_back() {
+    async fn a_job_that_is_kept_from_resting_is_not_held_back() {
         let (budget, _flood) = flooded();
         let packing = resting(&budget, Class::Flush);
         let mut task = packing.spawn(async {});
         assert_held_back(&mut task).await;
-        packing.enter(note_job_helps_queries);
+        packing.enter(keep_job_from_resting);
         assert_ends(task).await;
     }
 

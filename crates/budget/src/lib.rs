@@ -34,7 +34,7 @@ pub use self::{
     cores::{CpuTime, MachineUse},
     crowd::Topic,
     headroom::Headroom,
-    jobs::note_job_helps_queries,
+    jobs::keep_job_from_resting,
     link::{download, upload},
     lock::Lock,
     memory::HeldReply,

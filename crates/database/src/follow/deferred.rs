@@ -20,7 +20,7 @@ use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use treering_context::{Context, Lane};
 use treering_core::{
-    FileList, FileMeta, Query, Result, Selection, TimeRange, budget::note_job_helps_queries,
+    FileList, FileMeta, Query, Result, Selection, TimeRange, budget::keep_job_from_resting,
 };
 use treering_engine::{Bounds, Log, Outcome, Table, Together, View};
 use treering_files::FileWriter;
@@ -236,7 +236,7 @@ impl Table for Deferred {
         let lane = if has_backlog { Lane::Compaction } else { Lane::Flush };
         let inner = self.0.clone();
         let tidy = async move {
-            note_job_helps_queries();
+            keep_job_from_resting();
             let _turn = inner.tidying.lock().await;
             inner.table.tidy().await?;
             inner.is_catching_up.fetch_and(!inner.is_unpacked(), Relaxed);

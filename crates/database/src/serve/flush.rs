@@ -7,7 +7,7 @@ use std::{sync::Arc, time::Duration};
 use futures::{FutureExt, future::BoxFuture};
 use tokio::time::sleep;
 use treering_context::Lane;
-use treering_core::{FileMeta, Joint, Result, Signal, budget::note_job_helps_queries};
+use treering_core::{FileMeta, Joint, Result, Signal, budget::keep_job_from_resting};
 use treering_engine::{Table, with_flushed};
 
 use crate::{
@@ -49,7 +49,8 @@ impl State {
 
 impl Database {
     pub(crate) async fn keep_tidying(self: Arc<Self>, signal: Signal) -> Result<()> {
-        note_job_helps_queries();
+        // Each reader sorts for itself what is not packed yet.
+        keep_job_from_resting();
         let applied_bytes = |state: &State| state.tables[signal as usize].applied_bytes;
         loop {
             let due_bytes = self.state.read(applied_bytes) + TIDY_EVERY_BYTES;

@@ -11,7 +11,9 @@ use tokio::{
     sync::Semaphore,
     time::{Instant, sleep_until, timeout_at},
 };
-use treering_core::{Batch, DatabaseId, Error, Result, Timestamp, nanos};
+use treering_core::{
+    Batch, DatabaseId, Error, Result, Timestamp, budget::keep_job_from_resting, nanos,
+};
 use treering_engine::Seeds;
 use treering_map::{Epoch, Map, timers::WRITE_DEADLINE};
 use treering_wal::Packed;
@@ -66,6 +68,8 @@ impl Gateway {
     /// Sends what each database has gained, once for each map. It takes one database at a time, which
     /// bounds the labels that are held.
     pub async fn keep_seeding(self: Arc<Self>) {
+        // Its pace makes up for no delay, and the cutover's writes pay for each seed that is late.
+        keep_job_from_resting();
         loop {
             let map = self.cx.view.map();
             let stuck = Stuck::default();
