@@ -25,9 +25,9 @@ impl Cluster {
 fn a_slot_that_lands_with_later_ones_is_booked_to_the_store() {
     simulate(async {
         let log_interval = 50 * MILLISECOND;
-        let cluster = Cluster::start(0, 1, Config { log_interval, ..Config::new("") }).await;
-        let waits = cluster.under_load(7 * MILLISECOND, 4, sleep(seconds(20))).await;
-        let tick = cluster.stage("tick", [0]) / waits.len() as u32;
+        let cluster = Cluster::start(0, 6, Config { log_interval, ..Config::new("") }).await;
+        let waits = cluster.under_load(7 * MILLISECOND, 24, sleep(seconds(10))).await;
+        let tick = cluster.stage("tick", 0..6) / waits.len() as u32;
         assert!(tick < log_interval * 3 / 4, "{tick:?}");
     });
 }
