@@ -35,6 +35,8 @@ const HURRIED_INTERVAL: Duration = Duration::from_millis(40);
 const SLACK_TENTHS: u32 = 3;
 /// A slot for a missed tick waits so many tenths of a tick for others that have missed it.
 const CATCH_UP_TENTHS: u32 = 2;
+/// A write that is later than a slot can mend shows an overload, for this long.
+const OVERLOAD_LASTS: Duration = Duration::from_secs(1);
 /// No slot joins those in flight if the link needs longer for them.
 const LONGEST_QUEUE: Duration = Duration::from_secs(2);
 const TRIM_EVERY: Duration = Duration::from_secs(2);
@@ -124,19 +126,25 @@ impl Log {
     }
 
     /// Has a slot leave between two ticks, for a record that has `waited` so long that the next would be
-    /// too late. That is worth a PUT only in the first half of the tick, and not for a record that is late
-    /// anyway, as all are in an overload: `journal/missed-ticks.md`.
+    /// too late. That is worth a PUT only in the first half of the tick, and not in an overload, which it
+    /// would add to: `journal/missed-ticks.md`.
     pub(super) fn catch_up(&self, waited: Duration) {
         let tick = self.cx.tick();
         let longest_wait = self.cx.config.log_interval + tick * SLACK_TENTHS / 10;
         let to_next = self.time_to_tick(tick);
-        let would_be_late = waited + to_next > longest_wait;
-        let can_be_helped = to_next >= tick / 2 && waited <= 2 * longest_wait;
-        if would_be_late && can_be_helped && self.cx.data.slowdown() == 1 {
-            self.queue.update_quietly_unless(|queue| {
-                queue.bytes > 0 && !std::mem::replace(&mut queue.is_catching_up, true)
-            });
+        let is_late_anyway = waited > 2 * longest_wait;
+        if !is_late_anyway && (to_next < tick / 2 || waited + to_next <= longest_wait) {
+            return;
         }
+        let is_throttled = self.cx.data.slowdown() > 1;
+        let now = self.cx.now();
+        self.queue.update_quietly_unless(|queue| {
+            if is_late_anyway {
+                queue.overloaded_until = now + OVERLOAD_LASTS;
+            }
+            let is_due = !is_throttled && queue.bytes > 0 && queue.overloaded_until <= now;
+            is_due && !std::mem::replace(&mut queue.is_catching_up, true)
+        });
     }
 
     fn time_to_tick(&self, interval: Duration) -> Duration {

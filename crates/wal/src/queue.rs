@@ -131,6 +131,8 @@ pub(super) struct Queue {
     pub hurry_until: Duration,
     /// A record that has missed its tick waits, so the next slot does not wait for another.
     pub is_catching_up: bool,
+    /// No slot does so before this.
+    pub overloaded_until: Duration,
     /// The next tick sends a slot even if it is empty.
     pub has_news: bool,
 }
