@@ -1,6 +1,6 @@
-# Slack for acknowledgments: tried, and not yet in the product
+# Slack for acknowledgments: a first try
 
-**The four changes below are in `experiments/stolen-time/slack.patch`,** with their tests, and "now" means with that patch. They passed 500 seeds of the simulation on an earlier commit. They have not met the tests of real processes, or separate machines.
+**The four changes below are in `experiments/stolen-time/slack.patch`,** with their tests, and "now" means with that patch. All but the smaller release have [since gone into the product](missed-ticks.md), the further slot in a simpler form.
 
 **Problem.** At full size the acknowledgment p99 was 1.27 s, against a gate of 500 ms. [The runs](where-the-time-goes.md) showed two causes outside the faults.
 While waves of new series fill the cores, every write is late, although few requests have new series. And the steady p99 rose from 507 to 682 ms as the machines' hosts took 4 to 12% of their time. Those late writes seemed to wait 200 ms for their tick.
