@@ -21,7 +21,7 @@ const UNFLUSHED_NANOS: i64 = 6 * 60 * 1_000_000_000;
 const GRAPHED_NANOS: i64 = 3 * 60 * 60 * 1_000_000_000;
 
 /// While the owners have room, followers get one task in so many: `journal/both-holders.md`.
-const WARMING_ONE_IN: u64 = 4;
+const WARMING_ONE_IN: u64 = 16;
 
 /// A querier's address, which outlasts its restarts, and its id.
 type Worker<'a> = (&'a str, MemberId);
