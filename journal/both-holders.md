@@ -77,5 +77,6 @@ A kept result is renewed by what has been written since its last use, so a few t
 ## Still open
 
 - **Where every node is full, owners alone still do better,** as the surge's column shows. A line comes and goes, and each task that moves in between costs more.
+  Letting a follower take tasks only while it has a core with no query is the next thing to try. Two pairs of runs of that were spoilt by other programs on their cores.
 - A follower needs its owner for one position, so an owner that is wholly stopped holds up its standby's tasks until the promotion.
 - A third node that takes a range is warmed only while it is a follower. Tasks on old files now have one other node to go to, where they had any.
