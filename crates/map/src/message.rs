@@ -175,6 +175,8 @@ pub struct Offer {
     pub trouble: Option<Trouble>,
     /// The owner has the database by a swap with this standby.
     pub is_borrowed: bool,
+    /// What the owner has lately used, but for work that can wait.
+    pub busy_cores: f32,
 }
 
 /// What an owner's machine does to make its writes late.
@@ -183,6 +185,8 @@ pub enum Trouble {
     /// The machine keeps this share of its time from the process.
     Withheld(f32),
     SlowStore,
+    /// Nothing, but it has borrowed databases.
+    Burdened,
 }
 
 /// What a member finds when it calls an owner that a standby misses.

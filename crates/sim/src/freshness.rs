@@ -150,27 +150,29 @@ fn a_node_whose_clocks_stood_still_refuses_no_current_record() {
 fn an_owner_that_is_cut_off_gives_no_answer_that_lacks_its_new_owners_records() {
     needs(Safeguard::Confirmation, async |seed| {
         let world = super::world::World::new(seed, Config::new(""), 1..10);
-        world.add_machines(4);
+        world.add_machines(6);
         sleep(seconds(12) + world.millis(0..1000)).await;
         let cluster =
             Cluster { clients: super::clients::Clients::new(&world), world: world.clone() };
-        let coordinator = world.coordinator().unwrap().machine;
         let map = world.store.map().unwrap();
-        let deputy: usize = map.address(map.deputy.unwrap().member).unwrap().parse().unwrap();
-        let island: Vec<_> = (0..4).filter(|at| ![coordinator, deputy].contains(at)).collect();
-        let hosts: Vec<_> = island.iter().map(|&at| world.hosts()[at].clone()).collect();
+        // Its standby is cut off with it, and so gives its word. The two are too few to take over from any other.
+        let is_plain = |lease: treering_map::Lease| {
+            [map.coordinator, map.deputy].iter().flatten().all(|it| it.member != lease.member)
+        };
+        let isolated = map.databases().find(|it| it.holding.leases().all(is_plain)).unwrap();
+        let addresses = isolated.holding.leases().map(|lease| map.address(lease.member).unwrap());
+        let hosts = Vec::from_iter(addresses.map(|address| world.host_at(address)));
+        let island = Vec::from_iter(hosts.iter().map(|host| host.machine));
         // They lose the bucket only just before their leases.
-        for (a, b) in island.iter().flat_map(|&a| [(a, coordinator), (a, deputy)]) {
-            world.cuts.lock().extend([(a, b), (b, a)]);
-            cluster.clients.avoided.lock().insert(a);
+        for other in (0..6).filter(|machine| !island.contains(machine)) {
+            world.cuts.lock().extend(island.iter().flat_map(|&at| [(at, other), (other, at)]));
         }
+        cluster.clients.avoided.lock().extend(&island);
         let lose_bucket = async {
             sleep(Duration::from_millis(1400)).await;
             world.store.faults.lock().cut_off.extend(island.iter().map(|&at| (at, true)));
         };
-        let isolated =
-            map.databases().find(|d| d.holding.owner() == Some(cluster.node(island[0]).id()));
-        let keys = isolated.unwrap().bounds.keys;
+        let keys = isolated.bounds.keys;
         let clients = &cluster.clients;
         let mut records = cluster.clients.records(1, 1, world.now());
         records[0].key = keys.first;

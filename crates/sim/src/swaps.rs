@@ -1,14 +1,20 @@
 //! Owners that swap roles with their standbys. Run with `--nocapture` for the figures.
 
-use std::{cell::Cell, sync::Arc, time::Duration};
+use std::{cell::Cell, pin::pin, sync::Arc, time::Duration};
 
-use futures::future::join_all;
+use futures::future::{join_all, select};
 use tokio::time::{sleep, timeout};
+use treering_context::Config;
+use treering_core::{KeySet, Signal, TimeRange};
+use treering_map::safeguard::Safeguard;
 
 use super::{
+    clients::selection,
     cluster::{Cluster, seconds},
+    freshness::needs,
     simulate,
     steal::Steal,
+    store::Stall,
     toy::APPLIED_ROWS,
     world::Host,
 };
@@ -118,6 +124,70 @@ fn neither_side_of_a_swap_replays_a_record_again() {
     });
 }
 
+/// Both have frozen their tables before any flush ends. The first owner then commits one that ends before the
+/// second one's release.
+#[test]
+fn a_former_owner_opens_no_table_over_a_flush_whose_later_slots_it_never_kept() {
+    needs(Safeguard::KeptSinceRelease, async |seed| {
+        let config = Config { flush_interval: seconds(3), ..Config::new("") };
+        let cluster = Cluster::start(seed, 2, config).await;
+        let world = &cluster.world;
+        let stall = |machine| Stall { machine, of_writes: true, text: "segments" };
+        world.store.faults.lock().stalls.extend([0, 1].map(stall));
+        *cluster.clients.share_from_followers.lock() = 1.0;
+        let story = async {
+            for host in world.hosts() {
+                sleep(seconds(5)).await;
+                let _ = timeout(seconds(2), HALF.rob::<()>(world, &host)).await;
+            }
+            sleep(seconds(2)).await;
+            world.store.faults.lock().stalls.clear();
+            sleep(seconds(2)).await;
+        };
+        let everything = selection(Signal::Logs, KeySet::all(), TimeRange::ALL);
+        let read_lines = async {
+            loop {
+                let _ = cluster.clients.query_any_node(everything.clone()).await;
+                sleep(LOOK_EVERY).await;
+            }
+        };
+        cluster.longest_wait(select(pin!(story), pin!(read_lines))).await;
+        cluster
+    });
+}
+
+#[test]
+fn a_standby_borrows_nothing_that_it_has_no_cores_for() {
+    simulate(async {
+        let (cluster, victim) = cluster_and_victim(2).await;
+        *victim.busy_cores.lock() = 0.3;
+        *cluster.standby_of(&victim).busy_cores.lock() = 0.85;
+        // The simulated clocks give that as a jump, which must first have passed.
+        cluster.late_share(sleep(seconds(4))).await;
+        cluster.late_share(timeout(seconds(10), HALF.rob::<()>(&cluster.world, &victim))).await;
+        assert_eq!(cluster.swaps(), 0);
+    });
+}
+
+#[test]
+fn a_borrower_whose_writes_turn_late_gives_back_at_once_and_borrows_no_more() {
+    simulate(async {
+        let (cluster, victim) = cluster_and_victim(2).await;
+        let borrower = cluster.standby_of(&victim);
+        cluster.clients.avoided.lock().insert(borrower.machine);
+        let owned = owned_by(&victim);
+        let rob_for = |length| timeout(seconds(length), HALF.rob::<()>(&cluster.world, &victim));
+        cluster.late_share(rob_for(4)).await;
+        assert_eq!(owned_by(&victim), 0);
+        *borrower.write_delay.lock() = Duration::from_millis(300);
+        cluster.late_share(sleep(seconds(4))).await;
+        assert_eq!(owned_by(&victim), owned);
+        *borrower.write_delay.lock() = Duration::ZERO;
+        cluster.late_share(rob_for(10)).await;
+        assert_eq!(cluster.swaps(), 2 * owned);
+    });
+}
+
 #[test]
 fn a_lender_takes_over_again_if_its_borrower_dies_at_any_point() {
     let scenario = async |seed: u64| {
@@ -142,16 +212,13 @@ fn a_lender_takes_over_again_if_its_borrower_dies_at_any_point() {
             sleep(seconds(6)).await;
         };
         let wait = cluster.longest_wait(action).await;
-        println!(
-            "killed {} ms after it accepted: {wait:.2?}, {} of {owned}",
-            150 * seed,
-            owned_by(&victim)
-        );
+        println!("killed {} ms after it accepted: {wait:.2?}", 150 * seed);
+        assert!(owned_by(&victim) >= owned, "seed {seed}");
         cluster.audit(victim.machine).await;
         wait
     };
     let longest = (0..12).map(|seed| simulate(scenario(seed))).max();
-    assert!(longest <= Some(seconds(4)), "{longest:?}");
+    assert!(longest <= Some(seconds(3)), "{longest:?}");
 }
 
 #[test]

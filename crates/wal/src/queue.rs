@@ -369,3 +369,26 @@ impl Queue {
         *self = Self { is_marked: self.is_marked, ..Self::default() };
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_release_follows_the_record_of_a_pass_that_is_out_at_the_tick() {
+        let (target, now) = (Target::NOBODY, Duration::ZERO);
+        let mut queue = Queue::default();
+        queue.attach(target, tokio::sync::mpsc::unbounded_channel().0);
+        queue.close(target);
+        let pass = queue.pass(target).expect("it takes records until the tick");
+        assert!(queue.take_slot(now).1.is_empty());
+        assert!(queue.pass(target).is_none() && queue.has_work());
+
+        let (plain, packed) = Default::default();
+        let record = Queued { plain, packed, time: TimeRange::EMPTY, waiter: oneshot::channel().0 };
+        queue.push((target, Signal::Metrics), record, 1, Vec::new(), now);
+        drop(pass);
+        let landing = &queue.take_slot(now).1[&target];
+        assert!(landing.is_last && landing.records[Signal::Metrics as usize].len() == 1);
+    }
+}

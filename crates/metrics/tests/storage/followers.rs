@@ -125,14 +125,16 @@ async fn a_former_owners_series_leave_its_writers_count_until_it_owns_them_again
     let open = async || Stepped::of(&engine, Stepped::new().await.files.clone(), [].into()).await;
     let (owner, neighbour) = (open().await, open().await);
     let heir = Stepped::open(owner.files.clone(), FileList::default()).await;
-    heir.table.apply(send_of(&owner, 0..3, 1000).await).unwrap();
+    heir.table.apply(send_of(&owner, 0..3, START_MS + 1000).await).unwrap();
     assert!(owner.table.turn_follower());
-    owner.table.apply(send_of(&heir, 0..4, 2000).await).unwrap();
-    send_of(&neighbour, 10..14, 2000).await;
+    owner.table.apply(send_of(&heir, 0..4, START_MS + 2000).await).unwrap();
+    send_of(&neighbour, 10..14, START_MS + 2000).await;
     assert_eq!(count(&neighbour, 0).await.unwrap(), (4, 4));
 
     assert!(neighbour.table.turn_follower());
-    send_of(&owner, 0..5, 3000).await;
+    send_of(&owner, 0..4, START_MS + 3000).await;
+    let fifth = crate::durability::part(&scrape(4..5, START_MS + 3000, 1.0));
+    assert_eq!(send(&owner, fifth).await.0.refusals.count(), 1);
     assert_eq!(count(&owner, 0).await.unwrap(), (4, 11));
 }
 

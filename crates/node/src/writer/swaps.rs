@@ -10,8 +10,8 @@ use treering_coordinator::time_probe;
 use treering_map::{
     MemberId,
     health::Probe,
-    message::{Offer, Trouble},
-    timers::FRESH_FOR,
+    message::{Lateness, Offer, Trouble},
+    timers::{FRESH_FOR, WRITE_TARGET},
 };
 
 use super::{
@@ -36,15 +36,21 @@ impl Writer {
             let at = cx.now();
             let lost = cx.env.clock.stopped_time() + cx.env.clock.supply().stolen;
             let lacking_share = 1.0 - capacity.share(cx.config.cores.max(1) as f32);
-            self.fitness.lock().note(Reading { at, lost, lacking_share });
+            let used = cx.env.clock.cpu_time().saturating_sub(cx.env.spawner.compaction_time());
+            self.fitness.lock().note(Reading { at, lost, lacking_share, used });
             cx.sleep_until(at + READ_EVERY).await;
         }
     }
 
-    /// A store that refuses writes does so to all, and must be sent no probes.
-    fn has_slow_slots(&self) -> bool {
-        let flight = self.shared.wal.flight_of(self.cx.now());
-        flight.end - flight.start > SLOW_PUT && !self.cx.data.is_failing()
+    /// Whether its last slot was slow, and has made writes late. A store that refuses writes does so to all, and
+    /// must be sent no probes.
+    fn has_slow_slots(&self, lateness: Lateness) -> bool {
+        let now = self.cx.now();
+        let flight = self.shared.wal.flight_of(now);
+        let took = flight.end - flight.start;
+        let outlasts_slack =
+            took + self.cx.tick() > WRITE_TARGET && now < flight.end + WRITE_TARGET;
+        took > SLOW_PUT && (lateness.late > 0 || outlasts_slack) && !self.cx.data.is_failing()
     }
 
     /// Times small PUTs, one round at a time. Returns whether the store is well, and false if it is too soon to ask.
@@ -69,7 +75,7 @@ impl Writer {
     ) -> Option<Offer> {
         let database = tenure.database().filter(|_| !tenure.is_idle())?;
         let lateness = self.lateness();
-        let has_slow_slots = lateness.late > 0 && self.has_slow_slots();
+        let has_slow_slots = self.has_slow_slots(lateness);
         let trouble = self.fitness.lock().trouble(lateness, has_slow_slots);
         if has_slow_slots {
             // A slot may be slow for its size.
@@ -77,10 +83,15 @@ impl Writer {
             self.cx.spawn(Lane::Control, async move { _ = writer.probe_store(1, SLOW_PUT).await });
         }
         let loan = tenure.loan().filter(|loan| loan.lender == standby);
-        let is_due_back = loan.is_some_and(|loan| self.cx.now() >= loan.since + RETURN_AFTER);
-        (trouble.is_some() || is_due_back).then(|| {
+        let now = self.cx.now();
+        let has_lasted = |time| loan.is_some_and(|loan| now >= loan.since + time);
+        let mut fitness = self.fitness.lock();
+        // The writes that waited for the swap were late through no fault of the borrower's.
+        let trouble =
+            trouble.or_else(|| has_lasted(COMPARED_FOR).then(|| fitness.burden(lateness, now))?);
+        (trouble.is_some() || has_lasted(RETURN_AFTER)).then(|| {
             database.expect_swap();
-            Offer { trouble, is_borrowed: loan.is_some() }
+            Offer { trouble, is_borrowed: loan.is_some(), busy_cores: fitness.busy_cores() }
         })
     }
 
@@ -103,7 +114,9 @@ impl Writer {
                 Some(trouble) => fitness.can_relieve(lateness, trouble),
                 None => fitness.has_recovered(lateness, cx.now()),
             };
-            let is_wanted = is_free && is_fit && tenure.is_only_following() && tenure.is_warm();
+            let has_room = fitness.has_room(*offer, cx.config.cores.max(1) as f32, cx.now());
+            let is_wanted =
+                is_free && is_fit && has_room && tenure.is_only_following() && tenure.is_warm();
             // A borrower that is robbed may be no worse than a lender whose store was slow.
             needs_probe |= is_wanted
                 && (offer.trouble.is_none_or(|trouble| trouble == Trouble::SlowStore)
@@ -113,7 +126,7 @@ impl Writer {
         if needs_probe && !self.probe_store(STANDBY_PROBES, QUICK_PUT).await {
             return;
         }
-        for (tenure, Offer { trouble, is_borrowed }) in offered {
+        for (tenure, Offer { trouble, is_borrowed, .. }) in offered {
             let loan = Loan { lender: owner, since: cx.now() };
             if tenure.accept_swap(Some(loan).filter(|_| !is_borrowed)) {
                 let database = tenure.target.database;
