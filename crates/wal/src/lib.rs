@@ -127,6 +127,12 @@ impl Wal {
         self.logs.lock().0.last().map(of).unwrap_or_default()
     }
 
+    /// Of the last few slots, among those that were stored after `moment`.
+    pub fn longest_flight_since(&self, moment: Duration) -> Duration {
+        let of = |log: &Arc<Log>| log.queue.read(|queue| queue.longest_flight_since(moment));
+        self.logs.lock().0.last().map(of).unwrap_or_default()
+    }
+
     /// How many times longer than usual writes should be waited for, since the store is slow.
     pub fn stretch(&self) -> f32 {
         self.logs.lock().0.last().map_or(1.0, |log| log.queue.read(|queue| queue.stretch()))

@@ -164,6 +164,11 @@ impl Queue {
         first.or(self.flights.back()).cloned().unwrap_or_default()
     }
 
+    pub fn longest_flight_since(&self, moment: Duration) -> Duration {
+        let recent = self.flights.iter().filter(|flight| flight.end > moment);
+        recent.map(|flight| flight.end - flight.start).max().unwrap_or_default()
+    }
+
     pub fn has_open_database(&self) -> bool {
         self.databases.values().any(|database| database.stage == Stage::Open)
     }

@@ -123,7 +123,12 @@ impl Writer {
                     || fitness.has_had_slow_store(cx.now()));
             is_wanted
         });
-        if needs_probe && !self.probe_store(STANDBY_PROBES, QUICK_PUT).await {
+        // At a store that is slow for all, a few probes can be lucky. The standby's own slots tell more.
+        if self.shared.wal.longest_flight_since(cx.now().saturating_sub(COMPARED_FOR)) > SLOW_PUT {
+            offered.retain(|(_, offer)| offer.trouble != Some(Trouble::SlowStore));
+        }
+        if needs_probe && !offered.is_empty() && !self.probe_store(STANDBY_PROBES, QUICK_PUT).await
+        {
             return;
         }
         for (tenure, Offer { trouble, is_borrowed, .. }) in offered {
