@@ -38,7 +38,11 @@ The chosen one leaves the choice to the kernel, and does nothing unless polls sh
 
 In the first 12 s of the surge, the six nodes that queries waited for had 0.08 to 0.34 idle cores. In a run before, on other machines, the fullest had 0.67. Much else had changed too, and queries still got only 0.4 to 0.65 cores of each, since writes and page faults took more.
 
-**What is left.** On one machine a saturated node still has 0.25 to 0.4 idle cores, and threads sleep on the budget's lock about 700 times a second. Spinning first is built as a switch, but its only runs shared their CPUs with other work, and show nothing.
+**What is left.** On one machine a saturated node still has 0.25 to 0.4 idle cores, and threads sleep on the budget's lock about 700 times a second. Spinning first is built as a switch. Its one undisturbed run left 0.27 idle.
+
+**The spreading's own gain rests on the one run above.** After admission had been rewritten, one undisturbed run without it left only 0.30 idle. In six further pairs, other programs took up to half of the CPUs in one run or both.
+The writes' p99 was worse with the spreading in four of those and better in two, and followed what the others took. So a quiet machine has yet to confirm it, and its effect beside busy neighbours is not known.
+
 The queries' own profile is flat: the allocator has about 3% of the node's time, and no function of the project has 1%.
 
 ## Wrong guesses
