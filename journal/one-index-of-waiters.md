@@ -93,4 +93,16 @@ That build asked both holders of a range at once, and made three calls for room 
   Queries that have waited half a second now share one watch for each worker.
 - Asking only the longest line changed nothing in the simulation.
 
+On a slower machine, the last build answered 1,328, 1,309 and 1,291 of the outside test's 1,300 a second. After the stop of 2 s it was near its capacity, with 1 of 8 cores idle. About as many answers as new queries were in time,
+and 340 to 900 of the backlog ended unanswered, probably as their clients left. **The handicap and the shared watch have no clean measurement alone on real nodes.** Other work took a third of the cores in three runs, and a mistake in the script lost the figures of twelve more.
+
+`scene.py --schedule surge --writes 0.5 --queries 2.4` fills seven nodes of one core for 22 s. A cell is the share of late queries in percent, and how many failed. The last row also has both holders and the resting flushes.
+The same load needed from 4.7 to over 6 cores as the machine's other work varied, so these runs show no gain.
+
+| Seed | 1 | 2 | 3 |
+| --- | --- | --- | --- |
+| Lines for each shape | 46; 2 | 45; 476 | 39; 22 |
+| The first index | 47; 734 | under 1; 0 | 17; 6 |
+| The last build | 14; 0 | 51; 2,718, with 7% of the cores taken by other work | Not run |
+
 **Still open.** After a surge of dear queries, 28% of the new ones are late while the backlog lasts. Giving late queries the last turns on a core made that about a third better in an earlier trial, and made bursts worse.

@@ -74,6 +74,18 @@ fn a_cheap_shape_may_queue_about_as_many_as_have_lately_finished_however_many_lo
 }
 
 #[test]
+fn a_quick_flood_that_fills_its_pace_leaves_room_and_credit_for_other_shapes_and_tenants() {
+    let room = &mut Room::new(4);
+    let quick = rank(1, 1, 1);
+    (0..100).for_each(|_| room.finish(Kind::of(&quick), took(1), Instant::now()));
+    assert_eq!(fill(room, Stay::Brief, |_| quick), 40);
+    let others = [rank(1, 2, 1), rank(2, 1, 1)];
+    assert_eq!(others.map(|other| room.credit().covers(&other)), [true; 2]);
+    assert!(!room.credit().covers(&quick));
+    assert_eq!(others.map(|other| fill(room, Stay::Long, |_| other)), [6, 7]);
+}
+
+#[test]
 fn heavy_queries_make_no_other_shape_keep_room_that_is_not_used() {
     let now = Instant::now();
     let room = &mut Room::new(4);
