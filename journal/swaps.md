@@ -8,7 +8,7 @@ to a taker that had yet to load. A cordon was quicker, but it sealed the log, an
 ## What it gains
 
 `scripts/fleet/scene.py --schedule steal`: seven nodes of one core, of which one is nearly always robbed of 25 to 60%, by signals. Test builds ran by turns, one run each, and every audit was exact. The figures are of the 44 s of steal.
-"Swaps" has the second rule below, with the cordons for slowness put off, and none of the other work of this release on speed.
+"With swaps" is the second rule below, with the cordons for slowness put off, and none of the other work of this release on speed.
 
 | Seed | Late writes, % | With swaps | Writes' p99, ms | With swaps | Late queries, % | With swaps | Queries' p99, ms | With swaps |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -16,10 +16,23 @@ to a taker that had yet to load. A cordon was quicker, but it sealed the log, an
 | 2 | 9.8 | **2.4** | 3,150 | **611** | 9.9 | **under 1** | 4,530 | **345** |
 | 3 | 5.2 | **2.2** | 823 | **574** | 8.2 | **under 1** | 4,470 | **324** |
 
-@@FINAL@@
+The later rules have no clean run of the scene. One of the third had 6.6% late, but tests shared the machine, and its steady phase had 24%.
 
-In the simulation, on eight seeds each, an owner has handed everything over 0.9 to 1.3 s after it began to lose half of its time, 1.1 to 1.5 s after it became the incident's slow node, and 1.8 to 2.1 s after its store alone became 300 ms slower.
-No write is late for the swap back.
+## At full size it did harm at first
+
+The third rule below, with a threshold of 15% and no look at the standby's load, ran the whole incident on machines with 2 to 7% of steal. Owners that had lost 15 to 18% for a moment lent everything, one of them a second before the surge.
+Their borrowers then had twice the load, made 20 to 90% of all writes late for 20 to 70 s, and gave nothing back. The run had 8.7% of its writes late, which was no gain. The scene had not shown this, since its spells meet no surge, and its nodes have room for two shares.
+
+I had kept load out of the rule so that pairs would not flap, and so also out of the question whether the standby could do the work. Now:
+
+- An owner lends only from a quarter of its time.
+- A standby accepts only if its own work and half of the owner's fit in 80% of its cores. The half is an estimate.
+- A borrower with over 5% of its writes late offers the loan back after 3 s, and borrows nothing for 30 s. The lender takes it unless it is still robbed. Letting it take them whenever it lost less than was late sent databases on tours.
+
+Lending only a part was not built: an owner with any database left still holds up nearly every write. These three have been tested only in the simulation.
+
+In the simulation, on eight seeds each, an owner has handed everything over about a second after it began to lose half of its time, 1.1 to 1.5 s after it became the incident's slow node, and 1.6 to 2.1 s after its store alone became 300 ms slower.
+No write is late for the swap back. Under random spells on twelve nodes, three seeds had 88, 80 and 80 swaps of a database for 64, 52 and 56 that were robbed, counting the ways back, and no other move.
 
 ## Who decides
 
@@ -36,7 +49,7 @@ Lateness alone cannot decide, since load would move with the databases, and the 
 | --- | --- |
 | 15% in each of two spans of 0.4 s, and a late write | 3.8% late on seed 1. Swaps were accepted 1.1, 1.1 and 2.5 s into their spells, and those seconds had four fifths of the late writes. An owner does not see how long a message lay in its socket, so it counted 6 to 15% late when clients saw 25 to 38% |
 | Spans of 0.2 s, and from 30% no wait for a late write | 1.9%. But an owner with a smooth 31% of steal that kept up was swapped, and so were some where all were robbed, since the standby's longer means lag at the start |
-| **Three of the last five readings, 0.1 s apart, and from 40% no wait.** The standby is also judged over the owner's 0.4 s | It passes both cases. At full size, an owner that lost over 40% had 4,200 late writes in 10 s, against 16 under 10% |
+| **15% in three of the last five readings, 0.1 s apart, and from 40% no wait.** The standby is also judged over the owner's 0.4 s | It passes both cases. At full size, an owner that lost over 40% had 4,200 late writes in 10 s, against 16 under 10% |
 
 A slow store is told by small PUTs, since a slot may be slow for its size, and a standby may write no slots. The owner needs one slow probe, and the standby five quick ones: at a store that is erratic for all, one would often be lucky.
 After a slow probe it needs two quick rounds, or the end of everybody's trouble would look like an owner's own.
