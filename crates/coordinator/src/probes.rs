@@ -133,7 +133,9 @@ impl Coordinator {
             let (awaited, called_at) =
                 self.with_roster(|roster, now| (roster.awaited(&map, now), now))?;
             let call = async |id: MemberId| {
-                let ping = cx.exchange::<()>(&map.members[&id].address, &Request::Ping, None);
+                // Any other call also fails when its route changes, which is no refusal.
+                let ping =
+                    cx.exchange_directly::<()>(&map.members[&id].address, &Request::Ping, None);
                 if let Ok(Err(_)) = timeout(WITNESS_WAIT, ping).await {
                     let _ = self.with_roster(|roster, _| roster.note_refusal(id, called_at));
                     self.news.notify_one();
