@@ -12,4 +12,4 @@
 
 **Cost.** A writer keeps about 20 to 40 bytes for each relabelled histogram, and for each relabelled series of a pair.
 
-**What stays.** A series that changes hands has one false step. Siblings in two ranges are not compared. Nor does a series change hands while the other pod's sample always comes first and is dated no earlier.
+**What stays.** A series that changes hands has one false step. Siblings in two ranges are not compared, and [a split at a takeover or just after a cutover stays](newcomer-takes-established-histogram.md). Nor does a series change hands while the other pod's sample always comes first and is dated no earlier.

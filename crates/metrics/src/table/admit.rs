@@ -38,6 +38,7 @@ pub struct Admission<'a> {
     markers: Markers,
     /// An earlier sample has no source even if it was relabelled, and so is never a collision.
     sources_from: Timestamp,
+    epoch_start_ms: i64,
     claims: Claims,
     /// The new series that were refused, by their numbers in the part.
     refused: HashMap<u32, Option<Room>>,
@@ -158,6 +159,7 @@ impl State {
             taken: survey.taken,
             markers: Markers::new(),
             sources_from,
+            epoch_start_ms: start_ms,
             claims: Claims::default(),
             refused: HashMap::default(),
             defined: Vec::with_capacity(part.labelled.len()),
@@ -359,6 +361,7 @@ impl State {
             let (_, held) = self.held(&[Late { slot: other, ..late }], all).pop()?;
             Some(Verdict::of(&held, &sent.sample, sender.hash.conflicts_with(set.hot(other).check)))
         });
+        let joined = self.siblings_to_join(sender, time_ms, out.epoch_start_ms);
         if let Some(verdict) = verdict {
             out.met_unflushed = true;
             judge(verdict, row, sent, &mut out.refusals);
@@ -366,7 +369,7 @@ impl State {
             self.settle(&[late], (&part.rows, findings), all, out);
         } else if let Err(room) = self.advance(part.tenant, slot, time_ms, &sent.sample, out) {
             refuse_series(part, row, Some(room), &mut out.refusals);
-        } else if let Some(siblings) = sender.siblings {
+        } else if let Some(siblings) = joined {
             self.note_sibling(siblings, slot, time_ms);
         }
     }
@@ -543,6 +546,13 @@ impl State {
         let next = self.next_ordinal.checked_add(1)?;
         let ordinal = std::mem::replace(&mut self.next_ordinal, next);
         let id = Id { family: new.family, group: new.group, ordinal };
+        let sender = Sender {
+            hash: new.hash,
+            source: new.variant.source,
+            slot: None,
+            siblings: new.siblings,
+        };
+        let joined = self.siblings_to_join(sender, first_ms, out.epoch_start_ms);
         let slot = self.series.push(new.hash, id, first_ms, self.tenants.number(tenant));
         self.series.set_source(slot, new.variant.source);
         out.store_labels((id, first_ms), part, at);
@@ -550,7 +560,7 @@ impl State {
         if let Some(shown) = new.shown {
             self.series.note_recorded(slot, shown);
         }
-        if let Some(siblings) = new.siblings {
+        if let Some(siblings) = joined {
             self.note_sibling(siblings, slot, first_ms);
         }
         Some(slot)

@@ -135,7 +135,7 @@ impl State {
         self.holds_at(rival, time_ms)
             && !has_succeeded
             && !gives_way
-            && !self.has_eldest_sibling(sender, time_ms)
+            && !self.eldest.may_take(sender.source, rival, time_ms)
             && !ends_then(ShortHash { check: hot.check, ..sender.hash })
     }
 

@@ -374,6 +374,46 @@ async fn one_pod_gets_all_buckets_and_replicas_whatever_their_order_and_so_does_
     }
 }
 
+#[tokio::test]
+async fn a_newcomer_with_one_more_bucket_takes_no_series_from_an_established_pod() {
+    for stage in [Stage::InMemory, Stage::Flushed, Stage::Replayed, Stage::Reopened] {
+        let local = local().await;
+        local.promote().await.unwrap();
+        assert!(send_as(&local, "x_bucket,le=1", 1, START).await);
+        stage.reach(&local).await;
+        for time_ms in [START + MINUTE, START + 2 * MINUTE] {
+            assert!(send_as(&local, "x_bucket,le=0.5", 2, time_ms).await, "{stage:?}");
+            assert!(send_as(&local, "x_bucket,le=1", 1, time_ms).await, "{stage:?}");
+            assert!(!send_as(&local, "x_bucket,le=1", 2, time_ms + 1).await, "{stage:?}");
+        }
+    }
+}
+
+/// The new epoch meets the newcomer's own bucket first, and was not seeded with the established pod's.
+#[tokio::test]
+async fn a_newcomer_with_one_more_bucket_takes_no_series_at_a_cutover() {
+    let new = Stepped::new().await;
+    let turns = [("0.5", 2, true), ("1", 1, true), ("1", 2, false), ("1", 1, true)];
+    for (time_ms, (bound, pod, is_stored)) in (seeds::START_MS..).zip(turns) {
+        let mut batch = SampleBatch::new(&Tenant::default());
+        batch.variant(labels(&format!("x_bucket,le={bound}")).iter(), of_user(pod));
+        batch.float(time_ms, pod.into());
+        let (outcome, _) = seeds::send(&new, batch.encode(&[0], &[0])).await;
+        assert!(outcome.incomplete.is_empty());
+        assert_eq!(outcome.refusals.is_empty(), is_stored, "le={bound} of pod {pod}");
+    }
+}
+
+#[tokio::test]
+async fn a_pod_that_has_had_a_bucket_for_a_lookback_keeps_it_from_the_eldest() {
+    let local = local().await;
+    for time_ms in (START..=START + LOOKBACK_MS).step_by(MINUTE as usize) {
+        assert!(send_as(&local, "x_bucket,le=1", 1, time_ms).await);
+        assert!(send_as(&local, "x_bucket,le=2", 2, time_ms).await);
+    }
+    assert!(!send_as(&local, "x_bucket,le=2", 1, START + LOOKBACK_MS + 1).await);
+}
+
 /// As when a dropped label differs between replicas, or a rule rewrites `le`.
 #[tokio::test]
 async fn siblings_that_collide_with_nothing_may_have_different_sources() {
