@@ -378,3 +378,16 @@ All calls between nodes, writes' included, rose from 47,000 a second to 60,000 a
 
 **The question for separate machines.** In the surge, a fifth to a third of the founders' time is idle while queries wait. On one machine, [a scene](../docs/benchmark.md#short-scenes) leaves only a tenth idle. Is that the tunnel, the steal, or nodes of four cores, and what do their threads wait for?
 The smallest cluster that answers it plays the first 170 s: 12 writers of 4 cores, 6 stores of 3 and 5 generators of 6.
+
+Seed 201, on machines with AVX-512. The audit was exact, and no answer was wrong or failed.
+
+| Phase | Acknowledgments | Late writes | Queries | Late queries | Cores | Computing | Node's kernel time | Tunnel and interrupts | Stolen | Idle |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Cold start | 412; 7,690 | 39% | 134; 246 | Under 1% | 20 | 31 | 10 | 11 | 4 | 43 |
+| Steady | 360; 578 | 3.2% | 137; 278 | Under 1% | 15 | 26 | 4 | 9 | 6 | 55 |
+| Surge, on 12 | 385; 733 | 9.7% | 657; 11,400 | 35% | 25 | 44 | 8 | 14 | 5 | 29 |
+
+- **The idle cores are mostly on other nodes.** Two founders had 83% of the wait for room, while three had 1.4 to 1.8 cores idle. Queries got 7 cores, and flushes 3.5.
+- **The rest is not the steal.** The fullest founder lost 7%. With 720 waiters it gave queries 0.73 cores and flushes 0.5, and left 0.67 idle, while its budget's threads waited 3.2 for the kernel.
+- **A late write of the steady phase has missed a tick:** it waited 222 ms for one, against 87 for the mean write. One machine, which lost 13%, had half of them.
+- **The cold start is 11 s in which every write is late.** That is 0.65% of a whole incident's writes, so two thirds of what the gate allows.
