@@ -391,3 +391,8 @@ Seed 201, on machines with AVX-512. The audit was exact, and no answer was wrong
 - **The rest is not the steal.** The fullest founder lost 7%. With 720 waiters it gave queries 0.73 cores and flushes 0.5, and left 0.67 idle, while its budget's threads waited 3.2 for the kernel.
 - **A late write of the steady phase has missed a tick:** it waited 222 ms for one, against 87 for the mean write. One machine, which lost 13%, had half of them.
 - **The cold start is 11 s in which every write is late.** That is 0.65% of a whole incident's writes, so two thirds of what the gate allows.
+
+### The first full run with the new coordination
+
+**The question for separate machines.** Admission is indexed, flushes rest while queries wait, both holders answer, a slow owner swaps with its standby, and a missed tick gets a slot. Each was judged in a scene of seven nodes, with steal replayed by signals.
+Do they hold with 48 writers, a tunnel and true steal, and what do the late requests wait for then? That takes the whole incident's 72 machines.
