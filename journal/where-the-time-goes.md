@@ -396,3 +396,7 @@ Seed 201, on machines with AVX-512. The audit was exact, and no answer was wrong
 
 **The question for separate machines.** Admission is indexed, flushes rest while queries wait, both holders answer, a slow owner swaps with its standby, and a missed tick gets a slot. Each was judged in a scene of seven nodes, with steal replayed by signals.
 Do they hold with 48 writers, a tunnel and true steal, and what do the late requests wait for then? That takes the whole incident's 72 machines.
+
+### By turns against 0.6.0
+
+**The question for separate machines.** With a swap that weighs the standby's load, is the whole incident better than on 0.6.0, in late writes, late and failed queries, CPU and memory? Only turns on the same 72 machines can say.
