@@ -37,7 +37,8 @@ Each entry records one design decision: the problem, the options with their meas
 - [records-in-their-zone](records-in-their-zone.md): A label keeps samples and lines in their agent's zone.
 - [one-departure](one-departure.md): A large cluster ticks twice as often with one message a tick, and a missed tick gets one more slot.
 - [slow-store](slow-store.md): Deadlines and credit follow the time of small PUTs.
-- [stolen-time](stolen-time.md): New series that give way halve the late writes of a wave. It is a patch, and not in the product.
+- [stolen-time](stolen-time.md): The first try at slack, most of which is now in the product.
+- [missed-ticks](missed-ticks.md): A slot for each missed tick halves late writes under steal, for a third of the PUTs of a shorter tick.
 
 ## Failover
 
@@ -66,7 +67,10 @@ Each entry records one design decision: the problem, the options with their meas
 - [load-is-not-slowness](load-is-not-slowness.md): A late writer is cordoned only on evidence against its machine. **Partly replaced by [one-allocator](one-allocator.md).**
 - [one-allocator](one-allocator.md): One function deals databases by cost over capacity, and only checks of the machine cordon a node.
 - [settled-placement](settled-placement.md): A move needs a lasting gain, and a full writer first loses its clients.
-- [paired-by-load](paired-by-load.md): Busy logs get idle standbys, and a split range's pieces stay with their ancestor.
+- [paired-by-load](paired-by-load.md): Busy logs get idle standbys, and a split range's pieces stay with their ancestor. **Partly replaced by [ring-of-standbys](ring-of-standbys.md).**
+- [ring-of-standbys](ring-of-standbys.md): Why standbys form a ring, and not pairs or a full spread.
+- [swaps](swaps.md): A slow owner and its warm standby change roles, and when that makes things worse.
+- [spells-move-nothing](spells-move-nothing.md): Why steal left the allocator, and what a slow machine meets.
 - [rehearsed-handoffs](rehearsed-handoffs.md): A taker that first computes its owner's tasks showed no gain. It is an experiment.
 - [whole-file-copies](whole-file-copies.md): A node copies the recent files of the databases that it serves.
 - [kept-boundaries](kept-boundaries.md): A cutover splits hot ranges, and leaves the rest alone.
@@ -82,7 +86,10 @@ Each entry records one design decision: the problem, the options with their meas
 - [one-order](one-order.md): One order of priority shares out cores, memory and the link.
 - [unused-cores](unused-cores.md): Cores that are measured to be idle go to the work that waits.
 - [write-priority](write-priority.md): Other work runs at a lower priority in the kernel, unless other programs would gain.
-- [compaction-in-calm-minutes](compaction-in-calm-minutes.md): A compaction waits for spare cores before it begins.
+- [compaction-in-calm-minutes](compaction-in-calm-minutes.md): A compaction waits for spare cores before it begins. **Replaced by [strict-order](strict-order.md).**
+- [strict-order](strict-order.md): No flush or compaction while a cheap query waits.
+- [idle-cores](idle-cores.md): Why a saturated node left cores idle.
+- [one-index-of-waiters](one-index-of-waiters.md): Why a backlog slowed its node, which queries a full node makes late, and why the protocol of asking stays.
 - [spare-blocks](spare-blocks.md): A thread's cache of small blocks saved 3% of the CPU, and lost on memory.
 - [credit](credit.md): Credit, turns and digests keep a record's cost from rising under stress.
 - [cold-start](cold-start.md): A writer with a backlog uses all its cores, and late flushes go before queries.
@@ -97,6 +104,7 @@ Each entry records one design decision: the problem, the options with their meas
 
 - [shard-placement](shard-placement.md): Neighbouring shards share a worker, and there is no catalogue of databases.
 - [offering-tasks](offering-tasks.md): A busy node declines a task, and a follower takes it. **Replaced by [admission](admission.md).**
+- [both-holders](both-holders.md): When a task goes to a follower, one position for a whole task, and the rules that lost.
 - [shared-confirmations](shared-confirmations.md): One node in 64 confirms the map for the others.
 - [query-caches](query-caches.md): Caches are keyed so that none can hide a late record. **Partly replaced by [results-by-steps](results-by-steps.md).**
 - [results-by-steps](results-by-steps.md): Results are cached by step, and invalidated by the times that writes touch. **Partly replaced by [stamps](stamps.md).**
@@ -141,6 +149,8 @@ Each entry records one design decision: the problem, the options with their meas
 - [ha-by-window](ha-by-window.md): Each window reads one replica, and fills its holes only if it must. **Partly replaced by [ha-right-clocks](ha-right-clocks.md).**
 - [ha-crash-loops](ha-crash-loops.md): In a crash loop under wrong clocks, a restart counts twice only where the readings fit right clocks too. **Partly replaced by [ha-right-clocks](ha-right-clocks.md).**
 - [ha-right-clocks](ha-right-clocks.md): A pair is read by its dates unless its readings prove a skew: three designs, and what was lost.
+- [ha-pace](ha-pace.md): What a counter's pace tells of a switch: an independent oracle, the evidence that was weighed, and what cannot be won.
+- [what-a-sample-is-stored-as](what-a-sample-is-stored-as.md): That depends on the sample and its time alone.
 
 ## OTLP
 
@@ -251,6 +261,7 @@ Each entry records one design decision: the problem, the options with their meas
 - [admitted-faults](admitted-faults.md): What became of the faults that 0.3.0 admitted.
 - [weakened-tests](weakened-tests.md): Tests that had been dropped or loosened were put back.
 - [tests-changed-in-0.7.0](tests-changed-in-0.7.0.md): A second reading of each older test that changed after 0.6.0.
+- [tests-changed-for-speed](tests-changed-for-speed.md): A second reading of the tests that changed with swaps, both holders and the new admission.
 - [made-up-queries](made-up-queries.md): Indexes are tested with made-up names, patterns and escapes.
 - [outside-check-version-5](outside-check-version-5.md): An outside check of takeovers, the upgrade and relabelling at cluster version 5.
 - [outside-check-imports-and-rules](outside-check-imports-and-rules.md): An outside check of fenced imports, rules, rights and HA pairs.
