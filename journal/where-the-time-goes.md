@@ -397,6 +397,37 @@ Seed 201, on machines with AVX-512. The audit was exact, and no answer was wrong
 **The question for separate machines.** Admission is indexed, flushes rest while queries wait, both holders answer, a slow owner swaps with its standby, and a missed tick gets a slot. Each was judged in a scene of seven nodes, with steal replayed by signals.
 Do they hold with 48 writers, a tunnel and true steal, and what do the late requests wait for then? That takes the whole incident's 72 machines.
 
+Seed 202 and `--ranges 96`, on machines with AVX-512. The build had the first rule for swaps, which lent everything from 15% of steal on. The audit found each of 4.6 billion records once, and no answer was wrong.
+**Writes were no better than in any run of 0.6.0.** The nodes used 35,800 CPU-seconds, against the limit of 5,700. A generator was a limit in the surge.
+
+| Phase | Acknowledgments | Late writes, % | Queries | Late queries, % | Failed | Cores | Computing | Node's kernel time | Tunnel and interrupts | Stolen | Idle |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Cold start | 410; 10,600 | 34.9 | 146; 607 | Up to 1 | 0 | 21 | 32 | 11 | 13 | 4 | 39 |
+| Steady | 350; 557 | 2.2 | 143; 352 | Up to 1 | 0 | 17 | 29 | 6 | 11 | 5 | 49 |
+| Surge, on 12 | 675; 19,200 | 67.0 | 5,960; 20,100 | 65.5 | 2,168 | 29 | 44 | 16 | 15 | 7 | 18 |
+| 36 join | 352; 8,330 | 25.9 | 235; 14,700 | 20.7 | 44 | 79 | 30 | 11 | 17 | 6 | 37 |
+| Ramp and cutover | 340; 2,520 | 12.8 | 176; 2,000 | 2.7 | 0 | 77 | 32 | 7 | 15 | 4 | 41 |
+| Peak | 346; 1,020 | 9.2 | 180; 1,030 | 1.1 | 0 | 79 | 34 | 7 | 15 | 5 | 40 |
+| One is slow | 350; 833 | 7.8 | 181; 1,430 | 2.7 | 0 | 86 | 38 | 7 | 16 | 4 | 35 |
+| One is killed | 340; 618 | 2.8 | 161; 705 | Up to 1 | 0 | 81 | 37 | 6 | 15 | 3 | 39 |
+| One is paused | 338; 854 | 2.5 | 168; 1,430 | 1.8 | 0 | 83 | 37 | 6 | 15 | 2 | 39 |
+| The load falls | 326; 458 | 0.4 | 146; 431 | Up to 1 | 0 | 49 | 21 | 4 | 12 | 2 | 61 |
+| 35 leave | 370; 724 | 8.5 | 266; 14,500 | 14.1 | 75 | 34 | 22 | 4 | 11 | 2 | 61 |
+| **All** | 344; 2,970 | 8.7 | 176; 12,400 | 5.1 | 2,287 | 60 |  |  |  |  |  |
+
+| Seconds until the writers had finished | Half | 90% | Last | Why the last was last |
+| --- | --- | --- | --- | --- |
+| Acknowledging in time after the cold start | 25 | 65 | 235 | A slower machine, which was cordoned twice for steal |
+| Logging, after joining | 10 | 10 | 15 | No tail at this resolution |
+| Leaving | 8 | 13 | 15 | Waiting for the 12 that stay, which took in 400 MB/s of reads |
+
+- **The swaps did the worst harm.** One founder lent all of its databases at 17% of steal in the cold start, and at 18% a second before the surge. Its standby then logged 20 MB/s where the others logged half of that, had no idle time, and gave nothing back.
+  It had three quarters of the surge's late writes, and probably most of its failed queries. The same happened at the peak, at second 314. **Wrong guess:** that a warm standby is always a better owner than a robbed one. The scene's nodes had room for twice their load, and these do not.
+- **A late write now waits for a table, and not for a tick:** 180 to 840 ms against 14 to 38, from the join to the pause.
+- **A fault no longer makes queries late for long.** The kill's phase had a query p99 of 0.7 s and the pause's 1.4, where 0.6.0's runs had 3 to 14.
+- **The cutover made 10 s of writes late,** at one slower machine with a hot range. A third of its time was stolen or in the tunnel, and all 48 logs meanwhile stored three times their slots, since a guard against extra slots in an overload had been dropped.
+- The founders' run above had no bursts of new pods, so its surge is milder than this one.
+
 ### By turns against 0.6.0
 
 **The question for separate machines.** With a swap that weighs the standby's load, is the whole incident better than on 0.6.0, in late writes, late and failed queries, CPU and memory? Only turns on the same 72 machines can say.
