@@ -265,7 +265,17 @@ async fn each_step_of_a_graph_shows_the_sample_that_the_dates_choose_in_any_rang
 
 #[tokio::test]
 async fn a_remote_read_gets_the_splice_and_a_counters_subquery_reads_it() {
-    for case in cases(150) {
+    check_remote_reads(cases(150)).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "seed 346")]
+async fn known_issue_so_it_does_where_right_clocks_pass_for_a_skew_by_chance() {
+    check_remote_reads([Case::generate(346)]).await;
+}
+
+async fn check_remote_reads(cases: impl IntoIterator<Item = Case>) {
+    for case in cases {
         let pair = store(&case.data, Layout::Head).await;
         let World { interval_ms, end_ms, .. } = case.world;
         let all = -MINUTE..end_ms + MINUTE;
