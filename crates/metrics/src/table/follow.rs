@@ -40,6 +40,7 @@ impl State {
     pub(super) fn turn_follower(&mut self) -> bool {
         self.tenants.leave();
         self.pasts = Default::default();
+        self.eldest = Default::default();
         self.unmet.forget();
         let has_untold_end = self.ending.marks.iter().any(|&(.., mark)| mark == Mark::Ended);
         let has_met_loss = self.has_gap || !self.losses.is_empty();

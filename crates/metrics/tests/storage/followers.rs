@@ -2,13 +2,14 @@
 
 use std::sync::Arc;
 
-use treering_core::{FileList, KeySet, Matcher, Query, Reason, Result, Selection};
+use treering_core::{Batch, FileList, KeySet, Matcher, Query, Reason, Result, Selection, Tenant};
 use treering_engine::{Bounds, Databases, Engine, Phase, Shard, Snapshot};
 use treering_files::Cache;
-use treering_metrics::{MetricsEngine, SeriesLimit};
+use treering_metrics::{MetricsEngine, SampleBatch, SeriesLimit};
 
 use crate::{
     churn::{HOUR_MS, scrape, store},
+    collisions::of_user,
     durability::Stepped,
     labels, local,
     losses::{compacted, count, list, send_of},
@@ -136,6 +137,34 @@ async fn a_former_owners_series_leave_its_writers_count_until_it_owns_them_again
     let fifth = crate::durability::part(&scrape(4..5, START_MS + 3000, 1.0));
     assert_eq!(send(&owner, fifth).await.0.refusals.count(), 1);
     assert_eq!(count(&owner, 0).await.unwrap(), (4, 11));
+}
+
+#[tokio::test]
+async fn a_former_owner_takes_a_new_bucket_although_its_heir_has_ended_other_series() {
+    let bucket = |bound: u32, time_ms| {
+        let mut batch = SampleBatch::new(&Tenant::default());
+        batch.variant(labels(&format!("x_bucket,le={bound}")).iter(), of_user(1));
+        batch.float(time_ms, 1.0);
+        batch.encode(&[0], &[0])
+    };
+    let owner = Stepped::new().await;
+    let heir = Stepped::open(owner.files.clone(), FileList::default()).await;
+    heir.table.apply(send_of(&owner, 0..5000, START_MS + HOUR_MS).await).unwrap();
+    heir.table.apply(send(&owner, bucket(1, START_MS + HOUR_MS)).await.1.unwrap()).unwrap();
+    assert!(owner.table.turn_follower());
+    for flush in 1..=4 {
+        let record = send(&heir, bucket(1, START_MS + (1 + flush) * HOUR_MS)).await.1.unwrap();
+        owner.table.apply(record).unwrap();
+        heir.table.freeze();
+        owner.table.freeze_as(heir.table.freeze_notes().unwrap()).unwrap();
+        let list = heir.list_flush(flush as u64).await;
+        for database in [&heir, &owner] {
+            *database.list.lock() = list.clone();
+            database.table.committed(list.clone(), true);
+        }
+    }
+    let (outcome, record) = send(&owner, bucket(2, START_MS + 5 * HOUR_MS)).await;
+    assert!(outcome.refusals.is_empty() && record.is_some());
 }
 
 #[tokio::test]

@@ -609,3 +609,14 @@ fn known_issue_a_backlog_of_dear_queries_delays_no_new_one() {
     assert!(missed(0.7) < 0.05, "the load is too high even with no backlog");
     assert!(missed(2.0) < 0.05, "new queries are late");
 }
+
+/// The newest go first, so the backlog is left to time out.
+#[test]
+#[should_panic = "queries fail after the fall"]
+fn known_issue_no_query_fails_from_2_s_after_a_lasting_overload() {
+    for (seed, fall) in seeds_and_falls().filter(|&(_, fall)| fall != EARLY_FALL) {
+        let outcomes = Overload::until(fall, seed, 16, 1.0, &INCIDENT).outcomes;
+        let answered = Figures::of(&outcomes, fall + 2..u64::MAX).answered_share();
+        assert!(answered > 0.999, "queries fail after the fall: {answered} are answered");
+    }
+}
