@@ -235,3 +235,18 @@ spans. CPU includes the final flush and compaction. Victoria writes to local dis
 
 The generated data's small vocabulary suits Treering's templates. [The journal](incident-with-queries.md#against-the-release)
 has each run, and [an earlier comparison](against-baseline.md#mimir-loki-and-tempo) has Mimir, Loki and Tempo.
+
+## 0.6.0 beside the release before
+
+`a3b33d0d` and `edfabaa5`, which is 0.6.0 before its last fixes, took turns at `SHORT=1 scripts/incident` on an idle AMD EPYC machine of 32 cores. That is an eighth of Larkspur on 6 to 24 writers of one core. Every audit was exact, and no query failed.
+
+| Three runs each | `a3b33d0d` | `edfabaa5` |
+| --- | --- | --- |
+| Acknowledgment p99, ms | 604, 619, 572 | 647, 629, 561 |
+| Query p99, ms | 448, 711, 645 | 399, 623, 756 |
+| CPU, s | 1,352, 1,549, 1,517 | 1,306, 1,270, 1,328 |
+| Peak memory, GiB | 25.7, 26.5, 25.2 | 27.9, 27.1, 27.9 |
+| PUTs a second | 126, 127, 127 | **204, 206, 208** |
+| GETs a second | 448, 506, 488 | 604, 613, 557 |
+
+While the load fell, the query p99 was 1.3 to 2.0 s, where it had been 0.2. [The journal](final-against-releases.md) has the method, and `7cc5bad`, which did not finish.

@@ -81,3 +81,10 @@ With a flush every few seconds and a tenant at its limit, as in that guard, abou
 - An owner whose standby is robbed too, or is not warm, keeps its databases.
 - The claim and the backup are two PUTs in a row before the release, and the backup could go beside it. That is about 0.1 s of the 0.5 to 0.85 s that a swap takes on real processes.
 - Each new owner flushes within a tenth of the flush interval, so a spell costs its databases up to two early flushes. That was not measured.
+
+## A false alarm at a store that fails requests
+
+With a tenth of everybody's requests failing, an owner's one probe was retried, and so slow, about once in a hundred times. It then swapped, and two tests of the simulation that expect no change of leases failed.
+Now an owner's store is slow only if all of five probes are, as a standby's is quick only if all of five are. That costs five times the small PUTs while an owner's slots are slow.
+
+[The second run at full size](where-the-time-goes.md#what-stands-in-the-way-of-the-gates) shows that the rule with room at the standby lends too little.

@@ -431,3 +431,69 @@ Seed 202 and `--ranges 96`, on machines with AVX-512. The build had the first ru
 ### By turns against 0.6.0
 
 **The question for separate machines.** With a swap that weighs the standby's load, is the whole incident better than on 0.6.0, in late writes, late and failed queries, CPU and memory? Only turns on the same 72 machines can say.
+
+Seed 203 and `--ranges 96`, one run each, with 0.6.0 first, so only it met pages that had never been touched. The new build has swaps from 25% of steal that need room at the standby, and gives followers one task in 16. It lacks four later fixes: two of swaps' false alarms and refused connections, and two of histograms' siblings.
+Both audits were exact, and no answer was wrong. **Neither gate is met. Queries gained, and late writes doubled.**
+
+| | 0.6.0 | New | Limit or goal |
+| --- | --- | --- | --- |
+| Late writes; their p99 | 5.1%; 1.1 s | **10.1%; 2.2 s** | 1%; 0.5 s |
+| Late queries; their p99 | 5.6%; 9.2 s | 4.4%; 6.4 s | 1%; 1 s |
+| Failed queries | 747 | 243 | 0 |
+| CPU-seconds | 28,000 | 30,700 | 5,700 |
+| Steady: cores; GiB; PUTs and GETs a second | 14.5; 49; 79 and 168 | 14.7; 49; 73 and 133 | |
+| The peak: cores; GiB | 61; 185 | 66; 211 | |
+| Writers' windows of 10 s with 25% stolen; with 40% | 166; 83 | 206; 71 | |
+| Planned moves; swaps of a pair | 177; 0 | 146; about 180 | |
+
+0.6.0:
+
+| Phase | Acknowledgments | Late writes, % | Queries | Late queries, % | Failed | Cores | Computing | Node's kernel time | Tunnel and interrupts | Stolen | Idle |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Cold start | 377; 2,640 | 25.2 | 133; 267 | Up to 1 | 0 | 18 | 27 | 10 | 11 | 6 | 46 |
+| Steady | 356; 602 | 3.1 | 134; 257 | Up to 1 | 0 | 14 | 25 | 5 | 10 | 5 | 54 |
+| Surge, on 12 | 475; 1,930 | 43.4 | 1,690; 20,100 | 58.2 | 583 | 26 | 43 | 10 | 12 | 9 | 25 |
+| 36 join | 358; 2,200 | 19.8 | 189; 11,900 | 17.1 | 0 | 59 | 23 | 9 | 13 | 7 | 49 |
+| Ramp and cutover | 338; 957 | 4.9 | 153; 1,140 | 1.1 | 0 | 57 | 25 | 5 | 13 | 6 | 51 |
+| Peak | 345; 575 | 3.4 | 189; 2,390 | 2.2 | 0 | 61 | 27 | 5 | 13 | 7 | 47 |
+| One is slow | 337; 720 | 4.0 | 152; 4,180 | 4.7 | 0 | 68 | 30 | 5 | 13 | 5 | 46 |
+| One is killed | 335; 614 | 1.8 | 148; 956 | Up to 1 | 0 | 63 | 29 | 5 | 13 | 5 | 49 |
+| One is paused | 336; 1,050 | 2.8 | 144; 9,460 | 3.9 | 3 | 66 | 30 | 5 | 13 | 4 | 49 |
+| The load falls | 330; 482 | 0.6 | 145; 301 | Up to 1 | 0 | 40 | 18 | 3 | 11 | 5 | 63 |
+| 35 leave | 370; 622 | 6.4 | 401; 9,330 | 30.1 | 161 | 28 | 18 | 4 | 9 | 3 | 67 |
+| **All** | 340; 1,090 | 5.1 | 158; 9,160 | 5.6 | 747 | 47 |  |  |  |  |  |
+
+The new build:
+
+| Phase | Acknowledgments | Late writes, % | Queries | Late queries, % | Failed | Cores | Computing | Node's kernel time | Tunnel and interrupts | Stolen | Idle |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Cold start | 377; 2,020 | 20.2 | 130; 348 | Up to 1 | 0 | 16 | 28 | 6 | 11 | 3 | 52 |
+| Steady | 350; 520 | 1.4 | 135; 270 | Up to 1 | 0 | 15 | 25 | 5 | 10 | 5 | 54 |
+| Surge, on 12 | 455; 5,280 | 38.7 | 551; 17,500 | 39.5 | 38 | 28 | 45 | 14 | 15 | 4 | 21 |
+| 36 join | 337; 3,530 | 9.4 | 167; 6,930 | 4.9 | 0 | 59 | 24 | 7 | 13 | 6 | 49 |
+| Ramp and cutover | 347; 1,140 | 12.5 | 160; 1,100 | 1.3 | 0 | 64 | 27 | 6 | 13 | 7 | 47 |
+| Peak | 337; 591 | 3.3 | 151; 577 | Up to 1 | 0 | 66 | 29 | 6 | 13 | 6 | 46 |
+| One is slow | 346; 823 | 7.1 | 163; 1,380 | 2.7 | 1 | 71 | 31 | 6 | 13 | 8 | 43 |
+| One is killed | 354; 2,660 | 21.1 | 167; 8,390 | 9.1 | 10 | 76 | 35 | 6 | 14 | 6 | 39 |
+| One is paused | 347; 1,530 | 11.8 | 182; 2,360 | 3.4 | 0 | 77 | 35 | 6 | 14 | 7 | 39 |
+| The load falls | 326; 489 | 0.9 | 140; 543 | Up to 1 | 0 | 42 | 19 | 3 | 11 | 5 | 62 |
+| 35 leave | 399; 683 | 13.4 | 380; 20,100 | 22.9 | 194 | 31 | 19 | 4 | 10 | 7 | 60 |
+| **All** | 346; 2,190 | 10.1 | 163; 6,410 | 4.4 | 243 | 51 |  |  |  |  |  |
+
+| Seconds until the writers had finished: half, 90%, last | 0.6.0 | New | Why the last was last |
+| --- | --- | --- | --- |
+| Acknowledging in time after the cold start | 15, 15, 20 | 15, 15, 20 | No tail at this resolution |
+| Logging, after joining | 10, 10, 15 | 10, 10, 15 | The same |
+| Leaving | 8, 11, 13 | 9, 15, 15 | Not traced |
+
+### What stands in the way of the gates
+
+1. **A badly robbed owner whose standby declines the swap now has no way out for a minute.** Three machines that lost 47 to 68% of their time had most of the late writes in the ramp, the kill's phase and the pause's. One kept logging 6 to 8.5 MB/s from second 410 to 430 with 55 to 62% stolen, and up to 4,500 writes a second waited for it.
+   0.6.0's allocator emptied such a machine in 5 to 15 s. Why each standby declined is not logged. **Wrong guess:** that swaps would cover every spell, so that steal could leave the allocator. The first rule lent too much, and this one too little. A writer is half busy, so a whole second share never fits with room to spare.
+   Next to try: cordon after seconds where a robbed owner has not swapped, and let several standbys share one owner's databases.
+2. **The surge is short of cores.** Queries now get 9.5 cores where they got 6.2, and 38 fail where 583 did. But a fifth of the time is still idle, and two fifths of the queries and of the writes are late, with the first burst of new series.
+3. **The departure** has most of the failed queries, and nothing was changed for it.
+4. **The cold start** makes a fifth of its writes late, which is half of what the gate allows for the whole run.
+5. **Standbys' queries and the ring cost CPU at the peak:** queries took 18 cores where they took 14.5, and following 3.5 where it took 2.
+
+Where no machine is badly robbed, the changes gain: the steady phase has 1.4% late writes for 3.1, the join 9% for 20, and the join's late queries are 5% for 17. One pair of runs, with other spells in each, cannot give each change's share.

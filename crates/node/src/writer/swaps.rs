@@ -4,7 +4,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use futures::future::join_all;
+use futures::{StreamExt, stream::FuturesUnordered};
 use treering_context::Lane;
 use treering_coordinator::time_probe;
 use treering_map::{
@@ -23,9 +23,10 @@ use crate::capacity::Capacity;
 
 /// With a tick, a longer PUT makes some writes late.
 const SLOW_PUT: Duration = Duration::from_millis(250);
-/// A standby's store is quick if so many probes all take no longer. One may be lucky at a store that is slow for all.
+/// A standby's store is quick if all probes take no longer. One may be lucky at a store that is slow for all.
 const QUICK_PUT: Duration = Duration::from_millis(200);
-const STANDBY_PROBES: usize = 5;
+/// An owner's store is slow if all of them are. One may be unlucky at a store that fails some of everybody's requests.
+const PROBES: usize = 5;
 /// An owner's probe may be lucky too. One that was slow stands for longer, since the store may be slow for all.
 const PROBE_AGAIN_AFTER: Duration = Duration::from_millis(400);
 
@@ -53,15 +54,17 @@ impl Writer {
         took > SLOW_PUT && (lateness.late > 0 || outlasts_slack) && !self.cx.data.is_failing()
     }
 
-    /// Times small PUTs, one round at a time. Returns whether the store is well, and false if it is too soon to ask.
-    async fn probe_store(&self, probes: usize, limit: Duration) -> bool {
+    /// Times a round of small PUTs, of which `needed` must end within the `limit`. Returns whether the store is well,
+    /// and false if it is too soon to ask.
+    async fn probe_store(&self, needed: usize, limit: Duration) -> bool {
         let cx = &self.cx;
         let Ok(mut next_at) = self.next_probe_at.try_lock() else { return false };
         if cx.now() < *next_at {
             return false;
         }
-        let all = join_all((0..probes).map(|_| time_probe(cx, Probe::Latency)));
-        let is_quick = tokio::time::timeout(limit, all).await.is_ok();
+        let probes =
+            FuturesUnordered::from_iter((0..PROBES).map(|_| time_probe(cx, Probe::Latency)));
+        let is_quick = tokio::time::timeout(limit, probes.take(needed).count()).await.is_ok();
         let is_well = self.fitness.lock().note_store(is_quick, cx.now());
         *next_at = cx.now() + if is_well { PROBE_AGAIN_AFTER } else { COMPARED_FOR };
         is_well
@@ -127,8 +130,7 @@ impl Writer {
         if self.shared.wal.longest_flight_since(cx.now().saturating_sub(COMPARED_FOR)) > SLOW_PUT {
             offered.retain(|(_, offer)| offer.trouble != Some(Trouble::SlowStore));
         }
-        if needs_probe && !offered.is_empty() && !self.probe_store(STANDBY_PROBES, QUICK_PUT).await
-        {
+        if needs_probe && !offered.is_empty() && !self.probe_store(PROBES, QUICK_PUT).await {
             return;
         }
         for (tenure, Offer { trouble, is_borrowed, .. }) in offered {
