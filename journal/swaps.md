@@ -85,6 +85,6 @@ With a flush every few seconds and a tenant at its limit, as in that guard, abou
 ## A false alarm at a store that fails requests
 
 With a tenth of everybody's requests failing, an owner's one probe was retried, and so slow, about once in a hundred times. It then swapped, and two tests of the simulation that expect no change of leases failed.
-Now an owner's store is slow only if all of five probes are, as a standby's is quick only if all of five are. That costs five times the small PUTs while an owner's slots are slow.
+Now an owner's store is slow only if most of five probes are. Asking that of all five failed: the quickest of them often hid a store that was 200 ms slower. It costs five times the small PUTs while an owner's slots are slow.
 
 [The second run at full size](where-the-time-goes.md#what-stands-in-the-way-of-the-gates) shows that the rule with room at the standby lends too little.

@@ -25,7 +25,7 @@ use crate::capacity::Capacity;
 const SLOW_PUT: Duration = Duration::from_millis(250);
 /// A standby's store is quick if all probes take no longer. One may be lucky at a store that is slow for all.
 const QUICK_PUT: Duration = Duration::from_millis(200);
-/// An owner's store is slow if all of them are. One may be unlucky at a store that fails some of everybody's requests.
+/// An owner's store is slow if most of them are. One may be unlucky at a store that fails some of everybody's requests.
 const PROBES: usize = 5;
 /// An owner's probe may be lucky too. One that was slow stands for longer, since the store may be slow for all.
 const PROBE_AGAIN_AFTER: Duration = Duration::from_millis(400);
@@ -83,7 +83,8 @@ impl Writer {
         if has_slow_slots {
             // A slot may be slow for its size.
             let writer = self.clone();
-            self.cx.spawn(Lane::Control, async move { _ = writer.probe_store(1, SLOW_PUT).await });
+            let probe = async move { _ = writer.probe_store(PROBES / 2 + 1, SLOW_PUT).await };
+            self.cx.spawn(Lane::Control, probe);
         }
         let loan = tenure.loan().filter(|loan| loan.lender == standby);
         let now = self.cx.now();
