@@ -62,3 +62,6 @@ A new test allows writes to wait 3 s if a borrower dies just after a swap, where
 ## After this reading
 
 The overload's former count is `known_issue_no_query_fails_from_2_s_after_a_lasting_overload`, and the pairs' seed 346 is a known issue too. The other edits that are proposed here were not made.
+
+e2e's `a_flood_is_refused_before_it_starts…` then failed in one whole run of three, since it saw no 200 refusals. It dates from when a lasting overload was refused at once. Now a query is refused only after 20 s, and two nodes can answer its 200 clients in about that time.
+Its flood has 700 clients now, and its assertions are the same.

@@ -497,3 +497,16 @@ The new build:
 5. **Standbys' queries and the ring cost CPU at the peak:** queries took 18 cores where they took 14.5, and following 3.5 where it took 2.
 
 Where no machine is badly robbed, the changes gain: the steady phase has 1.4% late writes for 3.1, the join 9% for 20, and the join's late queries are 5% for 17. One pair of runs, with other spells in each, cannot give each change's share.
+
+### Many tenants, on one machine
+
+`scene.py --schedule surge --node-cores 4 --writes 0.4 --queries 0.5 --bench-flags='--shape wide'` on an idle machine of 32 cores, with release builds by turns on seeds 1 to 3. The nodes were over half idle, and every audit was exact.
+
+| | Before these changes | After |
+| --- | --- | --- |
+| CPU-seconds | 347, 302, 321 | 336, 330, 331 |
+| Peak memory, GiB | 13.1, 13.0, 13.1 | **15.2, 14.9, 15.1** |
+| Query p99 in the surge, ms | 240, 228, 233 | **401, 277, 250** |
+| Late writes, % | 0.33, 0.13, 0.23 | 0.37, 0.07, 0 |
+
+So this shape takes 15% more memory. That was not traced.

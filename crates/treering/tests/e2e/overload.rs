@@ -280,7 +280,8 @@ fn a_flood_is_refused_before_it_starts_and_keeps_no_other_query_out() {
     let is_over = AtomicBool::new(false);
     thread::scope(|scope| {
         let _ends_the_flood = scopeguard::guard((), |()| is_over.store(true, Relaxed));
-        for _ in 0..200 {
+        // Far more than the nodes can answer within the longest wait, which is what refuses them.
+        for _ in 0..700 {
             scope.spawn(|| {
                 while !is_over.load(Relaxed) {
                     let (status, text) = ask(r#"count(last_over_time({job="flood"}[10m:1s]))"#);
